@@ -7,8 +7,8 @@ A resolution may now carry a hold, under which the leader plans commands but no 
 `history` files or the audit trail show an abandoned upgrade or load, or are too old to tell. Sending the export ends it, so the documented steps are unchanged.
 A hold after every resolution was rejected, because it would stop clusters that have nothing to repeat.
 
-With the hold, a block that holds a corrected reject would be billed under the repeated upgrade, beside the correction. The resolution therefore marks such blocks
-as released; the synced export has their other records.
+With the hold, a block that holds a corrected reject would be billed under the repeated upgrade, beside the correction. The resolution at first marked such blocks
+as released, as it still does for conflicts; see [Corrected ids](#corrected-ids).
 
 At first, all records followed the repeated commands, which [was a bug of its own](bug-hold-moves-invoiced-usage.md).
 
@@ -22,8 +22,8 @@ and the next command waits for that. An operator who left out an upgrade would h
 So is an export that is sent before a close that can be repeated.
 `ForkIT.billsUsageBetweenAbandonedCommandsInItsOriginalOrder` shows all three.
 
-A stage names blocks, so it cannot order a record that must be sent again: one that the workers lack, or that shares a block with a conflict or a corrected reject.
-Its new block may also hold current input, and a plan takes whole blocks. `resolve-fork` then still says to postpone the close; that remains a known issue.
+A stage names blocks, so it cannot order a record that must be sent again: one that the workers lack, or that shares a block with a conflict.
+Its new block may also hold current input, and a plan takes whole blocks. `resolve-fork` then still says to postpone the close, and the record follows every repeated upgrade and load. Both remain known issues.
 
 ## Full logs
 
@@ -35,8 +35,7 @@ A job with windows and no abandoned command gets only the second part; its open 
 ## Gaps
 
 The id of a corrected reject was never sent again, so `audit gaps` listed it, and a sender that filled the gap was billed twice. The export now lists such ids, and `send` sends each as a source error, which its correction closes.
-A Kafka source rewinds before that, so the hold lists the ids too, and delays each block that resends one. The leader sees only ids and event times, so it takes a frame with nothing but
-corrected ids and no event time for such an error. In a job without event time, a resend in such a frame can still be billed. `ForkIT.billsCorrectedRejectOnceAndLeavesNoGap` shows both.
+A Kafka source rewinds before that, so the resolution lists the ids too. `ForkIT.billsCorrectedRejectOnceAndLeavesNoGap` shows both.
 
 An independent, model-run test of the operator's tools noted that, with restored workers, a correction could be in no export, so that its record was neither billed nor an open reject.
 The ids had been declared empty at first; a source error stays open in that case. See `ForkIT.reopensRejectWhoseCorrectionIsLost`.
@@ -45,3 +44,18 @@ The ids had been declared empty at first; a source error stays open in that case
 
 A job with `restartAfter` and no abandoned command had no hold, so a key could expire before the export brought its next record: on real processes, a count of 2 became 1. Such a job now gets the hold on the expiry time too
 (`RecordExporterTest`).
+
+## Corrected ids
+
+An independent, model-run test of these fixes found three faults. The hold delayed the resends of corrected ids, so `end-hold` let one be billed beside its correction. A valid record in the released block of a corrected reject
+lost its stage, and was billed under a later table load. An export that was sent to a cluster which had the corrected ids made each a `sequence_conflict`.
+
+The log now keeps the corrected ids for good, and the plan that accepts one quarantines it. No block is delayed or released for them, and jobs without event time are covered too.
+A cluster that has such ids pays one hash lookup for each planned run. `send` waits until earlier input is planned, and then rejects only the ids that the leader lacks.
+See `ForkIT.rejectsResendOfCorrectedRecordAfterTheHoldAndAddsNoConflict`.
+
+## Retried commands
+
+The same test ran a repeated upgrade again after a timeout. It took the next abandoned upgrade's version number, which ended the hold early. Making it a no-op would leave the hold waiting whenever the abandoned history
+had such a retry itself. `CommandCounter` therefore skips, in both histories, an upgrade or a load whose content hash equals its predecessor's. A different command still counts as the next one, since a rebuilt JAR has another hash.
+`ForkIT.billsBlockOfCorrectedRejectInItsStageAndIgnoresRetriedCommands` shows both commands, and the stage of a corrected reject's block.

@@ -7,6 +7,6 @@ The export wrote blocks, not outcomes. `BlockExporter` now writes one row per un
 rejected as a conflict. Unequal copies, and records whose correction is known, go to `excluded-records.csv`. Corrected ids leave `abandoned-ids.csv`.
 
 The export reads the block logs two or three times instead of once, and keeps a hash in memory for each id that occurs more than once.
-A sender that resent a corrected record unasked was still billed for both; [a source error now takes its id first](bug-049-billing-before-repeated-commands.md#gaps).
+A sender that resent a corrected record unasked was still billed for both; [its plan now quarantines it](bug-049-billing-before-repeated-commands.md#corrected-ids).
 
 `BlockExporterTest` covers each case.

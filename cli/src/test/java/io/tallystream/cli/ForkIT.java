@@ -360,9 +360,98 @@ class ForkIT {
     }
   }
 
+  @Test
+  void billsBlockOfCorrectedRejectInItsStageAndIgnoresRetriedCommands() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      startAfterBackup(cluster);
+      cluster.postCsvRows(
+          "worker-0", "1,1,0,201,1970-03-20T00:00:00Z,1,0\n1,1,1,200,2024-03-20T00:00:00Z,20,0\n");
+      correctReject(cluster);
+      waitForRows(cluster, "/v1/totals", 2);
+      loadCycleDay(cluster, 200, 15);
+      loadCycleDay(cluster, 202, 10);
+      cluster.postCsvRows("worker-0", "1,1,2,202,2024-03-20T00:00:00Z,300,0\n");
+      waitForRows(cluster, "/v1/totals", 3);
+      setJobOption(cluster, "time_zone=UTC");
+      setJobOption(cluster, "time_zone=Europe/Berlin");
+      cluster.postCsvRows("worker-0", "1,1,3,203,2024-03-31T23:30:00Z,4000,0\n");
+      waitForRows(cluster, "/v1/totals", 4);
+
+      restoreAndResolveFork(cluster);
+      loadCycleDay(cluster, 200, 15);
+      loadCycleDay(cluster, 200, 15);
+      loadCycleDay(cluster, 202, 10);
+      setJobOption(cluster, "time_zone=UTC");
+      setJobOption(cluster, "time_zone=UTC");
+      setJobOption(cluster, "time_zone=Europe/Berlin");
+      cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
+
+      assertThat(waitForRows(cluster, "/v1/totals", 4))
+          .map(row -> row.path("billing_period").asText() + "=" + row.path("uplink_bytes").asLong())
+          .containsExactlyInAnyOrder(
+              "2024-03-01=1", "2024-03-01=20", "2024-03-10=300", "2024-04-01=4000");
+    }
+  }
+
+  @Test
+  void rejectsResendOfCorrectedRecordAfterTheHoldAndAddsNoConflict() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      startAfterBackup(cluster);
+      // The run of corrected ids spans several chunks of a map task.
+      String rows =
+          IntStream.rangeClosed(1, 10_000)
+              .mapToObj("1,1,%d,201,1970-03-20T00:00:00Z,1,0\n"::formatted)
+              .collect(
+                  Collectors.joining(
+                      "",
+                      "1,1,0,200,2024-03-20T00:00:00Z,1,0\n",
+                      "1,1,10001,200,2024-03-20T00:00:00Z,1,0\n"));
+      cluster.postCsvRows("worker-0", rows);
+      waitForRows(cluster, "/v1/totals", 1);
+      correctOpenRejects(cluster);
+      waitForRows(cluster, "/v1/totals", 2);
+      cluster.runClusterCommand("stop").requireSuccess();
+      runShell(cluster, "rm -r data/worker-* && cp -a night/worker-* data");
+
+      restoreAndResolveFork(cluster);
+      cluster.runClusterCommand("end-hold").requireSuccess();
+      cluster.postCsvRows("worker-0", rows.replace("1970-", "2024-"));
+      cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
+      cluster.sendFile(directory.resolve("rejects.csv")).requireSuccess();
+
+      ClusterFixture.waitUpToTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(waitForRows(cluster, "/v1/totals", 2))
+                      .map(row -> row.path("uplink_bytes").asLong())
+                      .containsExactlyInAnyOrder(2L, 10_000L));
+      JsonNode totals = Json.parseJson(cluster.getPath("ledger-0", "/v1/audit/totals").body());
+      assertThat(totals.path("rejected").asLong()).isEqualTo(10_000);
+      waitForRows(cluster, "/v1/rejects", 0);
+    }
+  }
+
+  private void loadCycleDay(ClusterFixture cluster, int subscriberId, int cycleDay)
+      throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("days.csv"),
+            "subscriber_id,cycle_day\n%d,%d\n".formatted(subscriberId, cycleDay));
+    runTally("job", "load", "cycle_days", file, "--merge", "--retroactive", "-d", cluster.directory)
+        .requireSuccess();
+  }
+
+  private static void setJobOption(ClusterFixture cluster, String option) {
+    runTally("job", "upgrade", "--job-option", option, "-d", cluster.directory).requireSuccess();
+  }
+
   /** Moves the only reject from 1970 to 2024, and returns the file that was sent. */
   private Path correctReject(ClusterFixture cluster) throws Exception {
     waitForRows(cluster, "/v1/rejects", 1);
+    return correctOpenRejects(cluster);
+  }
+
+  private Path correctOpenRejects(ClusterFixture cluster) throws Exception {
     Path file = directory.resolve("rejects.csv");
     runTally("ledger", "rejects", "--output", file, "-d", cluster.directory).requireSuccess();
     Files.writeString(file, Files.readString(file).replace("1970-", "2024-"));

@@ -105,6 +105,7 @@ final class AbandonedBatches {
       return Optional.of(BillingHold.getDefaultInstance());
     }
     return findLastUpgradeNumber()
+        .map(number -> number - stages.countRetriedUpgrades())
         .map(number -> BillingHold.newBuilder().setUntilJobVersionNumber(number).build());
   }
 

@@ -7,9 +7,11 @@ import io.tallystream.cluster.RecordIdSet.StreamKey;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.SegmentBlocks;
 import io.tallystream.protocol.Block;
+import io.tallystream.protocol.CommandCounter;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.CommandCounts;
 import io.tallystream.protocol.proto.HoldStage;
 import io.tallystream.protocol.proto.JobChanges;
 import io.tallystream.protocol.proto.JobVersion;
@@ -29,17 +31,17 @@ final class AbandonedStages {
   private final List<String> commands = new ArrayList<>();
   private final RecordIdSet storedIds = new RecordIdSet();
   private final RecordIdSet firstStageStoredIds = new RecordIdSet();
+  private final CommandCounts initialCounts;
+  private CommandCounts counts;
   private long lastBatch;
 
   AbandonedStages(Metadata metadata) {
     plannedBatch = metadata.getPlannedBatch();
     lastBatch = metadata.getIntentBatch();
     JobVersion version = metadata.getJobRegistry().getVersion();
-    addStage(
-        HoldStage.newBuilder()
-            .setJobVersionNumber(version.getNumber())
-            .setClosedThrough(JobCommands.getClosedThrough(version))
-            .build());
+    initialCounts = CommandCounter.addVersion(CommandCounts.getDefaultInstance(), version);
+    counts = initialCounts;
+    addStage(createCondition(JobCommands.getClosedThrough(version)));
   }
 
   /** Adds the ids that {@code batch} accepted, unless it does not follow the previous batch. */
@@ -48,26 +50,9 @@ final class AbandonedStages {
       return;
     }
     lastBatch = batch;
-    HoldStage previous = getLastStage().condition;
-    HoldStage.Builder next = previous.toBuilder();
-    if (changes.getVersionNumber() > previous.getJobVersionNumber()) {
-      next.setJobVersionNumber(changes.getVersionNumber())
-          .setClosedThrough(changes.getClosedThrough());
-      commands.add(
-          changes.getClosedThrough().equals(previous.getClosedThrough())
-              ? "job upgrade to version " + changes.getVersionNumber()
-              : "period close " + changes.getClosedThrough());
-    }
-    // The log still has the commands of its unpublished plans.
-    if (batch > plannedBatch) {
-      for (String name : changes.getCompletedTableNamesList()) {
-        next.putLoadCountsByTable(name, next.getLoadCountsByTableOrDefault(name, 0) + 1);
-        commands.add("job load " + name);
-      }
-    }
-    if (!next.build().equals(previous)) {
-      addStage(next.build());
-    }
+    // The log still has the loads of its unpublished plans.
+    addCommands(
+        batch > plannedBatch ? changes : changes.toBuilder().clearCompletedTableNames().build());
     getLastStage().ids.addRuns(runs);
   }
 
@@ -94,6 +79,15 @@ final class AbandonedStages {
     if (stageIndexes.getMax() == 0) {
       firstStageStoredIds.addRuns(ids.listRuns());
     }
+  }
+
+  CommandCounts getInitialCounts() {
+    return initialCounts;
+  }
+
+  /** Returns the number of abandoned upgrades that equal their predecessor. */
+  long countRetriedUpgrades() {
+    return counts.getVersionNumber() - counts.getEffectiveVersionNumber();
   }
 
   List<HoldStage> listStages() {
@@ -138,6 +132,33 @@ final class AbandonedStages {
       index--;
     }
     return index;
+  }
+
+  private void addCommands(JobChanges changes) {
+    HoldStage previous = getLastStage().condition;
+    String closedThrough = previous.getClosedThrough();
+    if (changes.getVersionNumber() > counts.getVersionNumber()) {
+      closedThrough = changes.getClosedThrough();
+      commands.add(
+          closedThrough.equals(previous.getClosedThrough())
+              ? "job upgrade to version " + changes.getVersionNumber()
+              : "period close " + closedThrough);
+    }
+    changes.getCompletedTableNamesList().forEach(name -> commands.add("job load " + name));
+    counts = CommandCounter.addBatch(counts, changes);
+    HoldStage next = createCondition(closedThrough);
+    if (!next.equals(previous)) {
+      addStage(next);
+    }
+  }
+
+  private HoldStage createCondition(String closedThrough) {
+    return HoldStage.newBuilder()
+        .setJobVersionNumber(counts.getEffectiveVersionNumber())
+        .setJobVersionHash(counts.getVersionHash())
+        .setClosedThrough(closedThrough)
+        .putAllLoadCountsByTable(counts.getLoadCountsByTableMap())
+        .build();
   }
 
   private void addStage(HoldStage condition) {

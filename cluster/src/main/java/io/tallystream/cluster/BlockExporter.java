@@ -68,7 +68,7 @@ final class BlockExporter {
     return recordCount;
   }
 
-  /** Returns the blocks with a rejected record that could be billed if they were planned again. */
+  /** Returns the blocks with a conflict that could be billed if they were planned again. */
   List<BlockInterval> listSupersededBlocks() {
     return supersededBlocks.listBlocks();
   }
@@ -211,11 +211,11 @@ final class BlockExporter {
       if (reason.isEmpty()) {
         records.appendRow(rows, row);
       } else {
-        if (reason.equals(CORRECTED_REASON)
-            || (abandoned.isConflict(rows, row) && !published.containsId(stream, sequence))) {
-          isSuperseded = true;
+        // A corrected record may stay in its block, because its plan quarantines it.
+        if (!reason.equals(CORRECTED_REASON) && !published.containsId(stream, sequence)) {
+          reusesUnpublishedId = true;
+          isSuperseded |= abandoned.isConflict(rows, row);
         }
-        reusesUnpublishedId |= !published.containsId(stream, sequence);
         excluded.appendRow(rows, row);
         excluded.setString(
             rows.getSchema().getFieldCount() - 1, excluded.getRowCount() - 1, reason);

@@ -168,11 +168,7 @@ public final class RecordExporter {
         ForkResolution.newBuilder().addAllSupersededBlocks(blocks.listSupersededBlocks());
     findHold().ifPresent(resolution::setHold);
     if (!correctedIds.isEmpty()) {
-      resolution.setHold(
-          resolution.getHold().toBuilder()
-              .setPlansAllInput(!resolution.hasHold() || resolution.getHold().getPlansAllInput())
-              .setHoldsEventTime(true)
-              .setCorrectedRuns(correctedIds.encodeRuns()));
+      resolution.addCorrectedRuns(correctedIds.encodeRuns());
     }
     return new Summary(
         publishedBatch,
@@ -199,6 +195,7 @@ public final class RecordExporter {
                 found ->
                     found.toBuilder()
                         .addAllStages(abandoned.getStages().listStages())
+                        .setCommandCounts(abandoned.getStages().getInitialCounts())
                         .setAwaitsCloses(
                             abandoned
                                 .findRunsBeforeLastUpgrade()

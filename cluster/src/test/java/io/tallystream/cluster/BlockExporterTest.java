@@ -28,6 +28,7 @@ import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.PartitionRows;
+import io.tallystream.protocol.proto.QuarantinedRecord;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -111,12 +112,38 @@ class BlockExporterTest {
   }
 
   @Test
-  void resolutionKeepsBlockOfCorrectedRejectFromBeingPlanned() throws IOException {
-    Columns reject = rejectBlock(addBlock(1, 0, 10), "record_too_old");
+  void planQuarantinesCorrectedRejectEvenAfterAnotherResolution() throws IOException {
+    Columns reject = rejectBlock(addBlock(1, 0, 10, 11), "record_too_old");
     CorrectionIds.CorrectionId id = CorrectionIds.deriveId(reject, 0, 3);
     abandoned.getIds().addIds(new RecordIdSet.StreamKey(1, id.streamId()), id.sequence(), 1);
-    addBlock(1, 1, 11);
     BlockExporter exporter = assertExport(0, List.of("1,1,1,11,"), List.of("1,1,0,10,corrected"));
+    RecordIdSet correctedIds = new RecordIdSet();
+    correctedIds.addRuns(exporter.listCorrectedRuns());
+
+    for (ForkResolution.Builder resolution :
+        List.of(
+            ForkResolution.newBuilder().addCorrectedRuns(correctedIds.encodeRuns()),
+            ForkResolution.newBuilder())) {
+      metadata.applyEntry(
+          Metadata.encodeEntry(MetadataEntry.newBuilder().setForkResolution(resolution)));
+    }
+    planBlock(0);
+
+    assertThat(exporter.listSupersededBlocks()).isEmpty();
+    assertThat(metadata.getPlan(1).getRanges(0).getQuarantinedRecordsList())
+        .containsExactly(
+            QuarantinedRecord.newBuilder()
+                .setRecordIndex(0)
+                .setReason("corrected_before_fork")
+                .build());
+  }
+
+  @Test
+  void resolutionKeepsBlockOfConflictFromBeingPlanned() throws IOException {
+    rejectBlock(addBlock(1, 0, 10), JobSchemas.CONFLICT_REASON);
+    addBlock(1, 1, 11);
+    BlockExporter exporter =
+        assertExport(0, List.of("1,1,1,11,"), List.of("1,1,0,10,sequence_conflict"));
 
     metadata.applyEntry(
         Metadata.encodeEntry(

@@ -298,16 +298,25 @@ final class MapTask implements OperatorContext {
   }
 
   private void rejectQuarantinedRecords(PlanRange range) {
-    int firstQuarantine = nextQuarantine;
+    int chunkStart = reader.getFirstRecordIndex();
+    int chunkEnd = reader.getEndRecordIndex();
+    boolean hasQuarantine = false;
     for (; nextQuarantine < range.getQuarantinedRecordsCount(); nextQuarantine++) {
       QuarantinedRecord record = range.getQuarantinedRecords(nextQuarantine);
-      if (record.getRecordIndex() >= reader.getEndRecordIndex()) {
+      int end = record.getRecordIndex() + 1 + record.getFollowingRecordCount();
+      for (int origin = Math.max(0, record.getRecordIndex() - chunkStart);
+          origin < Math.min(end, chunkEnd) - chunkStart;
+          origin++) {
+        if (!reader.getPlaceholderRows().get(origin) && !rejections.isRejected(origin)) {
+          rejections.rejectOrigin(origin, record.getReason());
+          hasQuarantine = true;
+        }
+      }
+      if (end > chunkEnd) {
         break;
       }
-      rejections.rejectOrigin(
-          record.getRecordIndex() - reader.getFirstRecordIndex(), record.getReason());
     }
-    if (nextQuarantine > firstQuarantine) {
+    if (hasQuarantine) {
       int[] origins = input.getOrigins();
       input.retainRows(rowIndex -> !rejections.isRejected(origins[rowIndex]));
     }

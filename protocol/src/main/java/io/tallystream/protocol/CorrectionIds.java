@@ -3,6 +3,7 @@ package io.tallystream.protocol;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.KeyHash;
+import io.tallystream.protocol.proto.QuarantinedRecord;
 import java.util.List;
 
 /**
@@ -11,6 +12,9 @@ import java.util.List;
  * it is exported or sent. These functions must never change.
  */
 public final class CorrectionIds {
+  /** The reason of a reject whose record a correction replaced in an abandoned history. */
+  public static final String CORRECTED_REASON = "corrected_before_fork";
+
   private static final int STREAM_FIELD = 1;
   private static final int SEQUENCE_FIELD = 2;
   private static final int STREAM_HASH_BITS = 39;
@@ -32,6 +36,11 @@ public final class CorrectionIds {
 
   public static String getReason(Columns rejects, int row) {
     return rejects.getString(rejects.getSchema().getFieldCount() - 1, row);
+  }
+
+  /** Returns whether {@code record} is quarantined as corrected, and not as a poison record. */
+  public static boolean isCorrected(QuarantinedRecord record) {
+    return record.getReason().equals(CORRECTED_REASON);
   }
 
   /** Returns whether a reject with {@code reason} has the id of another, accepted record. */

@@ -6,6 +6,7 @@ import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.runtime.Checksums;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -72,13 +73,12 @@ public final class JobCommands {
         .toList();
   }
 
-  /** Returns the table of each load that {@code commands} complete. */
-  public static List<String> listCompletedTableNames(List<ControlCommand> commands) {
+  /** Returns the last chunk of each load that {@code commands} complete. */
+  public static List<LookupChunk> listLastChunks(List<ControlCommand> commands) {
     return commands.stream()
         .filter(command -> command.getType().equals(LOOKUP_TABLE))
         .map(JobCommands::parseLookupChunk)
         .filter(LookupChunk::getLast)
-        .map(LookupChunk::getTableName)
         .toList();
   }
 
@@ -110,6 +110,15 @@ public final class JobCommands {
   public static LookupChunk parseLookupChunk(ControlCommand command) {
     return ByteStrings.parseMessage(
         LookupChunk.parser(), ByteStrings.toSlice(command.getPayload()));
+  }
+
+  /** Hashes the code and the parameters of {@code version}. Version 0 has the hash 0. */
+  public static long computeVersionHash(JobVersion version) {
+    if (version.getNumber() == 0) {
+      return 0;
+    }
+    byte[] content = version.toBuilder().clearNumber().build().toByteArray();
+    return ByteBuffer.wrap(Checksums.computeSha256(ByteSlice.wrap(content))).getLong();
   }
 
   /** Returns the {@code jar_hash} of a JAR file's content. */

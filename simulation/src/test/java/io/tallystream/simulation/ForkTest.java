@@ -148,6 +148,67 @@ class ForkTest extends ScenarioTestBase {
     assertNoAcknowledgementWithoutLeader(backup);
   }
 
+  @SeededTest
+  void stopsLeaderlessInputWhenLateWorkerIsAhead(long seed) {
+    shape.setWorkerCount(5);
+    startCluster(seed);
+    List<SimulatedNode> restored =
+        cluster.listNodes().stream().filter(node -> !node.equals(getWorker(2))).toList();
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(restored);
+    run.waitForBatches(30);
+    faults.killNodes(cluster.listNodes(Role.COORDINATOR).subList(2, 3));
+    ActiveFault lateStart = faults.killNodes(List.of(getWorker(2)));
+    restoreDisks(backup, restored);
+    waitForInputWithoutLeader();
+
+    // That worker is current, so it accepts input, which its own directory keeps.
+    separateSitesFrom(List.of(getWorker(2)));
+    lateStart.endFault();
+    simulator.runFor(5_000);
+    int acknowledgedCount = getAcknowledgedCount();
+    simulator.runFor(10_000);
+
+    assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+  }
+
+  @SeededTest
+  void acceptsInputWithoutLeaderAndOneLedgerNode(long seed) {
+    shape.setShardCount(2);
+    startCluster(seed);
+    ActiveFault absence =
+        faults.killNodes(List.of(getLeader(), cluster.listNodes(Role.LEDGER).get(1)));
+    faults.cutPower(cluster.listNodes()).endFault();
+
+    waitForInputWithoutLeader();
+
+    absence.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
+  void acknowledgesNothingOnRestoredWorkersBesideCurrentLog(long seed) {
+    startCluster(seed);
+    List<SimulatedNode> restored =
+        cluster.listNodes().stream().filter(node -> !node.hasRole(Role.COORDINATOR)).toList();
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(restored);
+    run.waitForBatches(30);
+    ActiveFault outage = faults.killNodes(cluster.listNodes());
+    simulator.runFor(1_000);
+    int acknowledgedCount = getAcknowledgedCount();
+    Map<SimulatedNode, SimulatedDisk.Image> original = copyDisks(restored);
+    restoreDisks(backup, List.of());
+    outage.endFault();
+    simulator.runFor(15_000);
+    // The leader has replaced the restored marks, so only the missing data shows the restore now.
+    faults.killNodes(cluster.listNodes()).endFault();
+    simulator.runFor(15_000);
+
+    assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+    assertThat(waitForAlarm("Started workers refuse")).contains("lack blocks or checkpoints");
+    restoreDisks(original, cluster.listNodes());
+    run.finishRun();
+  }
+
   /** Until the two return, the other nodes have the same disks as after an ordinary restart. */
   @SeededTest
   void answersNoReadWithoutTwoWorkersThatWereLostAtTheBackup(long seed) {
@@ -267,6 +328,12 @@ class ForkTest extends ScenarioTestBase {
     assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
     absence.endFault();
     assertStopped("ledger-0 is ahead");
+  }
+
+  private void waitForInputWithoutLeader() {
+    int acknowledgedCount = getAcknowledgedCount();
+    run.waitUntil("input without a leader", () -> getAcknowledgedCount() > acknowledgedCount + 200);
+    assertThat(cluster.findLeader()).isEmpty();
   }
 
   private List<SimulatedNode> listCoordinatorsAndWorkers() {

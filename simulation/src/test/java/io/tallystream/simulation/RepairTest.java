@@ -256,7 +256,6 @@ class RepairTest extends ScenarioTestBase {
     assertThat(getCount("map_retries_total")).isPositive();
   }
 
-  /** One timeout per incomplete batch would exceed the liveness timeout. */
   @SeededTest
   void repairsMetadataFilesOfIdleCoordinators(long seed) {
     startCluster(seed);
@@ -282,6 +281,7 @@ class RepairTest extends ScenarioTestBase {
     run.finishRun();
   }
 
+  /** One timeout per incomplete batch would exceed the liveness timeout. */
   @Test
   void retriesLostSlicesOfLongReplayAfterOneTimeout() {
     shape

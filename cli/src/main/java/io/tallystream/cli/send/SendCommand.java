@@ -14,7 +14,6 @@ import io.tallystream.cluster.ClusterRecovery;
 import io.tallystream.cluster.EarlierInput;
 import io.tallystream.cluster.Json;
 import io.tallystream.cluster.NodeHttpClient;
-import io.tallystream.cluster.Polling;
 import io.tallystream.cluster.RecordExporter;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
@@ -252,8 +251,7 @@ public final class SendCommand implements Callable<Integer> {
     try (ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Sending");
         SpoolSender sender = new SpoolSender(options, spool, timeout, progress)) {
       if (RecordExporter.isRecordsFile(path)) {
-        sendCorrectedIds(
-            sender, acceptedIds, timeout.plusMillis(3 * config.spec().batchIntervalMillis()));
+        sendCorrectedIds(config, sender, acceptedIds);
       }
       AssignedIds ids =
           hash == null
@@ -273,26 +271,29 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * The hold keeps a resend of a corrected record out only until it ends, so this waits for the
-   * plan.
-   */
-  private void sendCorrectedIds(
-      SpoolSender sender, AcceptedIds acceptedIds, Duration planningTimeout)
+  /** Rejects the corrected ids that the cluster lacks, so that they leave no gap. */
+  private void sendCorrectedIds(ClusterConfig config, SpoolSender sender, AcceptedIds acceptedIds)
       throws IOException, InterruptedException {
     List<IdRange> ranges =
         CorrectedIdsFile.readIds(file.resolveSibling(RecordExporter.CORRECTED_IDS_FILE));
-    sender.sendRejectedIds(
-        ranges, "corrected before a fork; " + RecordExporter.REJECTS_FILE + " has the original");
+    IdStore idStore = createIdStore(acceptedIds, sender);
     long idCount = ranges.stream().mapToLong(IdRange::count).sum();
-    if (!keepHold
-        && !Polling.waitUntil(
-            planningTimeout,
-            () -> acceptedIds.countIds(ranges, Duration.ZERO).orElse(0) == idCount)) {
-      throw new ClusterException(
-          "no leader planned the ids of the corrected rejects within %d s; repeat the command (no record was sent)"
-              .formatted(planningTimeout.toSeconds()));
+    if (idStore.countIds(ranges) == idCount) {
+      return;
     }
+    // The reject would conflict with a stored original. Held input is not planned, however long
+    // this waits.
+    boolean isPlanned =
+        EarlierInput.waitUntilPlanned(
+            config, keepHold ? MAX_PLANNING_WAIT : timeout, acceptedIds::readPlanningDelayMillis);
+    if (!isPlanned && !keepHold) {
+      throw new ClusterException(
+          "no leader planned the earlier input within %d s, so it is unknown which corrected ids the cluster has; repeat the command (nothing was sent)"
+              .formatted(timeout.toSeconds()));
+    }
+    sender.sendRejectedIds(
+        idStore.listMissingIds(ranges),
+        "corrected before a fork; " + RecordExporter.REJECTS_FILE + " has the original");
   }
 
   private AssignedIds selectIds(IdAssigner assigner) throws IOException, InterruptedException {
@@ -330,7 +331,7 @@ public final class SendCommand implements Callable<Integer> {
       Optional<String> closeDate = recovery.findAwaitedClose();
       if (closeDate.isPresent()) {
         throw new MalformedDataException(
-            "%s has records that followed the abandoned `period close %s`, and could change that period's totals; first repeat the commands that resolve-fork listed, or give them up with `tally cluster end-hold`"
+            "%s has records that followed the abandoned `period close %s`, and could change that period's totals; first repeat the commands that resolve-fork listed, or give them up with `tally cluster end-hold --keep-windows-open`"
                 .formatted(file, closeDate.get()));
       }
       recovery.endHold(keepsWindowsOpen);

@@ -2,6 +2,7 @@ package io.tallystream.cluster.job;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.cluster.ClusterException;
@@ -12,6 +13,7 @@ import io.tallystream.formats.RowReader;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.LookupTableState;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.util.NavigableMap;
 import java.util.UUID;
@@ -83,6 +85,7 @@ public final class LookupTableUpload {
   private final Columns rows;
   private int chunkCount;
   private long lastChunkNanos;
+  private long contentHash = 1;
 
   /** Throws a configuration error unless the cluster's job joins a table of that name. */
   public LookupTableUpload(JobClient client, String tableName) {
@@ -159,7 +162,12 @@ public final class LookupTableUpload {
     try {
       long rowCount = stageRows(reader);
       checkPresentRows(rowCount, mode, check);
-      long batch = submitChunk(lastChunk.setMerge(mode == Mode.MERGE).build());
+      lastChunk.setMerge(mode == Mode.MERGE);
+      addToContentHash(
+          Boolean.hashCode(lastChunk.getMerge()),
+          Boolean.hashCode(lastChunk.getKeepsUsedDefaults()),
+          lastChunk.getGuardedKeysCount());
+      long batch = submitChunk(lastChunk.setContentHash(contentHash).build());
       return new Result(table.name(), rowCount, batch);
     } catch (IOException | RuntimeException failure) {
       if (chunkCount > 0) {
@@ -186,10 +194,25 @@ public final class LookupTableUpload {
                 .formatted(rowCount + repeatedRow + 1, formatKey(rows, repeatedRow)));
       }
       rowCount += rows.getRowCount();
+      long[] rowHashes = new long[rows.getRowCount()];
+      KeyHash.hashRows(
+          rows,
+          rows.getSchema().getFieldCount(),
+          0,
+          rowHashes.length,
+          KeyHash.PARTITION_SEED,
+          rowHashes);
+      addToContentHash(rowHashes);
       if (last) {
         return rowCount;
       }
       submitChunk(LookupChunk.getDefaultInstance());
+    }
+  }
+
+  private void addToContentHash(long... values) {
+    for (long value : values) {
+      contentHash = HashCommon.murmurHash3(contentHash) + value;
     }
   }
 

@@ -1,9 +1,9 @@
 package io.tallystream.coordinator.metadata;
 
-import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.CommandCounter;
+import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BillingHold;
-import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.ForkEvidence;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.History;
@@ -19,6 +19,7 @@ public final class HistoryChain {
       new ArrayList<>(List.of(HistoryBranch.getDefaultInstance()));
   private ForkResolution resolution = ForkResolution.getDefaultInstance();
   private ForkEvidence evidence = ForkEvidence.getDefaultInstance();
+  private CorrectedIds correctedIds = new CorrectedIds(List.of());
   private boolean diverged;
 
   /** Returns the branches, oldest first. The caller must not modify them. */
@@ -89,8 +90,16 @@ public final class HistoryChain {
     }
   }
 
+  CorrectedIds getCorrectedIds() {
+    return correctedIds;
+  }
+
   void applyResolution(ForkResolution next) {
-    resolution = next.toBuilder().clearSupersededBlocks().build();
+    setResolution(
+        next.toBuilder()
+            .clearSupersededBlocks()
+            .addAllCorrectedRuns(resolution.getCorrectedRunsList())
+            .build());
     evidence = ForkEvidence.getDefaultInstance();
   }
 
@@ -102,22 +111,19 @@ public final class HistoryChain {
 
   void resumeBilling(int historyNumber) {
     if (historyNumber == resolution.getHistoryNumber() && resolution.hasHold()) {
-      replaceHold(
-          BillingHold.newBuilder()
-              .setPlansAllInput(true)
-              .setHoldsEventTime(true)
-              .setCorrectedRuns(resolution.getHold().getCorrectedRuns()));
+      replaceHold(BillingHold.newBuilder().setPlansAllInput(true).setHoldsEventTime(true));
     }
   }
 
-  /** Counts the loads that the accepted {@code commands} complete during a hold. */
-  void countLoads(List<ControlCommand> commands) {
-    if (resolution.getHold().getStagesCount() > 0) {
-      BillingHold.Builder hold = resolution.getHold().toBuilder();
-      for (String name : JobCommands.listCompletedTableNames(commands)) {
-        hold.putLoadCountsByTable(name, hold.getLoadCountsByTableOrDefault(name, 0) + 1);
-      }
-      replaceHold(hold);
+  /** Counts the upgrade and the loads of the batch of {@code header} during a hold. */
+  void countCommands(BatchHeader.Builder header) {
+    BillingHold hold = resolution.getHold();
+    if (hold.getStagesCount() > 0) {
+      replaceHold(
+          hold.toBuilder()
+              .setCommandCounts(
+                  CommandCounter.addBatch(
+                      hold.getCommandCounts(), HistoryMarks.createJobChanges(header.build()))));
     }
   }
 
@@ -137,9 +143,14 @@ public final class HistoryChain {
       branches.clear();
       branches.addAll(snapshot.getBranchesList());
     }
-    resolution = snapshot.getResolution();
+    setResolution(snapshot.getResolution());
     evidence = snapshot.getEvidence();
     diverged = snapshot.getDiverged();
+  }
+
+  private void setResolution(ForkResolution next) {
+    resolution = next;
+    correctedIds = new CorrectedIds(next.getCorrectedRunsList());
   }
 
   private void replaceLastBranch(HistoryBranch.Builder branch) {

@@ -1,8 +1,10 @@
 package io.tallystream.coordinator.metadata;
 
+import io.tallystream.protocol.CommandCounter;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.BillingHold;
 import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.CommandCounts;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.HoldStage;
 import io.tallystream.protocol.proto.JobVersion;
@@ -17,7 +19,7 @@ public record HoldView(Metadata metadata) {
     return metadata.getHistory().getResolution().hasHold()
         && !getHold().getPlansAllInput()
         && (untilNumber == 0
-            || getVersion().getNumber() < untilNumber
+            || getCounts().getEffectiveVersionNumber() < untilNumber
             || !getHold().getStagesList().stream().allMatch(this::isReached));
   }
 
@@ -61,12 +63,20 @@ public record HoldView(Metadata metadata) {
   }
 
   private boolean isReached(HoldStage stage) {
-    return getVersion().getNumber() >= stage.getJobVersionNumber()
+    CommandCounts counts = getCounts();
+    return (counts.getEffectiveVersionNumber() >= stage.getJobVersionNumber()
+            || (stage.getJobVersionHash() != 0
+                && stage.getJobVersionHash() == counts.getVersionHash()))
         && JobCommands.getClosedThrough(getVersion()).compareTo(stage.getClosedThrough()) >= 0
         && stage.getLoadCountsByTableMap().entrySet().stream()
             .allMatch(
                 loads ->
-                    getHold().getLoadCountsByTableOrDefault(loads.getKey(), 0) >= loads.getValue());
+                    counts.getLoadCountsByTableOrDefault(loads.getKey(), 0) >= loads.getValue());
+  }
+
+  /** A replan changes the version without a new batch, which would count it. */
+  private CommandCounts getCounts() {
+    return CommandCounter.addVersion(getHold().getCommandCounts(), getVersion());
   }
 
   private BillingHold getHold() {

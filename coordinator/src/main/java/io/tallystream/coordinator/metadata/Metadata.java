@@ -114,7 +114,8 @@ public final class Metadata {
         || !isNextAllocation(entry.getAllocation())) {
       return Optional.empty();
     }
-    PlanBuilder builder = new PlanBuilder(sequenceIndex, entry.getFormatVersion() == 1);
+    PlanBuilder builder =
+        new PlanBuilder(sequenceIndex, history.getCorrectedIds(), entry.getFormatVersion() == 1);
     preparedPlan = builder;
     return Optional.of(
         () -> indexAllocation(entry.getAllocation(), entry.getFormatVersion(), builder));
@@ -472,8 +473,8 @@ public final class Metadata {
     }
     watermarkMillis.ifPresent(header::setWatermarkMillis);
     allocation.getCommandsList().forEach(command -> planCommand(command, header));
-    history.countLoads(header.getCommandsList());
     jobRegistry.completeHeader(header);
+    history.countCommands(header);
 
     retainPlan(
         ByteSlice.wrap(

@@ -1,7 +1,9 @@
 package io.tallystream.coordinator.metadata;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.AllocatedRange;
@@ -11,6 +13,7 @@ import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.Exclusion;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.protocol.proto.QuarantinedRecord;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +25,7 @@ import java.util.Set;
  */
 final class PlanBuilder implements SequenceIndex.RunVisitor {
   private final SequenceIndex index;
+  private final CorrectedIds correctedIds;
   private final boolean version1;
   private final BatchPlan.Builder plan = BatchPlan.newBuilder();
   private final Manifest.Builder manifest = Manifest.newBuilder();
@@ -39,8 +43,9 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   private long excludedCount;
   private long maxAcceptedEventTime = Long.MIN_VALUE;
 
-  PlanBuilder(SequenceIndex index, boolean version1) {
+  PlanBuilder(SequenceIndex index, CorrectedIds correctedIds, boolean version1) {
     this.index = index;
+    this.correctedIds = correctedIds;
     this.version1 = version1;
   }
 
@@ -126,6 +131,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
 
   @Override
   public void visitAccepted(long firstSequence, long count) {
+    quarantineCorrectedIds(firstSequence, count);
     addPart(acceptedRuns, firstSequence, count);
     acceptedRuns.setMinEventTime(blockRuns.getMinEventTime(runIndex));
     acceptedCount += count;
@@ -153,6 +159,18 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     range.addExclusions(exclusion);
     addPart(excludedRuns, firstSequence, count);
     excludedCount += count;
+  }
+
+  private void quarantineCorrectedIds(long firstSequence, long count) {
+    for (IntervalSet.Interval offsets :
+        correctedIds.listOffsets(
+            blockRuns.getSiteId(runIndex), blockRuns.getStreamId(runIndex), firstSequence, count)) {
+      range.addQuarantinedRecords(
+          QuarantinedRecord.newBuilder()
+              .setRecordIndex(Math.toIntExact(rangeRecordCount + offsets.start()))
+              .setFollowingRecordCount(Math.toIntExact(offsets.end() - offsets.start() - 1))
+              .setReason(CorrectionIds.CORRECTED_REASON));
+    }
   }
 
   private void addPart(RunList target, long firstSequence, long count) {

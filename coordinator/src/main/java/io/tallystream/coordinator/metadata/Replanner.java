@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.metadata;
 
 import io.tallystream.api.data.KeyHash;
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -78,11 +79,17 @@ final class Replanner {
         header.setTimes(replaceTimeOptions(previous.getTimes(), replan.getUpgradeTimes()));
       }
       BatchPlan.Builder builder = replaceHeader(plan, header).clearRanges();
-      plan.getRangesList()
-          .forEach(range -> builder.addRanges(range.toBuilder().clearQuarantinedRecords()));
+      plan.getRangesList().forEach(range -> builder.addRanges(removePoisonRecords(range)));
       replaced.add(builder.build());
     }
     return replaced;
+  }
+
+  private static PlanRange.Builder removePoisonRecords(PlanRange range) {
+    return range.toBuilder()
+        .clearQuarantinedRecords()
+        .addAllQuarantinedRecords(
+            range.getQuarantinedRecordsList().stream().filter(CorrectionIds::isCorrected).toList());
   }
 
   /**

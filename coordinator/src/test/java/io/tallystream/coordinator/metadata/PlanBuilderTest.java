@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PlanBuilderTest {
@@ -22,7 +23,8 @@ class PlanBuilderTest {
     for (long sequence : sequences) {
       runs.addRun(1, 1, sequence, 1, 1_000);
     }
-    PlanBuilder builder = new PlanBuilder(index, /* version1= */ false);
+    PlanBuilder builder =
+        new PlanBuilder(index, new CorrectedIds(List.of()), /* version1= */ false);
     builder.planRanges(
         BatchAllocation.newBuilder()
             .addRanges(AllocatedRange.newBuilder().addBlockRuns(runs.encodeRuns()))

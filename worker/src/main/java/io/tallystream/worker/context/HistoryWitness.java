@@ -52,6 +52,9 @@ public final class HistoryWitness {
   /** Whether no other node is ahead. That allows input, but is no evidence for other nodes. */
   private boolean hasCurrentDirectory;
 
+  /** Whether another node is ahead, so that input waits for {@link #verified}. */
+  private boolean outdated;
+
   private long lastPollMillis;
 
   HistoryWitness(NodeEnvironment environment, int hostWorkerCount, long batchIntervalMillis) {
@@ -110,7 +113,15 @@ public final class HistoryWitness {
 
   /** Returns whether this worker's data directory is known not to be restored. */
   public boolean allowsInput() {
-    return verified || hasCurrentDirectory;
+    return verified || (hasCurrentDirectory && !outdated);
+  }
+
+  boolean isOutdated() {
+    return outdated;
+  }
+
+  void markOutdated() {
+    outdated = true;
   }
 
   void markCurrent() {
@@ -139,6 +150,7 @@ public final class HistoryWitness {
   /** Receives the update of a poll, and returns whether it shows that a fork was resolved. */
   public boolean applyUpdate(HistoryUpdate update) {
     lastPollMillis = environment.getEventLoop().getMonotonicMillis();
+    outdated |= update.getLineageMissing();
     HistoryMark previous = getMark();
     HistoryMark next = update.getMark();
     boolean extendsBranch =

@@ -11,15 +11,14 @@ import java.util.stream.Stream;
 
 /**
  * Lets a worker accept input after a start of all nodes, while no leader polls it. Its data
- * directory counts as current if neither a ledger node nor the workers of all failure domains but
- * one are ahead of it, by more than a power loss explains.
+ * directory counts as current while no node is ahead of it by more than a power loss explains. That
+ * needs a copy of each shard, and the ledger nodes and the workers of all failure domains but one.
  */
 final class LeaderlessVerification {
   private final WorkerContext context;
   private final HistoryWitness history;
   private final Set<String> comparedNodes = new HashSet<>();
   private final Set<Integer> comparedShards = new HashSet<>();
-  private boolean hasNodeAhead;
   private long lastRequestMillis;
 
   LeaderlessVerification(WorkerContext context) {
@@ -29,33 +28,39 @@ final class LeaderlessVerification {
     comparedNodes.add(context.node().name());
   }
 
-  /** Returns the nodes to ask for their stored marks now. */
-  List<String> selectRequestTargets() {
+  /**
+   * Evaluates the previous round, so that every running node has had time to answer, and returns
+   * the nodes to ask for their stored marks now.
+   */
+  List<String> startRoundIfDue() {
     long nowMillis = context.getEventLoop().getMonotonicMillis();
-    if (hasNodeAhead
-        || history.allowsInput()
+    if (history.isOutdated()
         || nowMillis - history.getLastPollMillis() < Timeouts.RESTART_MILLIS
         || nowMillis - lastRequestMillis < Timeouts.REPORT_MILLIS) {
       return List.of();
     }
     lastRequestMillis = nowMillis;
+    if (comparedShards.size() == context.cluster().getShardCount()
+        && countDomains(streamAwaitedLedgerNodes()) <= 1
+        && countDomains(streamAwaitedWorkers()) <= 1) {
+      history.markCurrent();
+    }
     return Stream.concat(streamAwaitedLedgerNodes(), streamAwaitedWorkers())
         .map(NodeSpec::name)
         .toList();
   }
 
   void handleMarks(String sender, StoredMarks marks) {
-    hasNodeAhead |=
-        history.isBehind(marks.getWorkerMark())
-            || marks.getMarksByShardMap().values().stream().anyMatch(history::isBehind);
+    if (history.isBehind(marks.getWorkerMark())
+        || marks.getMarksByShardMap().values().stream().anyMatch(history::isBehind)) {
+      history.markOutdated();
+    }
     comparedNodes.add(sender);
     comparedShards.addAll(marks.getMarksByShardMap().keySet());
-    if (!hasNodeAhead
-        && comparedShards.size() == context.cluster().getShardCount()
-        && streamAwaitedLedgerNodes().findAny().isEmpty()
-        && streamAwaitedWorkers().map(NodeSpec::domain).distinct().count() <= 1) {
-      history.markCurrent();
-    }
+  }
+
+  private static long countDomains(Stream<NodeSpec> nodes) {
+    return nodes.map(NodeSpec::domain).distinct().count();
   }
 
   private Stream<NodeSpec> streamAwaitedLedgerNodes() {

@@ -46,7 +46,7 @@ public final class PeerVerification {
     sendMessage(
         peers.get(Math.floorMod(++nextPeerIndex, peers.size())).name(),
         HistoryVerification.newBuilder().setNonce(nonce).setRequestMark(history.getMark()));
-    for (String name : leaderless.selectRequestTargets()) {
+    for (String name : leaderless.startRoundIfDue()) {
       sendMessage(name, HistoryVerification.newBuilder().setNonce(nonce).setMarksRequest(true));
     }
     context.getEventLoop().schedule(Timeouts.POLL_MILLIS, this::requestUntilVerified);

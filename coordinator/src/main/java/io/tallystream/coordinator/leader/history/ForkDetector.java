@@ -233,13 +233,15 @@ public final class ForkDetector {
   }
 
   public HistoryUpdate.Builder createUpdate(WorkerView worker) {
+    boolean lineageMissing = verifier.isLineageMissing();
     HistoryUpdate.Builder update =
         HistoryUpdate.newBuilder()
             .setMark(history.getMark())
             .setJobChanges(history.getJobChanges())
             .setWorkerFence(context.metadata.getWorkerFence())
             .setForked(isForked())
-            .setVerified(!isHalted() && verifier.isVerified())
+            .setVerified(!isHalted() && verifier.isVerified() && !lineageMissing)
+            .setLineageMissing(lineageMissing)
             .setReleasedBatch(context.metadata.getLatestReleasedCheckpointBatch());
     WorkerReport report = reportsByWorker.get(worker.name);
     if (report != null && !suspectedNodes.contains(worker.name)) {

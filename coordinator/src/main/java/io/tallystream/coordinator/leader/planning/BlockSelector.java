@@ -1,6 +1,5 @@
 package io.tallystream.coordinator.leader.planning;
 
-import com.google.protobuf.ByteString;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
@@ -150,7 +149,6 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     List<Candidates> segments =
         new ArrayList<>(state.blocks.getSegments().stream().map(this::findCandidates).toList());
     removeHeldBlocks(segments);
-    removeCorrectedResends(segments);
     segments.removeIf(candidates -> candidates.blocks.isEmpty());
     return segments;
   }
@@ -192,17 +190,6 @@ record BlockSelector(ClusterState state, Metadata metadata) {
       IntervalSet indexes = exemptBlocks.getBlocks(candidates.segment);
       candidates.blocks.removeIf(
           block -> !indexes.containsInterval(block.index(), block.index() + 1));
-    }
-  }
-
-  private void removeCorrectedResends(List<Candidates> segments) {
-    ByteString correctedRuns = metadata.getHistory().getResolution().getHold().getCorrectedRuns();
-    if (!correctedRuns.isEmpty()) {
-      CorrectedIdFilter filter = new CorrectedIdFilter(RunList.decodeRuns(correctedRuns));
-      for (Candidates candidates : segments) {
-        candidates.blocks.removeIf(
-            block -> filter.hasResend(RunList.decodeRuns(block.encodedRuns())));
-      }
     }
   }
 

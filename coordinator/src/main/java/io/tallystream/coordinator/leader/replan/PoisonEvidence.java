@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.leader.replan;
 
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.proto.BatchPlan;
-import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.PoisonRecords;
 import io.tallystream.protocol.proto.QuarantinedRecord;
 import io.tallystream.protocol.proto.RangeQuarantine;
@@ -53,7 +53,10 @@ final class PoisonEvidence {
             : recordCount * MAX_POISON_PERCENT / 100;
     return Math.toIntExact(
         limit
-            - plan.getRangesList().stream().mapToLong(PlanRange::getQuarantinedRecordsCount).sum());
+            - plan.getRangesList().stream()
+                .flatMap(range -> range.getQuarantinedRecordsList().stream())
+                .filter(record -> !CorrectionIds.isCorrected(record))
+                .count());
   }
 
   /** Returns whether further results are expected. */

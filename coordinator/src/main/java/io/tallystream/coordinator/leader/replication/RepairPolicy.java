@@ -35,7 +35,8 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
     implements Policy {
   public static final AlarmType BLOCKS_MISSING =
       new AlarmType(
-          "blocks_missing", "Start the nodes that held the data, on their original disks.");
+          "blocks_missing",
+          "Start the nodes that held the data, on their original disks. Before you replace a worker's data directory, save its input with `tally cluster export-records`.");
 
   private static final AlarmType INPUT_LOST =
       new AlarmType(
