@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -214,25 +215,58 @@ final class EventTimeSorter implements Closeable {
   }
 
   /**
-   * Returns {@code times}, smoothed so that they never fall. No key exceeds the time of the same
-   * rank, so that rows that are dated ahead do not delay all rows after them.
+   * Returns {@code times}, smoothed so that they never fall. The keys follow the longest ordered
+   * subsequence, so that rows that are dated ahead or behind do not move the others.
    */
   private long[] computeMonotonicKeys(long[] times) {
-    long[] sortedTimes = times.clone();
-    Arrays.sort(sortedTimes);
+    BitSet orderedRows = findLongestOrderedRows(times);
     long[] keys = new long[times.length];
-    long key = Long.MIN_VALUE;
+    int nextOrderedRow = orderedRows.nextSetBit(0);
+    long key = nextOrderedRow < 0 ? nowMillis : times[nextOrderedRow];
     for (int row = 0; row < times.length; row++) {
       long leastMillis = times[row];
       for (int next = row + 1; next < Math.min(times.length, row + LOOKAHEAD_ROW_COUNT); next++) {
         leastMillis = Math.min(leastMillis, times[next]);
       }
-      if (leastMillis <= nowMillis) {
-        key = Math.max(key, Math.min(leastMillis, sortedTimes[row]));
+      if (times[row] <= nowMillis) {
+        key = Math.max(key, Math.min(times[row], nextOrderedRow < 0 ? key : times[nextOrderedRow]));
+      }
+      if (row == nextOrderedRow) {
+        nextOrderedRow = orderedRows.nextSetBit(row + 1);
       }
       keys[row] = leastMillis <= nowMillis ? key : nowMillis;
     }
     return keys;
+  }
+
+  /** Returns the rows of a longest non-decreasing subsequence of the times up to now. */
+  private BitSet findLongestOrderedRows(long[] times) {
+    int[] lastRowsByLength = new int[times.length + 1];
+    int[] previousRows = new int[times.length];
+    lastRowsByLength[0] = -1;
+    int maxLength = 0;
+    for (int row = 0; row < times.length; row++) {
+      if (times[row] > nowMillis) {
+        continue;
+      }
+      int prefixLength = 0;
+      for (int upperBound = maxLength; prefixLength < upperBound; ) {
+        int length = (prefixLength + upperBound + 1) >>> 1;
+        if (times[lastRowsByLength[length]] <= times[row]) {
+          prefixLength = length;
+        } else {
+          upperBound = length - 1;
+        }
+      }
+      previousRows[row] = lastRowsByLength[prefixLength];
+      lastRowsByLength[prefixLength + 1] = row;
+      maxLength = Math.max(maxLength, prefixLength + 1);
+    }
+    BitSet rows = new BitSet(times.length);
+    for (int row = lastRowsByLength[maxLength]; row >= 0; row = previousRows[row]) {
+      rows.set(row);
+    }
+    return rows;
   }
 
   private static int countRuns(long[] keys, long[] boundaries) {
