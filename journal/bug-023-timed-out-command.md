@@ -11,3 +11,5 @@
 **Test.** `LeaderCommandsTest.dropsCommandThatAwaitsABatchPastItsDeadline`.
 
 **Dismissals.** A model-run review found that `ledger dismiss` had no deadline: it timed out while the workers were paused, and closed its reject when they resumed. It is now sent like the other commands, with one id for all attempts. `JobClientTest.sendsItsDeadlineWithADismissal` shows it.
+
+An independent, model-run test showed that a paused first coordinator used up that deadline. `JobClient` now asks first the coordinator that answered last (`JobClientTest.sendsACommandFirstToTheLeaderThatGaveItsDeadline`).

@@ -48,6 +48,11 @@ public final class JobClient {
   private final Duration timeout;
   private final NodeHttpClient httpClient;
 
+  /**
+   * The coordinator that answered last. A paused one before it would use up a command's deadline.
+   */
+  private volatile int leaderIndex;
+
   /** Creates a client that gives up on each step after {@code timeout}. */
   public JobClient(ClusterConfig config, Duration timeout) {
     this.config = config;
@@ -237,9 +242,17 @@ public final class JobClient {
     List<NodeSpec> coordinators = config.spec().getNodes(Role.COORDINATOR);
     if (!Polling.waitUntil(
         timeout,
-        () ->
-            coordinators.stream()
-                .anyMatch(node -> exchangeJson(node, path, body).map(answers::add).isPresent()))) {
+        () -> {
+          int firstIndex = leaderIndex;
+          for (int offset = 0; offset < coordinators.size(); offset++) {
+            int index = (firstIndex + offset) % coordinators.size();
+            if (exchangeJson(coordinators.get(index), path, body).map(answers::add).isPresent()) {
+              leaderIndex = index;
+              return true;
+            }
+          }
+          return false;
+        })) {
       throw new ClusterException(
           body == null
               ? "no leader answered within %d s".formatted(timeout.toSeconds())

@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,6 +41,8 @@ import org.junit.jupiter.api.io.TempDir;
 class JobClientTest {
   private final List<ControlCommand> commands = new CopyOnWriteArrayList<>();
 
+  private final AtomicInteger followerRequestCount = new AtomicInteger();
+  private HttpServer follower;
   private HttpServer server;
   private JobClient client;
 
@@ -48,6 +51,18 @@ class JobClientTest {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::answerRequest);
     server.start();
+    follower = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    follower.createContext(
+        "/",
+        exchange -> {
+          if (commands.isEmpty() && exchange.getRequestMethod().equals("POST")) {
+            followerRequestCount.incrementAndGet();
+          }
+          try (exchange) {
+            exchange.sendResponseHeaders(503, -1);
+          }
+        });
+    follower.start();
     ClusterConfig template = new ClusterTemplate().createConfig(directory.resolve("cluster.conf"));
     List<NodeSpec> nodes =
         template.spec().nodes().stream()
@@ -59,7 +74,9 @@ class JobClientTest {
                         node.domain(),
                         "127.0.0.1",
                         1,
-                        server.getAddress().getPort(),
+                        (node.name().equals("coordinator-0") ? follower : server)
+                            .getAddress()
+                            .getPort(),
                         2))
             .toList();
     ClusterConfig config =
@@ -77,6 +94,14 @@ class JobClientTest {
   @AfterEach
   void stopLeader() {
     server.stop(0);
+    follower.stop(0);
+  }
+
+  @Test
+  void sendsACommandFirstToTheLeaderThatGaveItsDeadline() {
+    client.dismissRejects(RejectFilter.getDefaultInstance());
+
+    assertThat(followerRequestCount).hasValue(0);
   }
 
   @Test
