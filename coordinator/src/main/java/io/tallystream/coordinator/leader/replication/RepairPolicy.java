@@ -103,15 +103,15 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
   }
 
   private void repairOriginals(Round round) {
-    boolean suspended =
-        !state.budget.hasCapacityFor(Work.PROMPT_REPAIR)
-            || round.commands.stream()
-                .anyMatch(command -> command instanceof CopyBlocks copy && !copy.spare());
+    boolean hasUrgentCopies =
+        round.commands.stream()
+            .anyMatch(command -> command instanceof CopyBlocks copy && !copy.spare());
     for (MissingOriginals.Shortfall shortfall :
         new MissingOriginals(state, metadata, this::isExpectedBack).listShortfalls()) {
       round.complete = false;
-      round.drained &= shortfall.sources().stream().noneMatch(WorkerView::isDraining);
-      if (!suspended) {
+      boolean blocksDrain = shortfall.sources().stream().anyMatch(WorkerView::isDraining);
+      round.drained &= !blocksDrain;
+      if (!hasUrgentCopies && (blocksDrain || state.budget.hasCapacityFor(Work.PROMPT_REPAIR))) {
         round.commands.add(
             new CopyRetainedBlocks(
                 shortfall.blocks(), chooseSource(shortfall.sources()), shortfall.target()));

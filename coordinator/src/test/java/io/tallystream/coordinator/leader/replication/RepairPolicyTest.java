@@ -42,6 +42,13 @@ class RepairPolicyTest {
             "retain blocks 0 to 2 from w0 on w3",
             "incomplete"),
         table.createRow(
+            "drain under overload",
+            cluster -> cluster.drainWorker(2).setLoad(100),
+            "copy blocks 2 to 6 from w0 to w3",
+            "copy checkpoint p0 from w0 to w3",
+            "retain blocks 0 to 2 from w0 on w3",
+            "incomplete"),
+        table.createRow(
             "expired copy",
             cluster ->
                 deleteReleasedBlocks(cluster)
