@@ -15,3 +15,5 @@ With that alone, 54,949 of 2 million rows that an independent, model-run test ha
 An independent, model-run check sent 7 million rows, of which 1% were hours old, to workers with heaps of 384 MiB. The hold kept every window open, and all input was refused. Ending it at `state_memory_low` failed: memory was full 1.6 s later, and two workers ran out of heap. The leader now answers each report with the state's memory usage, and `send` ends the hold, with a warning, once the state has taken a quarter of what was free. Rows can then be late again, which remains open (`known-bugs/unordered_file_exceeds_hold.py`). A complete sort would open a sequence gap for each displaced row.
 
 Without the hold, 4,518,560 rows of that file were late, against 38,672 in the release that does not sort. No key exceeded the time of the same rank, so the first rows of each chunk got the times of its delayed rows, and were sent hours early. The keys now follow the longest ordered subsequence, and 50,590 rows were late. See `EventTimeSorterTest.frequentDelayedRowsDoNotReorderTheOthers`.
+
+The same check killed a send and repeated it at once, and 2.2 of 4 million rows were late: the repetition reported a new backlog, which released the first run's watermarks. Its leading chunks, up to the count of duplicate ids, now have an unknown age. A repetition after the first run's report has expired can still have late rows. See `WatermarkHoldTest.reportsAnUnknownAgeWhileAResentChunkIsAheadOfAnUnsentRow`.

@@ -265,7 +265,8 @@ public final class SendCommand implements Callable<Integer> {
               config, new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential()));
       // The wait lets a send that follows at once count these records as duplicates.
       acceptedIds.waitUntilAccepted(
-          sender.sendRecords(pipeline.window().isPresent() ? backlogClient : null),
+          sender.sendRecords(
+              pipeline.window().isPresent() ? backlogClient : null, duplicateCount.orElse(0)),
           MAX_PLANNING_WAIT);
       return duplicateCount.stream().map(count -> count + ids.skippedCount()).findAny();
     }

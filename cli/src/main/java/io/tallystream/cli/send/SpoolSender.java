@@ -34,6 +34,7 @@ final class SpoolSender implements AutoCloseable {
   private final ProgressBar progress;
   private final Deque<PendingRun> pendingRuns = new ArrayDeque<>();
   private long acknowledgedCount;
+  private long duplicateCount;
 
   /** Fails once no record has been acknowledged for {@code timeout}. */
   SpoolSender(ClientOptions options, ChunkSpool spool, Duration timeout, ProgressBar progress) {
@@ -48,9 +49,11 @@ final class SpoolSender implements AutoCloseable {
    * Sends the spool, and returns the runs of its last chunk.
    *
    * @param backlogClient for a job with windows, whose records are also sent in order of event time
+   * @param duplicateCount the number of records that an earlier send may have sent
    */
-  List<Run> sendRecords(@Nullable SourceBacklogClient backlogClient)
+  List<Run> sendRecords(@Nullable SourceBacklogClient backlogClient, long duplicateCount)
       throws IOException, InterruptedException {
+    this.duplicateCount = duplicateCount;
     // The rows of a small file arrive together.
     if (backlogClient == null
         || (spool.getRecordCount() <= SpoolWriter.MAX_RUN_LENGTH && spool.getChunkCount() <= 1)) {
@@ -91,7 +94,7 @@ final class SpoolSender implements AutoCloseable {
         while (sorter.hasNextChunk()) {
           long minUnsentMillis = sorter.findMinRemainingMillis();
           Chunk chunk = sorter.readChunk();
-          hold.startChunk(minUnsentMillis, sorter.summarizeTimes(chunk).getMax());
+          hold.startChunk(minUnsentMillis, sorter.summarizeTimes(chunk).getMax(), isResending());
           lastRuns = sendChunk(chunk, true);
         }
       }
@@ -146,9 +149,13 @@ final class SpoolSender implements AutoCloseable {
     client.close();
   }
 
+  private boolean isResending() {
+    return acknowledgedCount < duplicateCount && duplicateCount < spool.getRecordCount();
+  }
+
   private void holdWholeFile(@Nullable WatermarkHold hold) {
     if (hold != null) {
-      hold.startChunk(Long.MIN_VALUE, Long.MAX_VALUE);
+      hold.startChunk(Long.MIN_VALUE, Long.MAX_VALUE, isResending());
     }
   }
 

@@ -21,6 +21,9 @@ final class WatermarkHold implements AutoCloseable {
   /** Added to each age, because the leader counts it from the report's arrival. */
   static final long MAX_LATENCY_MILLIS = 2_000;
 
+  /** Precedes any watermark that the leader still delays. */
+  static final long UNKNOWN_AGE_MILLIS = TimeUnit.DAYS.toMillis(365);
+
   /**
    * The hold's share of the free state memory. The rest is for the rows sent until windows close.
    */
@@ -52,14 +55,17 @@ final class WatermarkHold implements AutoCloseable {
    * Call it before sending a chunk, once the earlier ones are acknowledged.
    *
    * @param minUnsentMillis the earliest event time of this chunk and all later ones
+   * @param isResent whether an earlier send, at an unknown time, may have sent rows of this chunk
    */
-  void startChunk(long minUnsentMillis, long maxEventTimeMillis) {
+  void startChunk(long minUnsentMillis, long maxEventTimeMillis, boolean isResent) {
     boolean first = chunks.isEmpty();
     while (!chunks.isEmpty() && chunks.getFirst().maxEventTimeMillis() <= minUnsentMillis) {
       chunks.removeFirst();
     }
     mayHaveLateRows |= finished && !chunks.isEmpty();
-    chunks.add(new SentChunk(clockMillis.getAsLong(), maxEventTimeMillis));
+    chunks.add(
+        new SentChunk(
+            clockMillis.getAsLong() - (isResent ? UNKNOWN_AGE_MILLIS : 0), maxEventTimeMillis));
     backlogStartMillis = chunks.getFirst().startMillis();
     if (first) {
       reportBacklog();

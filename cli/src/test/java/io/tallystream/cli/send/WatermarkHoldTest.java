@@ -28,7 +28,7 @@ class WatermarkHoldTest {
   @Test
   void endsWhenTheStateHasTakenAQuarterOfTheFreeMemory() {
     try (WatermarkHold hold = createHold()) {
-      hold.startChunk(0, 50);
+      hold.startChunk(0, 50, false);
       stateMemoryUsage = 0.62;
       hold.reportBacklog();
       assertThat(lastReport.get()).isPresent();
@@ -36,26 +36,43 @@ class WatermarkHoldTest {
       stateMemoryUsage = 0.63;
       hold.reportBacklog();
       assertThat(lastReport.get()).isEmpty();
-      hold.startChunk(50, 70);
+      hold.startChunk(50, 70, false);
       assertThat(hold.mayHaveLateRows()).isFalse();
-      hold.startChunk(60, 90);
+      hold.startChunk(60, 90, false);
       assertThat(hold.mayHaveLateRows()).isTrue();
+    }
+  }
+
+  @Test
+  void reportsAnUnknownAgeWhileAResentChunkIsAheadOfAnUnsentRow() {
+    try (WatermarkHold hold = createHold()) {
+      hold.startChunk(0, 50, true);
+      hold.startChunk(49, 70, false);
+      hold.reportBacklog();
+      hold.reportBacklog();
+      assertThat(lastReport.get())
+          .hasValue(WatermarkHold.UNKNOWN_AGE_MILLIS + WatermarkHold.MAX_LATENCY_MILLIS);
+
+      hold.startChunk(60, 90, false);
+      hold.reportBacklog();
+      hold.reportBacklog();
+      assertThat(lastReport.get()).hasValue(WatermarkHold.MAX_LATENCY_MILLIS);
     }
   }
 
   @Test
   void datesTheBacklogFromTheFirstChunkThatIsAheadOfAnUnsentRow() {
     try (WatermarkHold hold = createHold()) {
-      hold.startChunk(0, 50);
+      hold.startChunk(0, 50, false);
       assertThat(lastReport.get()).hasValue(WatermarkHold.MAX_LATENCY_MILLIS);
 
       clockMillis.set(1_000);
-      hold.startChunk(49, 70);
+      hold.startChunk(49, 70, false);
       hold.reportBacklog();
       assertThat(lastReport.get()).hasValue(1_000 + WatermarkHold.MAX_LATENCY_MILLIS);
 
       clockMillis.set(1_300);
-      hold.startChunk(60, 90);
+      hold.startChunk(60, 90, false);
       hold.reportBacklog();
       hold.reportBacklog();
       assertThat(lastReport.get()).hasValue(300 + WatermarkHold.MAX_LATENCY_MILLIS);
