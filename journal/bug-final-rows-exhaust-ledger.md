@@ -9,3 +9,5 @@ Both now take one range of key hashes at a time, sized for an eighth of the heap
 The seed of a hot copy skips the merge, but still holds the partition's stored rows at once. The PostgreSQL sink still merges whole partitions.
 
 `FinalRowStorageTest.mergesAndScansOneKeyRangeAtATime` shows it, and `ScanMemoryTest.readsEveryKeyRangeOfAPartitionOnce` covers the scan.
+
+An independent, model-run check of this fix found that it made a filtered scan of 3.6 million final rows ten times slower in a heap of 200 MB, because the ranges were sized for all rows. Such a scan now tries all keys at once, and falls back to ranges when its matches exceed the limit, which costs up to one more pass. `FilteredScanTest` shows both cases.

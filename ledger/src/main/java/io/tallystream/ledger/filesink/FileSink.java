@@ -285,14 +285,8 @@ public final class FileSink implements StateSink {
   @Override
   public Optional<TotalsPage> readTotalsPage(
       long batch, int partition, KeyFilter filter, long keyPosition) throws IOException {
-    boolean isLookup = filter.bindsPrefix(spec.schemas().partitionFieldCount());
     return readPartition(
-        batch,
-        partition,
-        version -> {
-          KeyRange range = isLookup ? KeyRange.ALL : reader.selectRange(version, keyPosition);
-          return new TotalsPage(reader.readTotals(version, filter, range), range.getNextPosition());
-        });
+        batch, partition, version -> reader.readTotalsPage(version, filter, keyPosition));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.tallystream.api.sink.PackedRows;
 import io.tallystream.ledger.filesink.LayerStack.Layers;
 import io.tallystream.ledger.store.KeyRange;
 import io.tallystream.ledger.store.RowMerger;
+import io.tallystream.ledger.store.StateSink.TotalsPage;
 import io.tallystream.protocol.changelog.StateContent;
 import io.tallystream.protocol.changelog.StateReplica;
 import io.tallystream.runtime.Metrics;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -64,10 +66,53 @@ final class VersionReader {
     Layers keyed = version.keyed();
     long rowCount = Layer.countRows(keyed.chunks()) + Layer.countRows(keyed.deltas());
     long storedBytes = Layer.sumLengths(keyed.chunks()) + Layer.sumLengths(keyed.deltas());
-    long heapBytes =
-        rowCount * (KEY_OVERHEAD_BYTES + (long) Long.BYTES * schemas.keyFieldCount())
-            + 3 * storedBytes;
-    return KeyRange.createPart(position, 1 + heapBytes / maxMergeBytes);
+    return KeyRange.createPart(
+        position, 1 + estimateHeapBytes(rowCount, storedBytes) / maxMergeBytes);
+  }
+
+  private long estimateHeapBytes(long rowCount, long storedBytes) {
+    return rowCount * (KEY_OVERHEAD_BYTES + (long) Long.BYTES * schemas.keyFieldCount())
+        + 3 * storedBytes;
+  }
+
+  /**
+   * Returns all matches of {@code filter} as one page if they fit in {@code maxMergeBytes}, and
+   * otherwise those of the range from {@code position}.
+   */
+  TotalsPage readTotalsPage(PartitionIndex.Version version, KeyFilter filter, long position)
+      throws IOException {
+    KeyRange range =
+        filter.bindsPrefix(schemas.partitionFieldCount())
+            ? KeyRange.ALL
+            : selectRange(version, position);
+    if (position == 0 && !range.equals(KeyRange.ALL) && !filter.fieldIndexes().isEmpty()) {
+      Optional<List<PackedRows>> matches = readMatchesWithinLimit(version, filter);
+      if (matches.isPresent()) {
+        return new TotalsPage(matches.get(), 0);
+      }
+    }
+    return new TotalsPage(readTotals(version, filter, range), range.getNextPosition());
+  }
+
+  private Optional<List<PackedRows>> readMatchesWithinLimit(
+      PartitionIndex.Version version, KeyFilter filter) throws IOException {
+    RowMerger merger = new RowMerger(schemas, 0);
+    readStateRows(
+        version.state(),
+        filter,
+        rows -> {
+          if (!exceedsHeapBytes(merger, maxMergeBytes)) {
+            merger.addOlderRows(rows, filter);
+          }
+        });
+    addKeyedRows(version.keyed(), filter, merger, maxMergeBytes);
+    return exceedsHeapBytes(merger, maxMergeBytes)
+        ? Optional.empty()
+        : Optional.of(merger.encodeChunks());
+  }
+
+  private boolean exceedsHeapBytes(RowMerger merger, long maxHeapBytes) {
+    return estimateHeapBytes(merger.getRowCount(), merger.getEncodedBytes()) > maxHeapBytes;
   }
 
   /**
@@ -84,7 +129,7 @@ final class VersionReader {
     RowMerger merger =
         new RowMerger(schemas, unfiltered ? estimateKeyCount(version.keyed(), range) : 0, range);
     readStateRows(version.state(), filter, rows -> merger.addOlderRows(rows, filter));
-    addKeyedRows(version.keyed(), filter, merger);
+    addKeyedRows(version.keyed(), filter, merger, Long.MAX_VALUE);
     return merger.encodeChunks();
   }
 
@@ -96,7 +141,7 @@ final class VersionReader {
     }
     RowMerger merger = new RowMerger(schemas, estimateKeyCount(version.keyed(), range), range);
     readStateRows(version.state(), everyKey, rows -> merger.excludeKeys(rows, everyKey));
-    addKeyedRows(version.keyed(), everyKey, merger);
+    addKeyedRows(version.keyed(), everyKey, merger, Long.MAX_VALUE);
     return merger.encodeChunks();
   }
 
@@ -221,14 +266,18 @@ final class VersionReader {
     return replica;
   }
 
-  private void addKeyedRows(Layers layers, KeyFilter filter, RowMerger merger) throws IOException {
+  /** Stops early once {@code merger} exceeds {@code maxHeapBytes}. */
+  private void addKeyedRows(Layers layers, KeyFilter filter, RowMerger merger, long maxHeapBytes)
+      throws IOException {
     boolean lookup = filter.bindsPrefix(schemas.partitionFieldCount());
     boolean singleKey = filter.bindsPrefix(schemas.keyFieldCount());
     long hash =
         lookup ? BloomFilter.hashKeys(filter.values(), schemas.partitionFieldCount())[0] : 0;
     int deltaCount = layers.deltas().size();
     for (int age = 0;
-        age < deltaCount + layers.chunks().size() && (!singleKey || merger.isEmpty());
+        age < deltaCount + layers.chunks().size()
+            && (!singleKey || merger.isEmpty())
+            && !exceedsHeapBytes(merger, maxHeapBytes);
         age++) {
       boolean delta = age < deltaCount;
       Layer layer =

@@ -25,6 +25,8 @@ public final class RowMerger {
   private final Columns pendingRows;
   private final List<PackedRows> chunks = new ArrayList<>();
   private int[] newRows = new int[0];
+  private long encodedRowCount;
+  private long encodedBytes;
 
   public RowMerger(JobSchemas schemas, int expectedRowCount) {
     this(schemas, expectedRowCount, KeyRange.ALL);
@@ -49,6 +51,15 @@ public final class RowMerger {
     merger.addOlderRows(newer, everyKey);
     merger.addOlderRows(older, everyKey);
     return merger.encodeChunks();
+  }
+
+  public long getRowCount() {
+    return encodedRowCount + pendingRows.getRowCount();
+  }
+
+  /** Returns the size of the chunks that are encoded so far. */
+  public long getEncodedBytes() {
+    return encodedBytes;
   }
 
   public boolean isEmpty() {
@@ -92,7 +103,10 @@ public final class RowMerger {
     for (int start = 0; start < rowCount; ) {
       int remaining = rowCount - start;
       int count = remaining < 2 * MIN_CHUNK_ROW_COUNT ? remaining : MIN_CHUNK_ROW_COUNT;
-      chunks.add(PackedRows.encodeRows(pendingRows, start, count));
+      PackedRows chunk = PackedRows.encodeRows(pendingRows, start, count);
+      chunks.add(chunk);
+      encodedRowCount += count;
+      encodedBytes += chunk.bytes().length();
       start += count;
     }
     pendingRows.clear();
