@@ -7,3 +7,5 @@ Its shards moved to the others, and only a missing copy had an alarm.
 A node whose storage keeps failing for 10 s now raises `ledger_storage_failing`. A PostgreSQL outage can raise it beside `ledger_database_unavailable`.
 
 `LedgerFailoverTest.raisesAlarmWhileEveryWriteOfALedgerNodeFails` shows it.
+
+An independent, model-run check of this fix raised the alarm with two single failures, 15 s apart: nothing ended an outage but 30 s without a failure. It now also ends if the storage stayed open for 5 s and published a batch. One batch alone is not enough, or a disk that fails every few writes would have no alarm. `LedgerFailoverTest.raisesNoAlarmAfterTwoIsolatedWriteFailures` shows it.

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class HostedShard {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostedShard.class);
   private static final int MERGE_HEAP_DIVISOR = 8;
+  private static final long MIN_HEALTHY_SESSION_MILLIS = Timeouts.LOSS_MILLIS / 2;
   private static final AlarmType STORAGE_FAILING =
       new AlarmType(
           "ledger_storage_failing",
@@ -60,6 +61,7 @@ final class HostedShard {
   private boolean active;
 
   private long highestEpoch;
+  private long openMillis;
 
   HostedShard(NodeContext node, SinkSpec spec, LongConsumer onPublished) {
     this.node = node;
@@ -159,6 +161,7 @@ final class HostedShard {
                   "Opened shard {} of the ledger at batch {}",
                   spec.shardIndex(),
                   storage.initialView().status().getPublishedBatch());
+              openMillis = environment.getEventLoop().getMonotonicMillis();
               session =
                   new ShardSession(
                       getContext(),
@@ -183,7 +186,19 @@ final class HostedShard {
     return sinkSpec -> FileSink.openSink(sinkSpec, store, options);
   }
 
+  /** A storage that fails again soon after each opening is failing, even if it publishes. */
+  private boolean wasSessionHealthy(ShardStorage storage) {
+    ShardSession current = session;
+    return current != null
+        && current.getPublishedBatch() > storage.initialView().status().getPublishedBatch()
+        && environment.getEventLoop().getMonotonicMillis() - openMillis
+            >= MIN_HEALTHY_SESSION_MILLIS;
+  }
+
   private void closeStorage(ShardStorage storage, Optional<IOException> failure) {
+    if (wasSessionHealthy(storage)) {
+      outages.endOutage();
+    }
     session = null;
     boolean dropped = !hosted && !sharesSink;
     getContext()

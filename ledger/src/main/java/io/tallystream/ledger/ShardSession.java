@@ -224,7 +224,7 @@ final class ShardSession {
         });
   }
 
-  private long getPublishedBatch() {
+  long getPublishedBatch() {
     return writes.getView().status().getPublishedBatch();
   }
 

@@ -300,6 +300,23 @@ class LedgerFailoverTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void raisesNoAlarmAfterTwoIsolatedWriteFailures(long seed) {
+    startProtectedCluster(seed, 3);
+    for (int index = 0; index < 2; index++) {
+      long failureCount = getCount("ledger_storage_failures_total");
+      ActiveFault failure = faults.failDisks(List.of(getLedgerNode(0)), 1, 1);
+      run.waitUntil(
+          "a storage failure", () -> getCount("ledger_storage_failures_total") > failureCount);
+      failure.endFault();
+      simulator.runFor(15_000);
+    }
+
+    assertThat(cluster.findLeader().orElseThrow().status().alarms())
+        .noneMatch(alarm -> alarm.contains("keeps failing"));
+    run.finishRun();
+  }
+
+  @SeededTest
   void answersReadsOnOneSideOfABrokenLinkBetweenLedgerNodes(long seed) {
     startProtectedCluster(seed, 2);
     ActiveFault partition =
