@@ -6,6 +6,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.CommitRequest;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
 import java.util.List;
@@ -62,6 +63,10 @@ class AlteredOutputTest extends ScenarioTestBase {
   }
 
   private void alterNextCommit(UnaryOperator<PartitionOutput> alteration) {
+    alterNextCommit(cluster, alteration);
+  }
+
+  static void alterNextCommit(SimulatedCluster cluster, UnaryOperator<PartitionOutput> alteration) {
     MessageFaults messageFaults = cluster.getMessageFaults();
     messageFaults.addInterceptor(
         message -> {

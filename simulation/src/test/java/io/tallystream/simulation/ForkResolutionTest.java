@@ -53,6 +53,35 @@ class ForkResolutionTest {
   }
 
   @SeededTest
+  void endsConflictAlarmOfAbandonedBatch(long seed) {
+    startCluster(seed, 3_600_000);
+    resolveForkOfCoordinators(
+        () -> {
+          produceRecords();
+          causeConflict();
+        });
+    produceRecords();
+    produceRecords();
+
+    assertThat(hasConflictAlarm()).isFalse();
+  }
+
+  @SeededTest
+  void keepsConflictAlarmOfBatchBeforeTheFork(long seed) {
+    startCluster(seed, 3_600_000);
+    causeConflict();
+    var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
+    produceRecords();
+    restoreDisks(backup);
+    waitForFork().runOnCoordinator(role -> role.resolveFork(0));
+    simulator.runFor(15_000);
+    faults.killNodes(cluster.listNodes()).endFault();
+    produceRecords();
+
+    assertThat(hasConflictAlarm()).isTrue();
+  }
+
+  @SeededTest
   void requiresResolutionAlthoughTheLedgerIsRestoredFromTheSameBackup(long seed) {
     startCluster(seed, 1_000);
     int backupCount = produceRecords();
@@ -226,6 +255,18 @@ class ForkResolutionTest {
     simulator.runFor(5_000);
 
     removeLastWorker();
+  }
+
+  private void causeConflict() {
+    AlteredOutputTest.alterNextCommit(
+        cluster, output -> output.toBuilder().setPreviousHash(1).build());
+    produceRecords();
+    assertThat(hasConflictAlarm()).isTrue();
+  }
+
+  private boolean hasConflictAlarm() {
+    return cluster.findLeader().orElseThrow().status().alarms().stream()
+        .anyMatch(alarm -> alarm.contains("Two attempts produced different output"));
   }
 
   private void removeLastWorker() {

@@ -1,6 +1,7 @@
 package io.tallystream.ledger.contract;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.PublishedConflicts;
 import io.tallystream.protocol.proto.PublishedConflict;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.log.AtomicFiles;
@@ -38,7 +39,7 @@ public final class ConflictFile {
   }
 
   void storeIfLater(PublishedConflict candidate) {
-    if (candidate.getBatch() <= conflict.getBatch()) {
+    if (PublishedConflicts.selectLater(conflict, candidate).equals(conflict)) {
       return;
     }
     conflict = candidate;

@@ -23,6 +23,7 @@ import io.tallystream.ledger.audit.DamagedItemException;
 import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.ManifestCheck;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
@@ -35,6 +36,7 @@ import io.tallystream.protocol.proto.CommittedPlan;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Discard;
 import io.tallystream.protocol.proto.Fence;
+import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
@@ -48,6 +50,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,6 +78,7 @@ public final class ContractEnforcer {
   private WriteToken token = new WriteToken(0, 0);
   private long publishedBatch;
   private long publishedPlanHash;
+  private @Nullable HistoryMark publishedMark;
   private boolean reseeding;
   private boolean confirmed;
   private boolean renewalDue;
@@ -241,14 +245,19 @@ public final class ContractEnforcer {
     chains.forEach(chain -> chain.publishCommits(batch));
     publishedBatch = batch;
     publishedPlanHash = header.getPlanHash();
+    publishedMark = HistoryMarks.createMark(header);
     metrics.publishedBatch().set(batch);
     storePublishedConflict();
   }
 
   private void storePublishedConflict() {
     if (!conflict.isEmpty() && differingBatch <= publishedBatch) {
-      conflictFile.storeIfLater(
-          PublishedConflict.newBuilder().setBatch(differingBatch).setDescription(conflict).build());
+      PublishedConflict.Builder published =
+          PublishedConflict.newBuilder().setBatch(differingBatch).setDescription(conflict);
+      if (publishedMark != null) {
+        published.setPublishedMark(publishedMark);
+      }
+      conflictFile.storeIfLater(published.build());
     }
   }
 
@@ -265,6 +274,7 @@ public final class ContractEnforcer {
     flushCommits();
     sink.discardCommits(token, reseed);
     conflict = "";
+    differingBatch = 0;
     seeds.clear();
     metrics.discards().increment();
     loadState();
@@ -370,6 +380,7 @@ public final class ContractEnforcer {
     token = state.token();
     publishedBatch = state.publishedBatch();
     publishedPlanHash = state.publishedPlanHash();
+    publishedMark = null;
     reseeding = state.reseeding();
     chains = spec.listPartitions().stream().map(partition -> new PartitionChain()).toList();
     state

@@ -3,13 +3,13 @@ package io.tallystream.coordinator.leader.shards;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.JobAlarms;
 import io.tallystream.coordinator.leader.state.ShardView;
+import io.tallystream.coordinator.metadata.HistoryView;
+import io.tallystream.protocol.PublishedConflicts;
 import io.tallystream.protocol.proto.PublishedConflict;
 import io.tallystream.protocol.proto.ShardStatus;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BinaryOperator;
 
 /** Renews the shards' alarms, so that an outage, restart or failover of a holder ends none. */
 final class ShardAlarms {
@@ -23,18 +23,20 @@ final class ShardAlarms {
   void recordStatus(ShardStatus status) {
     if (status.hasPublishedConflict()) {
       conflictsByShard.merge(
-          status.getShardIndex(),
-          status.getPublishedConflict(),
-          BinaryOperator.maxBy(Comparator.comparingLong(PublishedConflict::getBatch)));
+          status.getShardIndex(), status.getPublishedConflict(), PublishedConflicts::selectLater);
     }
   }
 
-  /** Returns the shard's conflict in a published batch of the current job version. */
+  /** Returns the shard's conflict in a published batch of the current history and job version. */
   Optional<PublishedConflict> findConflict(int shardIndex) {
     return Optional.ofNullable(conflictsByShard.get(shardIndex))
         .filter(
             conflict -> conflict.getBatch() >= context.metadata.getJobRegistry().getFirstBatch())
-        .filter(conflict -> conflict.getBatch() <= context.metadata.getIntentBatch());
+        .filter(conflict -> conflict.getBatch() <= context.metadata.getIntentBatch())
+        .filter(
+            conflict ->
+                new HistoryView(context.metadata)
+                    .containsPublishedBatch(conflict.getPublishedMark()));
   }
 
   void renewAlarms(ShardView holder) {

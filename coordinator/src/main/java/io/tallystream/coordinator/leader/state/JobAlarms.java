@@ -7,14 +7,14 @@ import java.util.List;
 /** The alarms that the job's code may cause, and that a replan may therefore end. */
 public final class JobAlarms {
   private static final String JOB_NEXT_STEP =
-      "If the batch stays unpublished, correct the job and run `tally job upgrade`, which reruns it.";
+      "If the batch stays unpublished, correct the job and run `tally job upgrade --job-jar FILE`, which reruns it.";
 
   public static final AlarmType JOB_ERROR = new AlarmType("job_error", JOB_NEXT_STEP);
 
   public static final AlarmType JOB_FAILS_WIDELY =
       new AlarmType(
           "job_fails_widely",
-          "Correct the job and run `tally job upgrade`, which reruns the batch.");
+          "Correct the job and run `tally job upgrade --job-jar FILE`, which reruns the batch.");
 
   public static final AlarmType SCREENING_UNAVAILABLE =
       new AlarmType(
@@ -24,7 +24,7 @@ public final class JobAlarms {
   public static final AlarmType CHECKSUM_CONFLICT =
       new AlarmType(
           "checksum_conflict",
-          "Correct the job or remove the faulty worker, and run `tally job upgrade`, which reruns unpublished batches and ends this alarm.");
+          "Correct the job or remove the faulty worker. Then run `tally job upgrade --job-jar FILE`, or `tally job upgrade --job NAME` for unchanged code, which reruns unpublished batches and ends this alarm.");
 
   public static final AlarmType CONTROL_TOTALS = new AlarmType("control_totals", JOB_NEXT_STEP);
 
