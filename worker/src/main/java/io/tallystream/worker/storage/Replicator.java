@@ -81,6 +81,7 @@ final class Replicator implements BlockLog {
   private final Metric resendCount;
   private final Metric timeoutCount;
   private List<String> fencedWorkers = List.of();
+  private boolean fencedByPeer;
   private long nextIndex;
   private long pendingBytes;
   private long currentTick;
@@ -127,6 +128,11 @@ final class Replicator implements BlockLog {
   }
 
   @Override
+  public boolean hasWorkerFence() {
+    return fencedByPeer || !fencedWorkers.isEmpty();
+  }
+
+  @Override
   public int getRingIndex() {
     return selector.getRingIndex();
   }
@@ -156,6 +162,7 @@ final class Replicator implements BlockLog {
 
   void handleStatus(String sender, ReplicaStatus status) {
     if (status.hasSyncedBlocks()) {
+      fencedByPeer = status.getFencedWorkersList().contains(context.node().name());
       BlockInterval synced = status.getSyncedBlocks();
       PendingBlock block = pendingBlocks.get(synced.getStart());
       if (block != null && SegmentId.fromProto(synced.getSegment()).equals(segment)) {
