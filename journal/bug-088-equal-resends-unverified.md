@@ -20,3 +20,5 @@ Two suspicions of the same test of the core were fixed with it. A dip of the fre
 Repair copied one span per segment and round, and now queues them all; before that, a removal in `ReusedIdsTest` timed out.
 
 The simulator no longer adds up losses that were repaired in between, and the promise check no longer excuses emptied or old disks.
+
+Simulator seeds 9000051 and 9001050 at fcc914c1 then showed a drain that never ended. The target asked again for a block that it had just expired, and a short response held only that block. Requests now start after the expired blocks (`BlockStorageTest.keepsTheNewerBlocksWhenCopyingAtTheRetentionLimit`).

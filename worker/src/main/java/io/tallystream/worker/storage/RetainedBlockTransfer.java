@@ -59,11 +59,13 @@ final class RetainedBlockTransfer implements Transfer {
       return null;
     }
     Interval last = missing.get(missing.size() - 1);
-    if (last.end() <= retained.getExpiredEnd(getExclusionKey())) {
+    // A short response to a request for expired blocks might hold only those, again and again.
+    long firstIndex = Math.max(last.start(), retained.getExpiredEnd(getExclusionKey()));
+    if (last.end() <= firstIndex) {
       return null;
     }
     ageReferenceMillis = context.getMonotonicMillis() - 1;
-    long start = Math.max(last.start(), last.end() - BlockTransfer.MAX_PAGE_BLOCK_COUNT);
+    long start = Math.max(firstIndex, last.end() - BlockTransfer.MAX_PAGE_BLOCK_COUNT);
     return FetchRequest.newBuilder()
         .setBlocks(new Interval(start, last.end()).toBlockInterval(getExclusionKey()));
   }

@@ -329,8 +329,15 @@ class BlockStorageTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
-  void keepsTheNewerBlocksWhenCopyingAtTheRetentionLimit(boolean copyIsNewer, boolean restarts) {
+  @CsvSource({
+    "true, false, false",
+    "false, false, false",
+    "true, true, false",
+    "false, true, false",
+    "false, false, true"
+  })
+  void keepsTheNewerBlocksWhenCopyingAtTheRetentionLimit(
+      boolean copyIsNewer, boolean restarts, boolean hasShortPages) {
     TestWorkers cluster =
         new TestWorkers(
             1,
@@ -339,7 +346,9 @@ class BlockStorageTest {
                 StorageSettings.RETAINED_BLOCK_BYTES,
                 100_000,
                 StorageSettings.MAX_LOG_BYTES,
-                500_000));
+                500_000,
+                StorageSettings.COPY_PAGE_BYTES,
+                hasShortPages ? 1 : (int) StorageSettings.COPY_PAGE_BYTES.defaultValue()));
     TestWorker source = cluster.getWorker(2);
     TestWorker target = cluster.getWorker(3);
     // Of these two workers, only source stores the blocks of worker 0, and only target its own.
