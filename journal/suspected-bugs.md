@@ -17,11 +17,11 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | docs 23 | A 0.1 JAR joins an absent key as 0, and keys that 0.1 expired restart | open | Both seen on a cluster upgraded from 0.1 (rate 0; count 1, not 2). Both are that release's behaviour and documented. No fix tried |
 | docs 24, journal 5 | An unclean election is missed at a transaction marker | refuted | Three brokers; committed and aborted last transaction, stopped and running source: reread from 0, totals exact (3 runs). |
 | docs 24, journal 5 | A topic recreated behind a broker with stale metadata bills twice | not reproduced | One of two brokers cut from the controller; 10 sources, running or started during the cut: exact, each with the alarm. By reading it needs the admin client on the stale broker and the consumer on the other, which was not forced. |
-| docs 24, journal 5 | A recreated topic raises no alarm without the state directory | open | Ran it: the new topic is billed whole and once, with no alarm for the 5 deleted, unread messages. Kafka deletes the offsets with the topic; a fix needs topic ids stored in the cluster. Not attempted. |
+| docs 24, journal 5 | A recreated topic raises no alarm without the state directory | open | Ran it: the new topic is billed whole and once, with no alarm for the 5 deleted, unread messages. Kafka deletes the offsets with the topic; a fix needs topic ids stored in the cluster. Not attempted. [entry](bug-kafka-recreated-topic-without-state.md); README; KafkaOffsetsIT.reportsARecreatedTopicWithoutTheStateDirectory. |
 | docs 25 | `--missing-ids=offset` bills a producer's retry twice; `--allow-compaction` loses keyed messages | open, by design | By reading. Both are refused by default, and the options say what is lost. A retry without an id equals a second event; Kafka compacts before the source reads. |
 | docs 26 | Sending past a failed future moves the cursor | fixed | Cursor 3 after send 2 failed. Same journal file. |
 | docs 26 | A spool directory deleted whole looks new | open, no fix possible | Ran it: empty cursor, no loss reported. All of the client's state is in it, so it equals a first start. README "Limits". |
-| docs 27 | Repeating sendRecords after a timeout or close bills twice | fixed | Billed 2 for 1, in Java and Python. [entry](bug-repeated-send-and-passed-cursor.md). Records put into a new batch object cannot be told from new usage. |
+| docs 27 | Repeating sendRecords after a timeout or close bills twice | open, no fix possible | Billed 2 for 1, in Java and Python. [entry](bug-repeated-send-and-passed-cursor.md). A repetition cannot be told from equal new usage: keeping the ids dropped 9 of 10 new records, and was reverted. known-bugs/repeated_call_bills_twice.py |
 | docs 28 | `ledger follow --cursor` through a filter skips rows | fixed for shell pipelines | The copy had 2 of 5 batches; now refused. [entry](bug-follow-cursor-behind-filter.md). A direct reader that buffers or forwards (ssh) cannot be seen: a pipe has no acknowledgement. |
 | docs 29 | A partly counted record cannot be corrected exactly | refuted as a silent wrong total | 20,000 split records on processes: totals and audit exact. The correction stays manual; --bill-anyway not run |
 | docs 31 | `period close` does not wait for acknowledged records | fixed | [entry](bug-close-overtakes-acknowledged-records.md). Records that are still in Kafka are unacknowledged, and count once as adjustments. |
@@ -83,7 +83,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | billing lead | `audit record` exceeds its read timeout | fixed | [entry](bug-audit-record-times-out.md). 150 million rejects on a slowed JVM: timeout before, the right answer after 121 s now |
 | bug 22 | A subscriber is billed while its cycle day is changed, deleted or added | open (partly fixed) | [bug 22](bug-022-cycle-day-periods.md); known-bugs/adjustment_during_cycle_day_load.py |
 | bug 34 | State expires while one site is refused beyond watermark_max_lag | open | known-bugs/limited_site_shifts_expiry.py: the site's count is 1 instead of 61 |
-| bug 52 | A relocated copy's blocks are billed by the original | refuted | relocated_copy_contacts_original.py: 0 connections, exact totals |
+| bug 52 | A relocated copy's blocks are billed by the original | refuted | 0 connections, exact totals |
 | bug 54 | A revocation is lost if all data is restored and hosts/ is not installed again | open | by reading: no node then has it; both scripts of 54 pass |
 | bug 81 | Restart or stop acts on the wrong cluster, or hangs | refuted | its three scripts pass; the journal leaves nothing open; systemd not tried |
 | bug 91, remainder | A returning copy whose later rejects differ may hold a carried reject twice | not tried |  |
@@ -93,6 +93,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | bug-035 | A record misdated to the present advances its stream | open | By reading: the same input as a stream that has caught up |
 | bug-036 | The same wrong clock on every node at the first start | open | By reading: no node has another source of time; its rejects can be sent again |
 | engine lead | Tombstones fill the heap | fixed | The cause was the buffers of replaced versions. [entry](bug-replaced-versions-keep-buffers.md) |
+| check-ledger2 lead | The conflict alarm of an abandoned batch returns after resolve-fork | fixed | [entry](bug-conflict-alarm-of-abandoned-batch.md) (simulator) |
 | clients elsewhere | A sorted grown file, a respaced file, a short row with trailing delimiters | refuted | Ran each: refused, 0 new, refused. |
 | clients leads | An idle Python client never finds replaced workers | fixed | [entry](bug-python-client-idle-and-interrupted.md) |
 | clients lead | Deleted or expired Kafka offsets bill a mirror twice | fixed | 210 for 110 after deleting the group; now 110. [bug 20](bug-020-kafka-stale-history.md) |
@@ -121,10 +122,10 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | operator | One coordinator on a later backup reverts the history | refuted | --later-backup, with resolve-fork added on its alarm: 31,300 of 31,300 billed |
 | operator | Dismissed rejects are billed after a resolution | not tried | by reading: dismissals are abandoned, as documented |
 | other leads | Spool with a copied TLS cluster; unresolvable bootstrap name; refused frames on a full disk; one unreachable broker stalls other partitions | not tried | Nor was a wrapped `StackOverflowError`. |
-| README, bug 37 | A former ledger node serves old totals | refuted | no stale read in reports/replaced_ledger_returns.py, nor when it returns to two restarted, leaderless coordinators (one run each); coordinators on old disks and a rebooted former machine not tried |
+| README, bug 37 | A former ledger node serves old totals | refuted | No stale read when it returns to its replacement, nor when it returns to two restarted, leaderless coordinators (one run each); coordinators on old disks and a rebooted former machine not tried |
 | README, bug 44 | A restore of all but one stopped domain serves old totals | open | reproduced: known-bugs/restore_beside_stopped_domain.py; proof in [bug 44](bug-044-reads-after-restore.md) |
 | README, bug-011, bug-012 | `send --assign-ids` misses edited files | partly fixed | Concatenation is refused ([bug 11](bug-011-assigned-ids-moved-rows.md)). An insertion into a file of an earlier release is open: known-bugs/assigned_ids_of_earlier_release.py; nothing was stored about its rows. [bug 12](bug-012-billed-twice-around-upgrade.md)'s other remainders: not tried. |
-| README, bug-013 | A large unordered file gets late rows | fixed | 1,717,628 of 3 million late; now 0. [bug 13](bug-013-send-makes-rows-late.md) |
+| README, bug-013 | A large unordered file gets late rows | partly fixed | 1,717,628 of 3 million late; now 0 of 1 million and of 4 million. Open once its windows take a quarter of the free state memory: known-bugs/unordered_file_exceeds_hold.py. [bug 13](bug-013-send-makes-rows-late.md) |
 | README, bug-028 | A narrower finalizeWhen reopens a key | partly fixed, open | Moved thresholds fixed; a single reopened key: known-bugs/reopened_key_restarts.py. Keys that left before 0.3.0 left no trace on the workers (by reading) |
 | README, bug-030 | The scan cannot find all shared state | open | The same script: five charges for equal input, no alarm. Determinism is undecidable. [bug 30](bug-030-scan-misses-shared-state.md) |
 | README, bug-034 | State expires while only one site is refused | fixed, within bounds | Count 1 instead of 121 on processes; now 121. Open beyond watermark_max_lag or during a memory alarm. [bug 34](bug-034-refused-input-expires-state.md) |
