@@ -14,3 +14,5 @@ The same check found that this stopped an agent that halves an oversized send an
 the failure to the sending thread. An agent that catches it and skips the records still moves the cursor past them. One that learns of it in another way must call `findCursor`.
 
 See `TallyClientTest.assignsNewIdsToAnUnchangedBatchAfterATimeout`, `SpoolAccidentTest.cursorDoesNotPassAFailedSend` and the test after it.
+
+An independent, model-run test showed that receiving the first failure also let the cursor pass the sends that were refused after it. `CursorFailures` now waits for every failure (`SpoolAccidentTest.cursorDoesNotPassASendThatFailedAfterTheReceivedFailure`).

@@ -62,10 +62,7 @@ public final class Spool implements Closeable {
   private SpoolStore.Summary summary;
   private String lastRefusalReason = "";
 
-  /** The failure of a send with a cursor, whose records a later cursor would pass. */
-  private @Nullable SendException cursorFailure;
-
-  private boolean cursorFailureReceived;
+  private final CursorFailures cursorFailures = new CursorFailures();
   private long lastCursorVersion;
   private long inFlightBytes;
   private long writeCount;
@@ -127,6 +124,7 @@ public final class Spool implements Closeable {
    *     are still pending
    */
   public Optional<String> findCursor() {
+    SendException cursorFailure = cursorFailures.getFirstFailure();
     if (cursorFailure != null && !writeListeners.isEmpty()) {
       // The caller would send the records of those sends again.
       throw new SendException(
@@ -134,7 +132,7 @@ public final class Spool implements Closeable {
               .formatted(writeListeners.size()),
           cursorFailure);
     }
-    cursorFailure = null;
+    cursorFailures.clearFailures();
     Optional<String> value = summary.cursor().findValue();
     if (value.isEmpty() && summary.losses().contains(SpoolStore.STATE_LOSS_MESSAGE)) {
       throw new SendException(
@@ -178,17 +176,12 @@ public final class Spool implements Closeable {
 
   /** Fails the sends that have a cursor, until {@link #findCursor} or {@link #unblockCursor}. */
   void blockCursor(SendException failure) {
-    if (cursorFailure == null || cursorFailureReceived) {
-      cursorFailure = failure;
-      cursorFailureReceived = false;
-    }
+    cursorFailures.addFailure(failure);
   }
 
-  /** Ends the block that {@code failure} caused, once the application has received it. */
+  /** Ends the block once the application has received {@code failure} and every other one. */
   void unblockCursor(SendException failure) {
-    if (failure.equals(cursorFailure)) {
-      cursorFailureReceived = true;
-    }
+    cursorFailures.markReceived(failure);
   }
 
   void setRefusalListener(Consumer<RefusedFrame> listener) {
@@ -250,7 +243,7 @@ public final class Spool implements Closeable {
       return false;
     }
     if (cursor.findValue().isPresent()) {
-      cursorFailure = null;
+      cursorFailures.clearFailures();
     }
     newWrites.add(write);
     writeListeners.add(listener);
@@ -260,8 +253,9 @@ public final class Spool implements Closeable {
   }
 
   private @Nullable String findProblem(Write write) {
+    SendException cursorFailure = cursorFailures.getFirstFailure();
     if (cursorFailure != null
-        && !cursorFailureReceived
+        && cursorFailures.hasUnreceivedFailure()
         && write.entry().cursor().findValue().isPresent()) {
       return "the cursor would pass a send that failed; continue from findCursor() (failure: %s)"
           .formatted(cursorFailure.getMessage());

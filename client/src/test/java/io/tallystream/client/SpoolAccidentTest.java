@@ -210,6 +210,18 @@ class SpoolAccidentTest {
   }
 
   @Test
+  void cursorDoesNotPassASendThatFailedAfterTheReceivedFailure() throws Exception {
+    try (TallyClient client = openClient()) {
+      CompletableFuture<?> oversized = client.sendRecords(7, createBatch(), "1".repeat(65_536));
+      var unused = client.sendRecords(7, createBatch(), "2");
+      assertThatThrownBy(oversized::join).hasMessageContaining("maxBytes");
+
+      assertThatThrownBy(client.sendRecords(7, createBatch(), "3")::join)
+          .hasMessageContaining("continue from findCursor()");
+    }
+  }
+
+  @Test
   void refusesTheCursorAfterAFailureWhileEarlierSendsWaitForSpace() throws Exception {
     try (TallyClient client = openClient()) {
       client.sendRecords(7, createBatch(), "1".repeat(40_000)).join();
