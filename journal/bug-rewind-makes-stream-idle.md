@@ -13,3 +13,5 @@ An independent, model-run test of the first version showed that a future-dated r
 **Cost.** A sender that repeats old records over several batches holds the watermark, up to `watermark_max_lag`.
 
 **Test.** `StreamTimesTest.resendsKeepAStreamActiveWithoutAdvancingIt`, `futureDatedResendAddsNoStream` and `PlanBuilderTest`.
+
+A second such test showed that a gap in the sequences counted as the stream's end. Only the highest id does now (`PlanBuilderTest.rewindContinuesBeyondAGap`).

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * Derives one plan from an allocation. The first step adds its runs to the sequence index and
@@ -64,11 +65,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   RunList listRewindRuns() {
     Set<List<Long>> finishedStreams = new HashSet<>();
     for (int run = 0; run < excludedRuns.getRunCount(); run++) {
-      long nextSequence = excludedRuns.getFirstSequence(run) + excludedRuns.getCount(run);
-      if (nextSequence < 0
-          || index.countIds(
-                  excludedRuns.getSiteId(run), excludedRuns.getStreamId(run), nextSequence, 1)
-              == 0) {
+      if (!hasLaterId(run)) {
         finishedStreams.add(List.of(excludedRuns.getSiteId(run), excludedRuns.getStreamId(run)));
       }
     }
@@ -85,6 +82,21 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
       }
     }
     return runs;
+  }
+
+  /** Looks in growing ranges, because a lookup visits every interval in its range. */
+  private boolean hasLaterId(int run) {
+    long nextSequence = excludedRuns.getFirstSequence(run) + excludedRuns.getCount(run);
+    return nextSequence >= 0
+        && LongStream.of(16, 1 << 10, 1 << 20, Long.MAX_VALUE)
+            .anyMatch(
+                count ->
+                    index.countIds(
+                            excludedRuns.getSiteId(run),
+                            excludedRuns.getStreamId(run),
+                            nextSequence,
+                            count)
+                        > 0);
   }
 
   void planRanges(BatchAllocation allocation) {

@@ -18,6 +18,12 @@ class PlanBuilderTest {
     assertThat(countRewindRuns(0, 2)).isZero();
   }
 
+  @Test
+  void rewindContinuesBeyondAGap() {
+    assertThat(countRewindRuns(0, 1L << 62)).isZero();
+    assertThat(countRewindRuns(0)).isOne();
+  }
+
   private int countRewindRuns(long... sequences) {
     RunList runs = new RunList();
     for (long sequence : sequences) {
