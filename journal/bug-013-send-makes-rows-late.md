@@ -17,3 +17,5 @@ An independent, model-run check sent 7 million rows, of which 1% were hours old,
 Without the hold, 4,518,560 rows of that file were late, against 38,672 in the release that does not sort. No key exceeded the time of the same rank, so the first rows of each chunk got the times of its delayed rows, and were sent hours early. The keys now follow the longest ordered subsequence, and 50,590 rows were late. See `EventTimeSorterTest.frequentDelayedRowsDoNotReorderTheOthers`.
 
 The same check killed a send and repeated it at once, and 2.2 of 4 million rows were late: the repetition reported a new backlog, which released the first run's watermarks. Its leading chunks, up to the count of duplicate ids, now have an unknown age. A repetition after the first run's report has expired can still have late rows. See `WatermarkHoldTest.reportsAnUnknownAgeWhileAResentChunkIsAheadOfAnUnsentRow`.
+
+An independent, model-run test showed that a restart of the cluster ended the hold: a new leader reported no state, so the old state looked like growth. The hold now ignores a leader that lacks a size (`WatermarkHoldTest`).

@@ -94,6 +94,9 @@ final class WatermarkHold implements AutoCloseable {
   }
 
   private void checkMemoryUsage(ReportResponse response) {
+    if (response.stateMemoryUsage() == 0) {
+      return; // The leader does not know every size yet.
+    }
     minMemoryUsage = Math.min(minMemoryUsage, response.stateMemoryUsage());
     if (response.stateMemoryUsage() - minMemoryUsage >= FREE_MEMORY_SHARE * (1 - minMemoryUsage)) {
       reportFinished();

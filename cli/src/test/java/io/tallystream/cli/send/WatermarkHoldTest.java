@@ -29,6 +29,8 @@ class WatermarkHoldTest {
   void endsWhenTheStateHasTakenAQuarterOfTheFreeMemory() {
     try (WatermarkHold hold = createHold()) {
       hold.startChunk(0, 50, false);
+      stateMemoryUsage = 0; // A new leader lacks the sizes.
+      hold.reportBacklog();
       stateMemoryUsage = 0.62;
       hold.reportBacklog();
       assertThat(lastReport.get()).isPresent();

@@ -64,9 +64,14 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
         : List.of();
   }
 
-  /** Returns the ratio of the job's state to the size at which input is refused. */
+  /**
+   * Returns the ratio of the job's state to the size at which input is refused, or 0 while a size
+   * is unknown.
+   */
   public static double computeUsage(ClusterState state) {
-    return MemoryPolicy.computeUsage(listMembers(state), state.stateSizes.getTotalBytes());
+    return state.stateSizes.hasAllSizes()
+        ? MemoryPolicy.computeUsage(listMembers(state), state.stateSizes.getTotalBytes())
+        : 0;
   }
 
   private static List<Shortage> listHeapShortages(ClusterState state) {
