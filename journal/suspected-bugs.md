@@ -93,7 +93,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | bug-035 | A record misdated to the present advances its stream | open | By reading: the same input as a stream that has caught up |
 | bug-036 | The same wrong clock on every node at the first start | open | By reading: no node has another source of time; its rejects can be sent again |
 | engine lead | Tombstones fill the heap | fixed | The cause was the buffers of replaced versions. [entry](bug-replaced-versions-keep-buffers.md) |
-| check-ledger2 lead | The conflict alarm of an abandoned batch returns after resolve-fork | fixed | [entry](bug-conflict-alarm-of-abandoned-batch.md) (simulator) |
+| ledger lead | The conflict alarm of an abandoned batch returns after resolve-fork | fixed | [entry](bug-conflict-alarm-of-abandoned-batch.md) (simulator) |
 | clients elsewhere | A sorted grown file, a respaced file, a short row with trailing delimiters | refuted | Ran each: refused, 0 new, refused. |
 | clients leads | An idle Python client never finds replaced workers | fixed | [entry](bug-python-client-idle-and-interrupted.md) |
 | clients lead | Deleted or expired Kafka offsets bill a mirror twice | fixed | 210 for 110 after deleting the group; now 110. [bug 20](bug-020-kafka-stale-history.md) |
@@ -143,3 +143,4 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | stress lead | A revocation list above 16 MiB prevents every later `revoke` | fixed | [entry](bug-large-revocation-blocks-later-ones.md). With heaps of 256 MiB it began at 800,000 sites |
 | stress lead | A site's client still trusts a revoked worker | limit | A limit, which docs/security.md states only since this check. A revoked worker answered 503 to every upload. By reading, someone with its key and its address could pose as a worker |
 | user-leads | A restore to before a Kafka group's first commit bills a mirror twice | refuted | Reread from offset 100; 110 of 110. |
+| storage lead | A drain's copy that ends before a restarted worker has measured its disk deletes all its originals | not reproduced | One simulated copy right after the restart kept them. By reading, the capacity is 0 until the first maintenance step. |

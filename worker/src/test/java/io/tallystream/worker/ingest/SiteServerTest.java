@@ -228,4 +228,23 @@ class SiteServerTest {
     assertThat(site.waitForAnswer(site.sendFrame(3, 0, 1), 1_000))
         .isInstanceOf(Acknowledgement.class);
   }
+
+  @Test
+  void admitsADeferredStreamAfterTheAdvertisedDelay() {
+    int openingCount = 720;
+    TestWorkers cluster =
+        new TestWorkers(1, "ab", Map.of(IngestSettings.MAX_OPENINGS_PER_HOUR, openingCount));
+    TestSite site = cluster.connectSite(0);
+    long streamId = 1;
+    while (streamId < 3L * openingCount
+        && site.waitForAnswer(site.sendFrame(streamId, 0, 1), 1_000) instanceof Acknowledgement) {
+      streamId++;
+    }
+    long delayMillis = ((RetryLater) site.answers.get(site.answers.size() - 1)).delayMillis();
+    assertThat(delayMillis).isBetween(1L, 3_600_000L / openingCount);
+
+    cluster.simulator.runFor(delayMillis);
+    assertThat(site.waitForAnswer(site.sendFrame(streamId, 0, 1), 1_000))
+        .isInstanceOf(Acknowledgement.class);
+  }
 }
