@@ -79,4 +79,4 @@ Removing the reader's comparison of view numbers also passed 1,000 seeds. No ord
 
 13,356 new seeds at `b25f341` had no failure. Each of the larger runs before it found something, so this is weak evidence.
 
-Seed 9100169 at a752688d fails `WatermarkFollowsSenders`, as the only one of 5,000. The watermark and the expiry time stood still while a worker was being removed, and the watermark was 24 s behind after the pause. It is not known whether the product or the check is wrong.
+Seed 9100169 at a752688d fails `WatermarkFollowsSenders`, as the only one of 5,000. The watermark was 24 s behind after the pause. All workers had restarted 4.6 s earlier, and one was still unreconciled and waiting for a peer whose disk had been slowed. The check probably runs before that fault has ended, but this is not confirmed.
