@@ -32,3 +32,8 @@ The wait before a fork keeps its load and its 120 s. It passes without the statu
 
 **Final reads (seeds 8000198, 8000321 and 81000108).** The reader started each unanswered query again every 50 ms. With pages of 294 bytes, one scan of thousands of rejects takes 4 s, so its copies filled all 256 slots and none ended in 120 s.
 A query is now repeated only after its previous request has ended, which also exposes a request that hangs. The three seeds pass with this change alone. Each page does decode its whole entry again, but a default page has 4 MB of rows.
+
+## A check during a startup
+
+The pause before `WatermarkFollowsSenders` now begins once no worker is blocked in its main function ([seed 9100169](rare-seeds.md#after-the-last-fix)). The simulator knows that time, so the product cannot excuse itself.
+Every seed still checks one batch, with the same bound and pause. `WatermarkProgressTest.waitsForSlowStartupAfterAllWorkersRestart` requires that the watermark stands during such a startup, and follows in every batch afterwards.

@@ -79,4 +79,7 @@ Removing the reader's comparison of view numbers also passed 1,000 seeds. No ord
 
 13,356 new seeds at `b25f341` had no failure. Each of the larger runs before it found something, so this is weak evidence.
 
-Seed 9100169 at a752688d fails `WatermarkFollowsSenders`, as the only one of 5,000. The watermark was 24 s behind after the pause. All workers had restarted 4.6 s earlier, and one was still unreconciled and waiting for a peer whose disk had been slowed. The check probably runs before that fault has ended, but this is not confirmed.
+Seed 9100169 at `a752688d` failed `WatermarkFollowsSenders`, as the only one of 5,000, and is an error of the check. All four workers restarted at 30.4 s, one of them on a slowed disk.
+The fault ended at 30.9 s, but the simulator had already charged that worker's startup 10 s, so it first reported at 40.5 s. The checked batch was planned at 35.0 s.
+A restarted worker may have lost its copy of an acknowledged block, so [the watermark must wait](bug-033-watermark-passes-acknowledged.md) for the silent one. All four were reconciled 150 ms after its report.
+The check [now follows each worker's startup](loosened-checks.md#a-check-during-a-startup).

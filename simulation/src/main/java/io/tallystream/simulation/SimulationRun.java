@@ -1,6 +1,7 @@
 package io.tallystream.simulation;
 
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.ClusterShape;
 import io.tallystream.simulation.cluster.DurableState;
 import io.tallystream.simulation.cluster.LedgerReader;
@@ -17,6 +18,7 @@ import io.tallystream.simulation.model.PeriodTotalsModel;
 import io.tallystream.simulation.model.SharedChargesModel;
 import io.tallystream.simulation.model.UsageTotalsModel;
 import io.tallystream.simulation.model.WindowedUsageModel;
+import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.simulation.workload.JobOperator;
 import io.tallystream.simulation.workload.TrafficProfile;
@@ -125,6 +127,10 @@ public final class SimulationRun {
       new LedgerLossPhase(this).runPhase();
     }
     stopInput();
+    // Until it has read its disk, a worker may hold the only intact copy of an acknowledged block.
+    waitUntil(
+        "the end of each worker's startup",
+        () -> faults.listHosts(Role.WORKER).stream().noneMatch(SimulatedHost::isStarting));
     waitUntil("a pause without unplanned blocks", this::runPause);
     long batchAfterPause = history.getPlannedBatch() + 1;
     finishRun();

@@ -2,8 +2,11 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.protocol.config.Role;
+import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.invariant.WatermarkFollowsSenders;
 import io.tallystream.simulation.model.WindowedUsageModel;
+import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.workload.TrafficProfile;
 import java.util.List;
 
@@ -37,6 +40,28 @@ class WatermarkProgressTest extends ScenarioTestBase {
     faults.getResizer().addWorker("added");
     checkBatches();
     getLeader().getHost().shiftWallClock(-3_600_000);
+    checkBatches();
+    run.finishRun();
+  }
+
+  @SeededTest
+  void waitsForSlowStartupAfterAllWorkersRestart(long seed) {
+    model = new WindowedUsageModel(shape.getPartitionCount());
+    traffic = new TrafficProfile(3, 30, 8, 100, 0, 0, 0, 0, false);
+    startCluster(seed);
+    checkBatches();
+
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.WORKER));
+    SimulatedHost slowHost = getWorker(0).getHost();
+    slowHost.getDisk().stallDisk(20_000);
+    outage.endFault();
+    run.waitForBatches(RECOVERY_BATCH_COUNT);
+    long watermarkMillis = getLastHeader().getWatermarkMillis();
+    run.waitForBatches(CHECKED_BATCH_COUNT);
+
+    assertThat(slowHost.isStarting()).isTrue();
+    assertThat(getLastHeader().getWatermarkMillis()).isEqualTo(watermarkMillis);
+    run.waitUntil("the end of the startup", () -> !slowHost.isStarting());
     checkBatches();
     run.finishRun();
   }

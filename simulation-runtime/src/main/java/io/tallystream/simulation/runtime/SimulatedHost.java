@@ -29,6 +29,7 @@ public final class SimulatedHost {
   private long maxHeapBytes = DEFAULT_HEAP_BYTES;
   private boolean heapLimited;
   private int slowdownFactor = 1;
+  private long startupEndMicros;
   private boolean poweredOn = true;
   private int cpuUtilizationPercent;
   private long cpuBusyUntilMicros;
@@ -74,6 +75,12 @@ public final class SimulatedHost {
     SimulatedProcess started = new SimulatedProcess(simulator, this);
     process = started;
     started.getEventLoop().runAction(() -> newMainFunction.accept(started));
+    startupEndMicros = started.getEventLoop().getBusyUntilMicros();
+  }
+
+  /** Returns whether the main function is still blocked, which can outlast a disk's slowdown. */
+  public boolean isStarting() {
+    return isRunning() && simulator.getNowMicros() < startupEndMicros;
   }
 
   /** Starts the latest main function again, unless a process is running. */

@@ -61,6 +61,10 @@ final class SimulatedThread implements EventLoop {
     return name;
   }
 
+  long getBusyUntilMicros() {
+    return busyUntilMicros;
+  }
+
   /** Runs {@code action} now, or queues it while the thread is blocked or the process paused. */
   void dispatchAction(Runnable action) {
     if (!process.isRunning()) {
