@@ -14,8 +14,8 @@ An independent, model-run test of the operator's tools then showed the same inte
 
 **Cost.** A file without `--retroactive` may have 250,000 such subscribers. Each partition scans its keys twice in the batch of such a load, and the command reads the table once more.
 
-**What remains.** A subscriber whose only records in that interval belong to a closed period has no state left to find. Its adjustment stays under day 1 (`known-bugs/adjustment_during_cycle_day_load.py`). A partition would have to remember the keys that leave while a load is staged.
+**Closed periods.** A subscriber whose only records in that interval belonged to a closed period had no state left to find, so its adjustment stayed under day 1. Once a period is closed, the command therefore sends an empty chunk, from which each partition remembers the keys that leave it (`EvictedKeys`), and scans the ledger only when that chunk is visible. The cost is that wait: while publication is stalled, such a load times out and changes nothing.
 
 **A first version** read the table back before it submitted the dated rows, so a timeout dropped them. An independent, model-run test of the fix found that; `PeriodTotalsIT.loadPlansDatedRowsBeforeItWaitsForPublication` shows it.
 
-**Test.** `PeriodTotalsIT.noLoadBillsInAPeriodThatTheSubscriberNeverHad` and `subscriberBilledDuringItsChangeOrDeletionKeepsItsDay`.
+**Test.** `PeriodTotalsIT.noLoadBillsInAPeriodThatTheSubscriberNeverHad`, `subscriberBilledDuringItsChangeOrDeletionKeepsItsDay` and `subscriberAdjustedDuringALoadKeepsItsDay`.

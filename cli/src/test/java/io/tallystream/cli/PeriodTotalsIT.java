@@ -194,19 +194,15 @@ class PeriodTotalsIT {
       cluster.createCluster("--job", "period-totals");
       loadRows(cluster, "01,15,\n02,15,", "--merge").requireSuccess();
       CycleDayUpload upload =
-          new CycleDayUpload(
-              new JobClient(cluster.openCluster().getConfig(), Duration.ofMinutes(1)),
+          createUpload(
+              cluster,
+              rows,
               consumer -> {
                 cluster.postCsvRows(
                     "worker-0",
                     "1,1,0,01,2025-03-20T00:00:00Z,1,0\n1,1,1,02,2025-02-20T00:00:00Z,2,0\n");
                 waitForRows(cluster, "01 2025-03-15 1", "02 2025-02-15 2");
-              },
-              TextFormat.CSV.openReader(
-                  new ByteArrayInputStream(
-                      ("subscriber_id,cycle_day,effective_date\n" + rows)
-                          .getBytes(StandardCharsets.UTF_8)),
-                  CycleDayUpload.FILE_SCHEMA));
+              });
 
       assertThatThrownBy(
               () -> upload.uploadRows(LookupTableUpload.Mode.REPLACE_ALLOWING_SHRINK, false))
@@ -214,6 +210,35 @@ class PeriodTotalsIT {
 
       cluster.postCsvRows("worker-0", "1,1,2,01,2025-03-20T00:00:00Z,4,0\n");
       waitForRows(cluster, "01 2025-03-15 5", "02 2025-02-15 2");
+    }
+  }
+
+  /** The loads add a subscriber, add a date that has begun, and delete a subscriber. */
+  @Test
+  void subscriberAdjustedDuringALoadKeepsItsDay() throws IOException {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster("--job", "period-totals");
+      loadRows(cluster, "03,15,\n09,15,", "--merge").requireSuccess();
+      closePeriod(cluster, "2025-03-15").requireSuccess();
+      List<String> files = List.of("01,15,\n03,15,\n09,15,", "02,15,2025-03-15", "09,15,");
+      for (int index = 0; index < files.size(); index++) {
+        int rowCount = index + 1;
+        String usage = "1,1,%d,0%d,2025-03-20T00:00:00Z,1,0\n".formatted(index, rowCount);
+        CycleDayUpload upload =
+            createUpload(
+                cluster,
+                files.get(index),
+                consumer -> {
+                  cluster.postCsvRows("worker-0", usage);
+                  waitUpToTimeout()
+                      .untilAsserted(() -> assertThat(readRows(cluster)).hasSize(rowCount));
+                });
+
+        assertThatThrownBy(
+                () -> upload.uploadRows(LookupTableUpload.Mode.REPLACE_ALLOWING_SHRINK, false))
+            .hasMessageContaining("first billed while the load ran: [0%d]", rowCount);
+      }
+      loadRows(cluster, "04,15,\n05,15,2025-03-15", "--merge").requireSuccess();
     }
   }
 
@@ -229,6 +254,18 @@ class PeriodTotalsIT {
       assertThat(runTally("job", "status", "-d", cluster.directory).requireSuccess())
           .doesNotContain("never loaded");
     }
+  }
+
+  private static CycleDayUpload createUpload(
+      ClusterFixture cluster, String rows, CycleDayUpload.TotalsReader totals) throws IOException {
+    return new CycleDayUpload(
+        new JobClient(cluster.openCluster().getConfig(), Duration.ofMinutes(1)),
+        totals,
+        TextFormat.CSV.openReader(
+            new ByteArrayInputStream(
+                ("subscriber_id,cycle_day,effective_date\n" + rows)
+                    .getBytes(StandardCharsets.UTF_8)),
+            CycleDayUpload.FILE_SCHEMA));
   }
 
   private Tally.Result loadRows(ClusterFixture cluster, String rows, String option)

@@ -188,12 +188,15 @@ final class BatchChanges {
     } finally {
       monitor.finishStep();
     }
-    List<LookupChange> tombstoneChanges =
-        tombstones.takeChanges(state.lookups, program.versionNumber);
-    tombstoneChanges.forEach(state.lookups::applyChange);
-    recorder.recordLookupChanges(tombstoneChanges);
+    applyLookupChanges(state, tombstones.takeChanges(state.lookups, program.versionNumber));
+    applyLookupChanges(state, EvictedKeys.createChanges(program, state.lookups, finalOutput));
     rows.compactStrings();
     touchedRows.clear();
+  }
+
+  private void applyLookupChanges(StateTables state, List<LookupChange> changes) {
+    changes.forEach(state.lookups::applyChange);
+    recorder.recordLookupChanges(changes);
   }
 
   /** A changed row that is final is reported only as final, so that each key appears once. */

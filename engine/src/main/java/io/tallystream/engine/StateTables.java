@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.protocol.JobCommands;
@@ -96,7 +97,10 @@ final class StateTables {
     for (String name : List.copyOf(lookups.getTables().keySet())) {
       if (!header.getLoadedTableNamesList().contains(name)
           && !KeyTombstones.isTombstoneTable(name)
-          && program.lookupTables.stream().noneMatch(table -> table.name().equals(name))) {
+          && program.lookupTables.stream()
+              .noneMatch(
+                  table ->
+                      table.name().equals(name) || EvictedKeys.getTableName(table).equals(name))) {
         applyChange(LookupChange.newBuilder().setTableName(name).build(), changes);
       }
     }
@@ -108,7 +112,7 @@ final class StateTables {
         if (command.getType().equals(JobCommands.LOOKUP_TABLE)) {
           LookupChunk chunk = JobCommands.parseLookupChunk(command);
           if (chunk.getTableName().equals(definition.name())) {
-            applyChunk(definition, chunk, changes);
+            applyChunk(program, definition, chunk, changes);
           }
         }
       }
@@ -116,20 +120,36 @@ final class StateTables {
     return changes;
   }
 
-  private void applyChunk(LookupTable definition, LookupChunk chunk, List<LookupChange> changes) {
-    UsedDefaults usedDefaults =
-        chunk.getLast() && chunk.getKeepsUsedDefaults()
-            ? new UsedDefaults(table, definition, getLookupTable(definition.name()))
-            : null;
-    List<EncodedRows> restoredRows =
-        new ArrayList<>(
-            GuardedKeys.encodeRestoredRows(
-                table, definition, getLookupTable(definition.name()), chunk));
-    applyChange(describeChunk(definition, chunk), changes);
-    if (usedDefaults != null) {
-      restoredRows.addAll(usedDefaults.encodeRestoredRows(getLookupTable(definition.name())));
+  private void applyChunk(
+      Program program, LookupTable definition, LookupChunk chunk, List<LookupChange> changes) {
+    String evictedTableName = EvictedKeys.getTableName(definition);
+    List<RowHashTable> keyTables = new ArrayList<>(List.of(table));
+    boolean isFirst = chunk.getChunkIndex() == 0;
+    if (lookups.getTables().containsKey(evictedTableName) && (isFirst || chunk.getLast())) {
+      if (!isFirst) {
+        keyTables.add(getLookupTable(evictedTableName));
+      }
+      applyChange(LookupChange.newBuilder().setTableName(evictedTableName).build(), changes);
     }
-    if (usedDefaults != null || !restoredRows.isEmpty()) {
+    List<UsedDefaults> usedDefaults = new ArrayList<>();
+    List<EncodedRows> restoredRows = new ArrayList<>();
+    RowHashTable present = getLookupTable(definition.name());
+    for (RowHashTable keys : keyTables) {
+      if (chunk.getLast() && chunk.getKeepsUsedDefaults()) {
+        usedDefaults.add(new UsedDefaults(keys, definition, present));
+      }
+      restoredRows.addAll(GuardedKeys.encodeRestoredRows(keys, definition, present, chunk));
+    }
+    applyChange(describeChunk(definition, chunk), changes);
+    if (chunk.getTracksEvictedKeys() && !chunk.getLast()) {
+      applyChange(
+          EvictedKeys.createChange(program, definition, new Columns(table.getSchema(), 0)),
+          changes);
+    }
+    for (UsedDefaults defaults : usedDefaults) {
+      restoredRows.addAll(defaults.encodeRestoredRows(getLookupTable(definition.name())));
+    }
+    if (!usedDefaults.isEmpty() || !restoredRows.isEmpty()) {
       applyChange(
           createChange(definition)
               .setFirst(true)

@@ -65,7 +65,8 @@ public final class CycleDayUpload {
     this.file = file;
     dateCheck = new EffectiveDateCheck(client);
     upload = new LookupTableUpload(client, PeriodTotalsJob.CYCLE_DAYS.name(), monotonicNanos);
-    datedUpload = new LookupTableUpload(client, CycleDayChanges.TABLE.name());
+    datedUpload = new LookupTableUpload(client, CycleDayChanges.TABLE.name(), monotonicNanos);
+    upload.setDependentLoad(datedUpload);
   }
 
   public static boolean isCycleDayTable(JobStatus status, String tableName) {
@@ -80,11 +81,24 @@ public final class CycleDayUpload {
    */
   public LookupTableUpload.Result uploadRows(LookupTableUpload.Mode mode, boolean retroactive)
       throws IOException {
+    try {
+      return uploadTables(mode, retroactive);
+    } catch (IOException | RuntimeException failure) {
+      datedUpload.abortLoad(failure);
+      throw failure;
+    }
+  }
+
+  private LookupTableUpload.Result uploadTables(LookupTableUpload.Mode mode, boolean retroactive)
+      throws IOException {
     checksDates = !retroactive;
     LookupTableReader loadedChanges = client.openTable(CycleDayChanges.TABLE.name());
     CycleDayCheck check =
         new CycleDayCheck(
-            this::readTotals, loadedChanges, changesBySubscriber.keySet(), retroactive);
+            consumer -> readTotals(upload, consumer),
+            loadedChanges,
+            changesBySubscriber.keySet(),
+            retroactive);
     if (retroactive) {
       upload.expectVersion(loadedChanges);
     } else {
@@ -105,7 +119,12 @@ public final class CycleDayUpload {
     return new LookupTableUpload.Result(upload.getTable().name(), rowCount, version);
   }
 
-  private void readTotals(LookupTableReader.RowConsumer consumer) throws IOException {
+  private void readTotals(LookupTableUpload checkedUpload, LookupTableReader.RowConsumer consumer)
+      throws IOException {
+    // Only the keys of closed periods leave the state, and a later close ends the load.
+    if (client.getStatus().parameters().containsKey(PeriodTotalsJob.CLOSED_THROUGH)) {
+      checkedUpload.trackEvictedKeys();
+    }
     totals.readTotals(
         rows -> {
           upload.renewLoadIfDue();
@@ -176,7 +195,7 @@ public final class CycleDayUpload {
       undatedRow.clear();
     }
     if (checksDates && !changesBySubscriber.isEmpty()) {
-      dateCheck.checkChanges(this::readTotals, changesBySubscriber);
+      dateCheck.checkChanges(consumer -> readTotals(datedUpload, consumer), changesBySubscriber);
       datedUpload.guardKeys(dateCheck.computeGuards());
     }
   }

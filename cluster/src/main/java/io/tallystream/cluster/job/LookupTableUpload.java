@@ -83,6 +83,7 @@ public final class LookupTableUpload {
   private final LookupChunk.Builder lastChunk = LookupChunk.newBuilder().setLast(true);
   private final DistinctKeys keys;
   private final Columns rows;
+  private @Nullable LookupTableUpload dependentLoad;
   private int chunkCount;
   private long lastChunkNanos;
   private long contentHash = 1;
@@ -146,10 +147,36 @@ public final class LookupTableUpload {
     lastChunk.addAllGuardedKeys(minimumsByKey.keySet()).addAllGuardMinimums(minimumsByKey.values());
   }
 
+  /**
+   * Extends {@link #keepUsedDefaults} and {@link #guardKeys} to keys that leave the state. On
+   * return, the ledger shows all that left earlier.
+   */
+  void trackEvictedKeys() {
+    long batch =
+        submitRows(
+            new Columns(table.getSchema(), 0),
+            LookupChunk.newBuilder().setTracksEvictedKeys(true).build());
+    try {
+      client.waitUntilVisible(batch);
+    } catch (ClusterException timeout) {
+      throw new ClusterException(
+          "nothing was changed, because the load must be checked against the totals up to batch %d, which is not visible yet; see 'tally cluster status', or raise --timeout"
+              .formatted(batch));
+    }
+  }
+
+  /** Makes {@link #renewLoadIfDue} renew {@code load} too, which waits for this one. */
+  void setDependentLoad(LookupTableUpload load) {
+    dependentLoad = load;
+  }
+
   /** Sends an empty chunk if the leader would otherwise take a started load for idle. */
   void renewLoadIfDue() {
     if (chunkCount > 0 && monotonicNanos.getAsLong() - lastChunkNanos >= RENEWAL_INTERVAL_NANOS) {
       submitRows(new Columns(table.getSchema(), 0), LookupChunk.getDefaultInstance());
+    }
+    if (dependentLoad != null) {
+      dependentLoad.renewLoadIfDue();
     }
   }
 
@@ -168,17 +195,24 @@ public final class LookupTableUpload {
           Boolean.hashCode(lastChunk.getKeepsUsedDefaults()),
           lastChunk.getGuardedKeysCount());
       long batch = submitChunk(lastChunk.setContentHash(contentHash).build());
+      chunkCount = 0;
       return new Result(table.name(), rowCount, batch);
     } catch (IOException | RuntimeException failure) {
-      if (chunkCount > 0) {
-        try {
-          client.submitCommand(JobCommands.createLoadAbort(table.name(), loadId, jobVersionNumber));
-        } catch (ClusterException notAborted) {
-          // Another load has dropped the rows, or the leader will.
-          failure.addSuppressed(notAborted);
-        }
-      }
+      abortLoad(failure);
       throw failure;
+    }
+  }
+
+  /** Drops the chunks that were sent before {@code failure}. */
+  void abortLoad(Exception failure) {
+    if (chunkCount > 0) {
+      chunkCount = 0;
+      try {
+        client.submitCommand(JobCommands.createLoadAbort(table.name(), loadId, jobVersionNumber));
+      } catch (ClusterException notAborted) {
+        // Another load has dropped the rows, or the leader will.
+        failure.addSuppressed(notAborted);
+      }
     }
   }
 
