@@ -25,7 +25,8 @@ An independent, model-run test of these fixes found the following. Each has a sc
 Workers and ledger that were restored beside current coordinators accepted input, and following the alarm `blocks_missing` lost it. Only nodes that were ahead of the log had been looked for.
 After a start of all workers, the leader now allows input only once they have the log's blocks and checkpoints, or every partition has recovered. Comparing marks would not do: the leader's first poll
 replaces them, so a second start would pass. The cost is that a cluster which has lost needed data for good also refuses input after its next full start (`acknowledgesNothingOnRestoredWorkersBesideCurrentLog`).
-Until there is a leader, such workers still accept input, since they ask no coordinator. That is a known issue.
+Until there was a leader, such workers still accepted input, since they asked no coordinator. They now ask a majority, which has every committed batch and which the membership needs anyway.
+A coordinator without a leader has applied nothing after its snapshot, so it answers with the last allocation that it recovered (`acknowledgesNothingOnRestoredWorkersBesideCurrentLogWithoutLeader`).
 
 A worker that accepted input without a leader stopped asking, and so missed a late worker that was ahead. It now asks until it is verified, and stops at the first node that is ahead (`stopsLeaderlessInputWhenLateWorkerIsAhead`).
 

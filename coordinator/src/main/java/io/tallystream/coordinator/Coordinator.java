@@ -9,6 +9,7 @@ import io.tallystream.coordinator.log.RaftMetadataLog;
 import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.time.SteadyTime;
+import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -21,7 +22,9 @@ import io.tallystream.protocol.proto.ClockMessage;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.JobJar;
+import io.tallystream.protocol.proto.StoredMarks;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.protocol.transport.LinkMonitor;
@@ -139,6 +142,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
                 environment, messenger, log, () -> coordinator.metadata.getLedgerView())
             ::handleRequest);
     log.start(coordinator);
+    messenger.setHandler(Envelope.BodyCase.HISTORY_VERIFICATION, coordinator::sendLogMark);
     environment
         .getEventLoop()
         .scheduleRepeating(Timeouts.REPORT_MILLIS, coordinator::reportHistory);
@@ -397,6 +401,20 @@ public final class Coordinator implements MetadataLog.StateMachine {
                         .setHistoryReport(
                             WorkerReport.newBuilder()
                                 .setHistoryMark(new HistoryView(metadata).getMark()))));
+  }
+
+  /** Lets a started worker find out, without a leader, that its data directory is restored. */
+  private void sendLogMark(String worker, Envelope request) {
+    HistoryMark applied = HistoryMarks.createMark(metadata.getLastHeader());
+    HistoryMark recovered = log.getRecoveredAllocationMark();
+    StoredMarks.Builder marks =
+        StoredMarks.newBuilder()
+            .setLogMark(applied.getBatch() >= recovered.getBatch() ? applied : recovered);
+    messenger.sendMessage(
+        worker,
+        Envelope.newBuilder()
+            .setHistoryVerification(
+                request.getHistoryVerification().toBuilder().setStoredMarks(marks)));
   }
 
   private void sendJar(String worker, Envelope request) {

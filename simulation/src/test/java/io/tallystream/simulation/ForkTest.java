@@ -209,6 +209,29 @@ class ForkTest extends ScenarioTestBase {
     run.finishRun();
   }
 
+  @SeededTest
+  void acknowledgesNothingOnRestoredWorkersBesideCurrentLogWithoutLeader(long seed) {
+    startCluster(seed);
+    List<SimulatedNode> restored =
+        cluster.listNodes().stream().filter(node -> !node.hasRole(Role.COORDINATOR)).toList();
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(restored);
+    run.waitForBatches(30);
+    ActiveFault absence = faults.killNodes(List.of(getLeader()));
+    ActiveFault outage = faults.killNodes(cluster.listNodes());
+    simulator.runFor(1_000);
+    int acknowledgedCount = getAcknowledgedCount();
+    Map<SimulatedNode, SimulatedDisk.Image> original = copyDisks(restored);
+    restoreDisks(backup, List.of());
+    outage.endFault();
+    simulator.runFor(20_000);
+
+    assertThat(cluster.findLeader()).isEmpty();
+    assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+    restoreDisks(original, cluster.listNodes());
+    absence.endFault();
+    run.finishRun();
+  }
+
   /** Until the two return, the other nodes have the same disks as after an ordinary restart. */
   @SeededTest
   void answersNoReadWithoutTwoWorkersThatWereLostAtTheBackup(long seed) {

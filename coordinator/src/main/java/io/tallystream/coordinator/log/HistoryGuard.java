@@ -53,6 +53,10 @@ final class HistoryGuard {
     return startNonce;
   }
 
+  HistoryMark getRecoveredAllocationMark() {
+    return stored.allocationMark();
+  }
+
   HistoryMark getCommittedMark() {
     return history.hasApplied(stored.committedMark())
         ? history.getAppliedMark()

@@ -10,7 +10,8 @@ import java.util.Map;
 /** Identifies the entries of a {@link MetadataLog}. The defaults are for entries without links. */
 public interface LogHistory {
   default StoredHistory readStoredHistory(List<ByteSlice> snapshotChunks, List<ByteSlice> entries) {
-    return new StoredHistory(HistoryMark.getDefaultInstance(), 0, Map.of());
+    return new StoredHistory(
+        HistoryMark.getDefaultInstance(), HistoryMark.getDefaultInstance(), 0, Map.of());
   }
 
   default HistoryLink readLink(ByteSlice entry) {

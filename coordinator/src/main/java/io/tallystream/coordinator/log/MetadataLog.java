@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.log;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.proto.HistoryMark;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -93,6 +94,9 @@ public interface MetadataLog {
    * @return why this is refused, or empty
    */
   Optional<String> resumeWithout(List<String> peerNames);
+
+  /** Returns the last batch that the log had at this start, whether or not it is applied. */
+  HistoryMark getRecoveredAllocationMark();
 
   Status getStatus();
 }

@@ -6,6 +6,7 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.RaftMessage;
 import io.tallystream.protocol.proto.RaftPong;
 import io.tallystream.protocol.proto.RaftPosition;
@@ -154,6 +155,11 @@ public final class RaftMetadataLog implements MetadataLog {
       LOGGER.warn("Resuming without {}, as the operator asked", peerNames);
     }
     return refusal;
+  }
+
+  @Override
+  public HistoryMark getRecoveredAllocationMark() {
+    return getGuard().getRecoveredAllocationMark();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tallystream.coordinator.metadata;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
@@ -13,11 +14,15 @@ import java.util.Map;
  * What a stored metadata log shows of its history before it is applied.
  *
  * @param committedMark the last entry that is certainly committed; its batch is a lower bound
+ * @param allocationMark the last allocation, committed or not; its batch is an upper bound
  * @param historyNumber that of the last resolution, committed or not
  * @param entryCountsByBranch includes the entries that may be uncommitted
  */
 public record StoredHistory(
-    HistoryMark committedMark, int historyNumber, Map<Integer, Long> entryCountsByBranch) {
+    HistoryMark committedMark,
+    HistoryMark allocationMark,
+    int historyNumber,
+    Map<Integer, Long> entryCountsByBranch) {
   /**
    * The commit index is not stored, but a leader starts its branch only after committed entries,
    * and logs a publish intent only for a committed allocation.
@@ -33,6 +38,10 @@ public record StoredHistory(
     long plannedBatch = chain.getLastBranch().getLastBatch();
     long intentBatch = snapshot.getIntentBatch();
     HistoryMark committedMark = createMark(chain, intentBatch);
+    HistoryMark allocationMark =
+        createMark(chain, plannedBatch).toBuilder()
+            .setBranchId(HistoryMarks.findBranchId(chain.getBranches(), plannedBatch).orElse(0))
+            .build();
     Map<Long, HistoryMark> marksByBatch = new HashMap<>();
     for (ByteSlice encoded : entries) {
       MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), encoded);
@@ -46,6 +55,7 @@ public record StoredHistory(
       }
       if (entry.hasAllocation()) {
         marksByBatch.put(++plannedBatch, createMark(chain, intentBatch));
+        allocationMark = createMark(chain, plannedBatch);
       } else if (entry.hasPublishIntent() && entry.getPublishIntent() > intentBatch) {
         intentBatch = entry.getPublishIntent();
         committedMark = marksByBatch.getOrDefault(intentBatch, committedMark);
@@ -58,7 +68,10 @@ public record StoredHistory(
         .getBranches()
         .forEach(branch -> entryCountsByBranch.put(branch.getId(), branch.getEntryCount()));
     return new StoredHistory(
-        committedMark, chain.getResolution().getHistoryNumber(), entryCountsByBranch);
+        committedMark,
+        allocationMark,
+        chain.getResolution().getHistoryNumber(),
+        entryCountsByBranch);
   }
 
   private static HistoryMark createMark(HistoryChain chain, long batch) {

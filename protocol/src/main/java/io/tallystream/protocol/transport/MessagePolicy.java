@@ -29,10 +29,9 @@ final class MessagePolicy {
       case SHARD_STATUS, COMMIT_RESPONSE, STATE_RESPONSE -> sender == Role.LEDGER;
       case LEDGER, LEDGER_VIEW -> sender != Role.WORKER;
       case HISTORY_REPORT -> sender != Role.LEDGER;
-      case HISTORY_VERIFICATION -> sender != Role.COORDINATOR;
       case CLOCK, METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;
       case METRICS_RESPONSE -> sender == Role.LEDGER;
-      case MEMBERSHIP_REQUEST, NODE_ALARM -> true;
+      case HISTORY_VERIFICATION, MEMBERSHIP_REQUEST, NODE_ALARM -> true;
       case LINK_PROBE, REQUEST_PROBE -> true;
       case SILENT_COORDINATOR -> sender != Role.COORDINATOR;
       case MEMBERSHIP_RESPONSE -> sender != Role.LEDGER;

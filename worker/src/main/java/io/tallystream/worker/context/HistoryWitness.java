@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class HistoryWitness {
   /** Why a worker refuses input until it {@link #isVerified}. */
   public static final String UNVERIFIED =
-      "this worker's data directory is not verified yet; that needs the ledger and the other workers, or another running worker";
+      "this worker's data directory is not verified yet; that needs the ledger, the coordinators and the other workers, or another running worker";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(HistoryWitness.class);
   private static final String FILE_NAME = "history";

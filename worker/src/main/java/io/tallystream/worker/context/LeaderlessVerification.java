@@ -3,6 +3,7 @@ package io.tallystream.worker.context;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.StoredMarks;
 import java.util.HashSet;
 import java.util.List;
@@ -12,7 +13,8 @@ import java.util.stream.Stream;
 /**
  * Lets a worker accept input after a start of all nodes, while no leader polls it. Its data
  * directory counts as current while no node is ahead of it by more than a power loss explains. That
- * needs a copy of each shard, and the ledger nodes and the workers of all failure domains but one.
+ * needs a copy of each shard, a majority of the coordinators, and the ledger nodes and the workers
+ * of all failure domains but one.
  */
 final class LeaderlessVerification {
   private final WorkerContext context;
@@ -41,17 +43,24 @@ final class LeaderlessVerification {
     }
     lastRequestMillis = nowMillis;
     if (comparedShards.size() == context.cluster().getShardCount()
-        && countDomains(streamAwaitedLedgerNodes()) <= 1
+        && 2 * streamAwaitedNodes(Role.COORDINATOR).count()
+            < context.cluster().getNodes(Role.COORDINATOR).size()
+        && countDomains(streamAwaitedNodes(Role.LEDGER)) <= 1
         && countDomains(streamAwaitedWorkers()) <= 1) {
       history.markCurrent();
     }
-    return Stream.concat(streamAwaitedLedgerNodes(), streamAwaitedWorkers())
+    return Stream.of(
+            streamAwaitedNodes(Role.COORDINATOR),
+            streamAwaitedNodes(Role.LEDGER),
+            streamAwaitedWorkers())
+        .flatMap(nodes -> nodes)
         .map(NodeSpec::name)
         .toList();
   }
 
   void handleMarks(String sender, StoredMarks marks) {
     if (history.isBehind(marks.getWorkerMark())
+        || isBehindLog(marks.getLogMark())
         || marks.getMarksByShardMap().values().stream().anyMatch(history::isBehind)) {
       history.markOutdated();
     }
@@ -59,12 +68,18 @@ final class LeaderlessVerification {
     comparedShards.addAll(marks.getMarksByShardMap().keySet());
   }
 
+  /** A coordinator may have started on the log of an abandoned history. */
+  private boolean isBehindLog(HistoryMark logMark) {
+    return logMark.getHistoryNumber() >= history.getMark().getHistoryNumber()
+        && history.isBehind(logMark);
+  }
+
   private static long countDomains(Stream<NodeSpec> nodes) {
     return nodes.map(NodeSpec::domain).distinct().count();
   }
 
-  private Stream<NodeSpec> streamAwaitedLedgerNodes() {
-    return context.cluster().getNodes(Role.LEDGER).stream().filter(this::isAwaited);
+  private Stream<NodeSpec> streamAwaitedNodes(Role role) {
+    return context.cluster().getNodes(role).stream().filter(this::isAwaited);
   }
 
   private Stream<NodeSpec> streamAwaitedWorkers() {
