@@ -6,7 +6,7 @@ Independent, model-run tests of the clients and of the manual's admissions found
 
 Sending the overlap first and awaiting its verdicts would fail once the originals are gone. Requiring `--source-name` would stop every existing caller.
 
-The cost: up to eleven filtered ids per send, and `--allow-changed-rows` for a file that is corrected and grows at once. An unnamed file in which the first and all sampled rows changed is still a new file, and a file of an earlier release has no markers until it is sent again.
+The cost: up to eleven filtered ids per send, and `--allow-changed-rows` for a file that is corrected and grows at once. An unnamed file in which the first and all sampled rows changed is still a new file.
 
 `IdAssignerTest` shows it.
 
@@ -15,3 +15,7 @@ An independent, model-run check found that `audit gaps` listed the markers' site
 An independent, model-run test of the clients sent two files and then their concatenation, which billed 300 records for 200: it passed as the first file with appended rows. The appended rows of an unnamed file are now compared with the marked ones too. See `IdAssignerTest.refusesAConcatenationOfSentFiles`.
 
 An independent, model-run check appended 100 sent rows to 2 million, and they were billed again: the sample of the whole file had none of them. The appended rows now get their own sample, from another pass over the temporary file. That file lacks partial ids, which the hash covers, so such rows have only the first sample. See `IdAssignerTest.refusesASmallSentFileAppendedToALargeOne`.
+
+A file of format version 2 has no markers, so an insertion billed its last row again. Where no hash covers used positions and the file has unused ones, `send` now resends the old rows first, the last one alone before the others, and asks the leader whether any became a reject. Refusing all such files would have stopped each growing file at the upgrade.
+That costs about four batch intervals per chunk, once per file. It needs `--allow-changed-rows` once if the originals are gone or [had padding](bug-008-csv-dropped-rows-and-spaces.md); every old row of such a file became a reject before, too. The leader tracks 4,093 buckets of sites, so another site's simultaneous conflict can refuse a file in error.
+See `IdAssignerTest.refusesMovedRowsThatVersionTwoHasSent` and `AssignedIdsIT`.

@@ -10,4 +10,9 @@ An independent, model-run check found that this wait never ended with one worker
 
 The `tally` of 0.1 derives other ids for files and corrections, and the cluster cannot tell them from a user's. `cluster.conf` now has `format_version`, which earlier releases refuse as unknown, and `cluster start` adds it. A copy of the file without that key still lets an old `tally` bill twice. See `ClusterConfigTest.addsFormatVersionOnceAndRefusesALaterOne`.
 
-An independent, model-run check found that a correction still billed a file again if 0.1 had sent it in two lengths: the shorter one matched, and took precedence over the stored stream. The stream that has more of the file's positions now wins. Always preferring the stored one would bill rows again when the shorter copy is sent first; in that order, a later correction still does. See `IdAssignerTest.keepsTheLongerOfTwoVersionOneStreamsAfterACorrection`.
+An independent, model-run check found that a correction still billed a file again if 0.1 had sent it in two lengths: the shorter one matched, and took precedence over the stored stream. The stream that has more of the file's positions now wins. Always preferring the stored one would bill rows again when the shorter copy is sent first. See `IdAssignerTest.keepsTheLongerOfTwoVersionOneStreamsAfterACorrection`.
+
+In that order only the first stream was stored, so a later correction still billed rows again. Every stream is now stored, and the longest is used. See `IdAssignerTest.keepsTheLongerVersionOneStreamIfTheShorterFileIsSentFirst`.
+
+No fix is possible for a file of 0.1 that changes before this release has seen it: that release kept only a hash of the whole file and no originals, so the file equals a new one, and refusing every new file would stop plain use. `known-bugs/assigned_ids_of_earlier_release.py` shows it.
+The old `tally` with a copied `cluster.conf` is indistinguishable too, by reading: it sends the same frames as a program with the client of 0.1.

@@ -2,6 +2,7 @@ package io.tallystream.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.formats.ContentHash;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,29 @@ class AssignedIdsIT {
 
       assertThat(cluster.sendFile(file, "--assign-ids").requireSuccess())
           .contains("0 new, 2 with a duplicate id");
+    }
+  }
+
+  @Test
+  void refusesAnInsertionIntoAFileOfVersionTwoAndBillsAnAppendedRow(@TempDir Path directory)
+      throws Exception {
+    ContentHash.StreamIdentity stream = ContentHash.deriveFromName("usage");
+    String id = stream.siteId() + "," + stream.streamId();
+    String values = ",1767225600000,1,1\n";
+    String start = "subscriber_id,event_time,uplink_bytes,downlink_bytes\n01" + values;
+    Path file = directory.resolve("usage.csv");
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createClusterWithDefaults("--partitions=8", "--coordinators=1", "--workers=2");
+      cluster.postCsvRows("worker-0", id + ",0,01" + values + id + ",1,02" + values);
+
+      Files.writeString(file, start + "03" + values + "02" + values);
+      assertThat(cluster.sendFile(file, "--assign-ids", "--source-name=usage").errors())
+          .contains("differ from their originals");
+      Files.writeString(file, start + "02" + values + "03" + values);
+      assertThat(cluster.sendFile(file, "--assign-ids", "--source-name=usage").requireSuccess())
+          .contains("1 new, 2 with a duplicate id");
+      cluster.waitForTotals("03", 1, 1, 1);
+      cluster.waitForTotals("02", 1, 1, 1);
     }
   }
 

@@ -8,6 +8,7 @@ import io.tallystream.cluster.NodeHttpClient;
 import io.tallystream.cluster.Polling;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.node.AcceptedIdsRoute;
+import io.tallystream.cluster.node.AcceptedIdsRoute.ResendStatus;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.protocol.RunList;
@@ -86,6 +87,12 @@ public final class AcceptedIds {
     return askCoordinators(AcceptedIdsRoute.PLANNING_DELAY_PATH, null)
         .filter(JsonNode::isNumber)
         .map(JsonNode::asLong);
+  }
+
+  Optional<ResendStatus> readResendStatus(long siteId, Duration timeout) {
+    byte[] body = Long.toString(siteId).getBytes(StandardCharsets.UTF_8);
+    return askLeader(AcceptedIdsRoute.RESENDS_PATH, body, timeout)
+        .map(answer -> Json.convertJson(answer, ResendStatus.class));
   }
 
   /** Waits until the last of {@code runs} is in a plan, while a leader answers. */

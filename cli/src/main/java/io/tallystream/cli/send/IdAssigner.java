@@ -12,6 +12,8 @@ import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.formats.RowDigest;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -26,12 +28,21 @@ import org.jspecify.annotations.Nullable;
 final class IdAssigner {
   private static final int MARKED_ROW_COUNT = 8;
 
+  interface RecordComparer {
+    /**
+     * Returns whether the runs of one site are proven equal to the accepted records of their ids.
+     */
+    boolean matchesOriginals(Chunk chunk) throws InterruptedException;
+  }
+
   private final IdStore store;
+  private final RecordComparer comparer;
   private final SourceMarkers markers;
   private final ContentHash hash;
   private final ChunkSpool spool;
 
-  IdAssigner(IdStore store, ContentHash hash, ChunkSpool spool) {
+  IdAssigner(IdStore store, RecordComparer comparer, ContentHash hash, ChunkSpool spool) {
+    this.comparer = comparer;
     this.store = store;
     this.hash = hash;
     this.spool = spool;
@@ -41,7 +52,7 @@ final class IdAssigner {
   /**
    * Stores the file's {@link SourceMarkers}, and returns the ids under which to send it.
    *
-   * @throws MalformedDataException if the file is refused; nothing is then stored
+   * @throws MalformedDataException if the file is refused; no marker is then stored
    */
   AssignedIds assignIds(@Nullable String sourceName, boolean allowsChangedRows)
       throws IOException, InterruptedException {
@@ -52,7 +63,10 @@ final class IdAssigner {
         sourceName == null
             ? hash.findFirstRowIdentity().orElseThrow()
             : ContentHash.deriveFromName(sourceName);
-    Optional<StreamIdentity> alias = markers.findAlias(source);
+    Optional<StreamIdentity> alias =
+        markers.listAliasCandidates(source).stream()
+            .filter(this::isUsed)
+            .max(Comparator.comparingLong(candidate -> countAccepted(candidate, Long.MAX_VALUE)));
     Optional<Prefix> prefix =
         hash.findKnownPrefix()
             .filter(known -> isUsed(known.identity()))
@@ -90,19 +104,80 @@ final class IdAssigner {
               .formatted(usedCount));
     }
 
+    // The hash of release 0.1 proves its rows equal.
+    long prefixCount = prefix.map(Prefix::rowCount).orElse(0L);
+    long skippedCount =
+        prefixCount > 0 && countAccepted(stream, prefixCount) == prefixCount ? prefixCount : 0;
+    long hashedCount = Math.max(sentCount, prefixCount);
+    long acceptedCount = countAccepted(stream, hash.getRowCount());
+    if (!allowsChangedRows && Math.max(hashedCount, acceptedCount) < hash.getRowCount()) {
+      long comparedCount = compareUnhashedRows(stream, hashedCount);
+      if (comparedCount > 0 && countAccepted(stream, acceptedCount) == acceptedCount) {
+        skippedCount = acceptedCount;
+      }
+    }
+
     // In this order, a send that is interrupted between two steps can be repeated.
-    if (alias.isEmpty() && !stream.equals(source)) {
+    if (!stream.equals(source)) {
       markers.addAlias(source, stream);
     }
     markers.addContent(stream, hash.getRowCount(), hashRows(hash.getRowCount()));
     markers.addRows(sample);
-    // The hash of release 0.1 proves its rows equal.
-    long skippedCount =
-        prefix
-            .map(Prefix::rowCount)
-            .filter(count -> countAccepted(stream, count) == count)
-            .orElse(0L);
     return new AssignedIds(stream, skippedCount);
+  }
+
+  /**
+   * Has the cluster compare the rows at used positions from {@code startPosition} on, for which no
+   * hash is stored, and returns their number.
+   */
+  private long compareUnhashedRows(StreamIdentity stream, long startPosition)
+      throws IOException, InterruptedException {
+    List<IdRange> usedRanges =
+        store.listAcceptedIds(
+            List.of(
+                new IdRange(
+                    stream.siteId(),
+                    stream.streamId(),
+                    startPosition,
+                    hash.getRowCount() - startPosition)));
+    if (!usedRanges.isEmpty()) {
+      // The last row reveals an insertion at the cost of one reject.
+      IdRange last = usedRanges.get(usedRanges.size() - 1);
+      compareRows(
+          stream,
+          List.of(
+              new IdRange(
+                  last.siteId(), last.streamId(), last.firstSequence() + last.count() - 1, 1)));
+      compareRows(stream, usedRanges);
+    }
+    return usedRanges.stream().mapToLong(IdRange::count).sum();
+  }
+
+  private void compareRows(StreamIdentity stream, List<IdRange> ranges)
+      throws IOException, InterruptedException {
+    spool.startReading(AssignedIds.NONE);
+    while (spool.hasNextChunk()) {
+      Chunk chunk = spool.readChunk();
+      List<Run> selectedRuns = new ArrayList<>();
+      for (Run run : chunk.runs()) {
+        for (IdRange range : ranges) {
+          long start = Math.max(run.firstSequence(), range.firstSequence());
+          long end =
+              Math.min(run.firstSequence() + run.rowCount(), range.firstSequence() + range.count());
+          if (run.siteId() == RecordReader.NO_ID && start < end) {
+            int firstRow = run.firstRow() + (int) (start - run.firstSequence());
+            selectedRuns.add(
+                new Run(stream.siteId(), stream.streamId(), start, firstRow, (int) (end - start)));
+          }
+        }
+      }
+      if (!selectedRuns.isEmpty()
+          && !comparer.matchesOriginals(new Chunk(chunk.records(), selectedRuns))) {
+        throw new MalformedDataException(
+            "its earlier rows were sent without a hash, and differ from their originals, if only by the spaces around a CSV string, or these are no longer retained, so those at unused positions may be billed already; put new rows at the end, or give --allow-changed-rows if no row has moved. 'tally ledger rejects --site %d' lists the compared rows"
+                .formatted(stream.siteId()));
+      }
+    }
   }
 
   /**

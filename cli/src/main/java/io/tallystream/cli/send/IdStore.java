@@ -18,19 +18,27 @@ interface IdStore {
   /** Returns how many ids of {@code ranges} are accepted. */
   long countIds(List<IdRange> ranges);
 
-  /** Returns the ids of {@code ranges} that are not accepted, which it finds by bisection. */
+  /** Returns the ids of {@code ranges} that are not accepted. */
   default List<IdRange> listMissingIds(List<IdRange> ranges) {
+    return bisectRanges(ranges, /* selectsAccepted= */ false);
+  }
+
+  default List<IdRange> listAcceptedIds(List<IdRange> ranges) {
+    return bisectRanges(ranges, /* selectsAccepted= */ true);
+  }
+
+  private List<IdRange> bisectRanges(List<IdRange> ranges, boolean selectsAccepted) {
     long acceptedCount = countIds(ranges);
     if (acceptedCount == 0) {
-      return ranges;
+      return selectsAccepted ? List.of() : ranges;
     }
     if (acceptedCount == ranges.stream().mapToLong(IdRange::count).sum()) {
-      return List.of();
+      return selectsAccepted ? ranges : List.of();
     }
     List<IdRange> parts = ranges.size() == 1 ? ranges.get(0).splitRange() : ranges;
     int middleIndex = parts.size() / 2;
     return Stream.of(parts.subList(0, middleIndex), parts.subList(middleIndex, parts.size()))
-        .flatMap(half -> listMissingIds(half).stream())
+        .flatMap(half -> bisectRanges(half, selectsAccepted).stream())
         .toList();
   }
 

@@ -256,7 +256,12 @@ public final class SendCommand implements Callable<Integer> {
       AssignedIds ids =
           hash == null
               ? AssignedIds.NONE
-              : selectIds(new IdAssigner(createIdStore(acceptedIds, sender), hash, spool));
+              : selectIds(
+                  new IdAssigner(
+                      createIdStore(acceptedIds, sender),
+                      new ResendComparer(config, acceptedIds, sender, timeout),
+                      hash,
+                      spool));
       spool.startReading(ids);
       OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
       spool.startReading(ids);
@@ -301,7 +306,8 @@ public final class SendCommand implements Callable<Integer> {
     try {
       return assigner.assignIds(sourceName, allowChangedRows);
     } catch (MalformedDataException refusal) {
-      throw createRefusal(file, String.valueOf(refusal.getMessage()), refusal);
+      throw new MalformedDataException(
+          "%s: %s (nothing was billed)".formatted(file, refusal.getMessage()), refusal);
     }
   }
 

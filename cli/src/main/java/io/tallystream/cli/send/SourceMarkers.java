@@ -3,9 +3,10 @@ package io.tallystream.cli.send;
 import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.formats.ContentHash.StreamIdentity;
 import io.tallystream.protocol.CorrectionIds;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 
 /**
  * Records what {@code --assign-ids} has sent, as ids without records. The cluster keeps ids for
@@ -56,12 +57,23 @@ final class SourceMarkers {
             new IdRange(source.siteId(), ALIAS_STREAM_STREAM_ID, stream.streamId(), 1)));
   }
 
-  Optional<StreamIdentity> findAlias(StreamIdentity source) {
-    OptionalLong siteId = findLastSequence(source.siteId(), ALIAS_SITE_STREAM_ID);
-    OptionalLong streamId = findLastSequence(source.siteId(), ALIAS_STREAM_STREAM_ID);
-    return siteId.isPresent() && streamId.isPresent()
-        ? Optional.of(new StreamIdentity(siteId.getAsLong(), streamId.getAsLong()))
-        : Optional.empty();
+  /** Returns each combination of the aliases' site and stream ids; only an alias has records. */
+  List<StreamIdentity> listAliasCandidates(StreamIdentity source) {
+    long[] streamIds = listSequences(source.siteId(), ALIAS_STREAM_STREAM_ID);
+    List<StreamIdentity> candidates = new ArrayList<>();
+    for (long siteId : listSequences(source.siteId(), ALIAS_SITE_STREAM_ID)) {
+      for (long streamId : streamIds) {
+        candidates.add(new StreamIdentity(siteId, streamId));
+      }
+    }
+    return candidates;
+  }
+
+  private long[] listSequences(long siteId, long streamId) {
+    return store.listAcceptedIds(List.of(new IdRange(siteId, streamId, 0, Long.MAX_VALUE))).stream()
+        .flatMapToLong(
+            range -> LongStream.range(range.firstSequence(), range.firstSequence() + range.count()))
+        .toArray();
   }
 
   private void addMarkers(List<IdRange> markers) throws InterruptedException {

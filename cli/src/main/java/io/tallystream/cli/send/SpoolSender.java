@@ -116,6 +116,14 @@ final class SpoolSender implements AutoCloseable {
     return lastRuns;
   }
 
+  /** Sends records whose ids are accepted, which do not count as progress. */
+  void resendRecords(Chunk chunk) throws InterruptedException {
+    for (Run run : chunk.runs()) {
+      sendRun(chunk, run, 0);
+    }
+    awaitAcknowledgements(0);
+  }
+
   /** Sends each id as a source error with {@code reason}, and waits for the acknowledgements. */
   void sendRejectedIds(List<IdRange> ranges, String reason) throws InterruptedException {
     for (IdRange range : ranges) {
@@ -175,17 +183,21 @@ final class SpoolSender implements AutoCloseable {
 
   private void sendRuns(Chunk chunk, List<Run> runs) throws InterruptedException {
     for (Run run : runs) {
-      Future<?> acknowledgement =
-          client.sendRecords(
-              run.siteId(),
-              run.streamId(),
-              run.firstSequence(),
-              chunk.records(),
-              run.firstRow(),
-              run.rowCount());
-      pendingRuns.addLast(new PendingRun(acknowledgement, run.rowCount()));
-      awaitAcknowledgements(MAX_PENDING_RUNS);
+      sendRun(chunk, run, run.rowCount());
     }
+  }
+
+  private void sendRun(Chunk chunk, Run run, int progressCount) throws InterruptedException {
+    Future<?> acknowledgement =
+        client.sendRecords(
+            run.siteId(),
+            run.streamId(),
+            run.firstSequence(),
+            chunk.records(),
+            run.firstRow(),
+            run.rowCount());
+    pendingRuns.addLast(new PendingRun(acknowledgement, progressCount));
+    awaitAcknowledgements(MAX_PENDING_RUNS);
   }
 
   private void awaitAcknowledgements(int maxPendingCount) throws InterruptedException {

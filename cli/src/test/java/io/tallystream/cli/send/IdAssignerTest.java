@@ -18,14 +18,17 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,6 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class IdAssignerTest {
   private final FakeIdStore store = new FakeIdStore();
   private final List<String> billedValues = new ArrayList<>();
+  private final Map<IdStore.IdRange, String> originals = new HashMap<>();
+  private int rejectCount;
 
   @ParameterizedTest
   @NullSource
@@ -130,7 +135,8 @@ class IdAssignerTest {
   @Test
   void keepsTheStreamThatVersionTwoDerivedFromAPaddedString() throws Exception {
     addRecord(new StreamIdentity(6775470660950056985L, 3766504767L), 0, " a");
-    sendFile(" a/b", null, false);
+    assertThatThrownBy(() -> sendFile(" a/b", null, false)).hasMessageContaining("spaces");
+    sendFile(" a/b", null, true);
     sendFile("a/b/c", null, false);
     assertThat(billedValues).containsExactly(" a", "b", "c");
   }
@@ -138,8 +144,66 @@ class IdAssignerTest {
   @Test
   void keepsTheStreamThatVersionTwoDerivedFromAQuoteAfterPadding() throws Exception {
     addRecord(new StreamIdentity(7892104119827298824L, 2050794082L), 0, " \"a\"");
-    sendFile(" \"a\"/b", null, false);
+    assertThatThrownBy(() -> sendFile(" \"a\"/b", null, false)).hasMessageContaining("spaces");
+    sendFile(" \"a\"/b", null, true);
     assertThat(billedValues).containsExactly(" \"a\"", "b");
+  }
+
+  @Test
+  void keepsTheLongerVersionOneStreamIfTheShorterFileIsSentFirst() throws Exception {
+    addRecords(new StreamIdentity(79501042639814777L, 2170018609243147905L), "a", "b");
+    addRecords(new StreamIdentity(7132083163177171652L, 2023258311244422607L), "a", "b", "c");
+    for (String file : List.of("a/b", "a/b/c/d", "a/b/x/d", "a/b/x/d/e")) {
+      sendFile(file, "name", false);
+    }
+    assertThat(billedValues).containsExactly("a", "b", "a", "b", "c", "d", "e");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a/x/b/c/d,", "a/x/c/d/b,", "a/b/x/c/d,a/b"})
+  void refusesMovedRowsThatVersionTwoHasSent(String file, @Nullable String shorterFile)
+      throws Exception {
+    addRecords(ContentHash.deriveFromName("name"), "a", "b", "c", "d");
+    if (shorterFile != null) {
+      sendFile(shorterFile, "name", false);
+    }
+    assertThatThrownBy(() -> sendFile(file, "name", false)).hasMessageContaining("without a hash");
+    sendFile("a/b/c/d/x", "name", false);
+    assertThat(billedValues).containsExactly("a", "b", "c", "d", "x");
+    assertThat(rejectCount).isOne();
+  }
+
+  @Test
+  void completesAnInterruptedSendOfVersionTwo() throws Exception {
+    addRecord(ContentHash.deriveFromName("name"), 0, "a");
+    addRecord(ContentHash.deriveFromName("name"), 2, "c");
+    sendFile("a/b/c/d", "name", false);
+    assertThat(billedValues).containsExactly("a", "c", "b", "d");
+  }
+
+  @Test
+  void needsTheOverrideOnceIfTheOriginalsOfVersionTwoAreGone() throws Exception {
+    addRecords(ContentHash.deriveFromName("name"), "a", "b");
+    originals.clear();
+    assertThatThrownBy(() -> sendFile("a/b/c", "name", false))
+        .hasMessageContaining("--allow-changed-rows");
+    sendFile("a/b/c", "name", true);
+    sendFile("a/b/c/d", "name", false);
+    assertThat(billedValues).containsExactly("a", "b", "c", "d");
+  }
+
+  private boolean matchesOriginals(Chunk chunk) {
+    int earlierRejectCount = rejectCount;
+    for (Run run : chunk.runs()) {
+      for (int index = 0; index < run.rowCount(); index++) {
+        String original =
+            originals.get(
+                new IdStore.IdRange(run.siteId(), run.streamId(), run.firstSequence() + index, 1));
+        rejectCount +=
+            chunk.records().getString(0, run.firstRow() + index).equals(original) ? 0 : 1;
+      }
+    }
+    return rejectCount == earlierRejectCount;
   }
 
   private void sendFile(String file, @Nullable String name, boolean allowsChangedRows)
@@ -159,7 +223,9 @@ class IdAssignerTest {
           chunk = reader.readChunk(2, 2)) {
         spool.writeChunk(chunk);
       }
-      AssignedIds ids = new IdAssigner(store, hash, spool).assignIds(name, allowsChangedRows);
+      AssignedIds ids =
+          new IdAssigner(store, this::matchesOriginals, hash, spool)
+              .assignIds(name, allowsChangedRows);
       spool.startReading(ids);
       while (spool.hasNextChunk()) {
         Chunk chunk = spool.readChunk();
@@ -182,7 +248,9 @@ class IdAssignerTest {
   }
 
   private void addRecord(StreamIdentity stream, long sequence, String value) {
-    if (store.ids.add(new IdStore.IdRange(stream.siteId(), stream.streamId(), sequence, 1))) {
+    IdStore.IdRange id = new IdStore.IdRange(stream.siteId(), stream.streamId(), sequence, 1);
+    if (store.ids.add(id)) {
+      originals.put(id, value);
       billedValues.add(value);
     }
   }

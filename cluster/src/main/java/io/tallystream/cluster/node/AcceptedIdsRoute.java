@@ -5,6 +5,7 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cluster.Json;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.metadata.ExcludedRecords;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
@@ -13,6 +14,7 @@ import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.RunList;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -27,6 +29,9 @@ public final class AcceptedIdsRoute {
   /** Answers with {@link TimeStatus#planningDelayMillis}, as a JSON number or null. */
   public static final String PLANNING_DELAY_PATH = PATH + "/planning-delay";
 
+  /** Takes a site id in decimal, and answers with a {@link ResendStatus}. */
+  public static final String RESENDS_PATH = PATH + "/resends";
+
   /** Bounds the time that one request takes from the leader. */
   public static final int MAX_RUN_COUNT = 10_000;
 
@@ -35,6 +40,9 @@ public final class AcceptedIdsRoute {
 
   /** The response. */
   public record Body(long acceptedCount) {}
+
+  /** The comparison of one site's resends; see {@link ExcludedRecords#getLastRejectNumber}. */
+  public record ResendStatus(boolean pending, long rejectCount, long lastRejectNumber) {}
 
   private AcceptedIdsRoute() {}
 
@@ -56,6 +64,18 @@ public final class AcceptedIdsRoute {
     context
         .routes()
         .addRoute(
+            "POST",
+            RESENDS_PATH,
+            Access.INGEST,
+            LeaderHandlers.runOnLeader(
+                context.environment().getEventLoop(),
+                coordinator,
+                (request, responder) ->
+                    responder.sendResponse(
+                        describeResends(coordinator.getMetadata().getExcludedRecords(), request))));
+    context
+        .routes()
+        .addRoute(
             "GET",
             PLANNING_DELAY_PATH,
             Access.INGEST,
@@ -70,6 +90,29 @@ public final class AcceptedIdsRoute {
         .findTimeStatus()
         .map(status -> HttpResponse.createJson(200, String.valueOf(status.planningDelayMillis())))
         .orElse(NOT_LEADING);
+  }
+
+  private static HttpResponse describeResends(ExcludedRecords excluded, HttpRequest request) {
+    long siteId;
+    try {
+      siteId = Long.parseLong(new String(request.body().toByteArray(), StandardCharsets.UTF_8));
+    } catch (NumberFormatException invalid) {
+      return HttpResponse.createError(400, "the body must be a site_id in decimal");
+    }
+    if (!request.principal().maySendForSite(siteId)) {
+      return createSiteRefusal(siteId);
+    }
+    return HttpResponse.createJson(
+        200,
+        Json.formatJson(
+            new ResendStatus(
+                excluded.getPending().getCostsBySite().containsKey(siteId),
+                excluded.getRejectCount(),
+                excluded.getLastRejectNumber(siteId))));
+  }
+
+  private static HttpResponse createSiteRefusal(long siteId) {
+    return HttpResponse.createError(403, "the credential does not cover site_id=" + siteId);
   }
 
   private static HttpHandler createHandler(
@@ -125,7 +168,7 @@ public final class AcceptedIdsRoute {
       long firstSequence = runs.getFirstSequence(index);
       long count = runs.getCount(index);
       if (!request.principal().maySendForSite(siteId)) {
-        return HttpResponse.createError(403, "the credential does not cover site_id=" + siteId);
+        return createSiteRefusal(siteId);
       }
       if (firstSequence < 0 || count < 1 || count - 1 > Long.MAX_VALUE - firstSequence) {
         return HttpResponse.createError(

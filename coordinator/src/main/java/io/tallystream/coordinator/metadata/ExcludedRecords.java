@@ -15,6 +15,7 @@ import io.tallystream.protocol.proto.ExclusionSnapshot;
 import io.tallystream.protocol.proto.Outcome;
 import io.tallystream.protocol.proto.PlanRange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -25,11 +26,13 @@ import java.util.stream.Stream;
 public final class ExcludedRecords {
   private static final int MAX_PENDING_RANGE_COUNT = 1 << 20;
   private static final int SNAPSHOT_RANGES_PER_CHUNK = 1 << 15;
+  private static final int SITE_BUCKET_COUNT = 4093;
 
   private final SegmentBlocks plannedBlocks;
   private final FrameRangeSet pending = new FrameRangeSet();
   private final SegmentBlocks untrustedBlocks = new SegmentBlocks();
   private final UnequalCopies unequalCopies = new UnequalCopies(untrustedBlocks);
+  private final long[] lastRejectNumbers = new long[SITE_BUCKET_COUNT];
   private SegmentBlocks heldBlocks = new SegmentBlocks();
   private long duplicateCount;
   private long conflictCount;
@@ -54,6 +57,18 @@ public final class ExcludedRecords {
 
   public long getUnverifiedCount() {
     return unverifiedCount;
+  }
+
+  public long getRejectCount() {
+    return conflictCount + unverifiedCount;
+  }
+
+  /**
+   * Returns an upper bound of {@link #getRejectCount} at the last rejected resend of {@code
+   * siteId}. It is not part of the replicated state.
+   */
+  public long getLastRejectNumber(long siteId) {
+    return lastRejectNumbers[Math.floorMod(siteId, SITE_BUCKET_COUNT)];
   }
 
   /**
@@ -100,6 +115,9 @@ public final class ExcludedRecords {
       case SEQUENCE_CONFLICT -> conflictCount += records.count();
       case UNVERIFIED_DUPLICATE -> unverifiedCount += records.count();
       default -> duplicateCount += records.count();
+    }
+    if (isReject(outcome)) {
+      lastRejectNumbers[Math.floorMod(records.siteId(), SITE_BUCKET_COUNT)] = getRejectCount();
     }
     return true;
   }
@@ -189,6 +207,7 @@ public final class ExcludedRecords {
     duplicateCount = snapshot.getDuplicateCount();
     conflictCount = snapshot.getConflictCount();
     unverifiedCount = snapshot.getUnverifiedCount();
+    Arrays.fill(lastRejectNumbers, getRejectCount());
     return chunks.subList(0, otherCount);
   }
 
