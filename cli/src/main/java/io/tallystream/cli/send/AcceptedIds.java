@@ -9,7 +9,6 @@ import io.tallystream.cluster.Polling;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.node.AcceptedIdsRoute;
 import io.tallystream.cluster.node.AcceptedIdsRoute.ResendStatus;
-import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.config.NodeSpec;
@@ -34,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks the leader which record ids the cluster has accepted. */
 public final class AcceptedIds {
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
+  private static final int BUCKET_ID_COUNT = 1 << 17;
 
   private final NodeHttpClient httpClient;
 
@@ -46,41 +46,21 @@ public final class AcceptedIds {
   }
 
   /**
-   * Returns how many records in the rest of {@code spool} have an id that is accepted or that an
-   * earlier record of their chunk has, or nothing if no leader answers at once.
+   * Returns how many records of {@code spool} have an id that is accepted or that an earlier record
+   * has, or nothing if no leader answers at once.
    */
   OptionalLong countDuplicates(ChunkSpool spool) throws IOException {
-    long duplicateCount = 0;
-    while (spool.hasNextChunk()) {
-      List<Run> distinctRuns = new ArrayList<>();
-      Run previous = new Run(RecordReader.NO_ID, RecordReader.NO_ID, 0, 0, 0);
-      for (Run run : spool.readChunk().runs()) {
-        // Rows are sorted by id, so only the first of a run can repeat one.
-        int repeatCount =
-            run.siteId() == previous.siteId()
-                    && run.streamId() == previous.streamId()
-                    && run.firstSequence() == previous.firstSequence() + previous.rowCount() - 1
-                ? 1
-                : 0;
-        duplicateCount += repeatCount;
-        if (run.rowCount() > repeatCount) {
-          distinctRuns.add(
-              new Run(
-                  run.siteId(),
-                  run.streamId(),
-                  run.firstSequence() + repeatCount,
-                  0,
-                  run.rowCount() - repeatCount));
+    try (DistinctIds ids = new DistinctIds(spool, BUCKET_ID_COUNT)) {
+      long acceptedCount = 0;
+      while (ids.hasNextPage()) {
+        OptionalLong count = countIds(ids.readPage(), Duration.ZERO);
+        if (count.isEmpty()) {
+          return count;
         }
-        previous = run;
+        acceptedCount += count.getAsLong();
       }
-      OptionalLong acceptedCount = countAccepted(distinctRuns, Duration.ZERO);
-      if (acceptedCount.isEmpty()) {
-        return acceptedCount;
-      }
-      duplicateCount += acceptedCount.getAsLong();
+      return OptionalLong.of(acceptedCount + ids.getRepeatCount());
     }
-    return OptionalLong.of(duplicateCount);
   }
 
   Optional<Long> readPlanningDelayMillis() {

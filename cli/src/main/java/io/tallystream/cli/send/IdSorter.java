@@ -60,6 +60,10 @@ final class IdSorter implements Closeable {
     return buckets.hasNextChunk();
   }
 
+  int getNextBucket() {
+    return buckets.getNextBucket();
+  }
+
   /** Returns the next bucket. Rows with equal ids keep the file's order. */
   Chunk readChunk() throws IOException {
     Chunk chunk = buckets.readChunk();

@@ -1,0 +1,113 @@
+package io.tallystream.cli.send;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.KeyHash;
+import io.tallystream.api.data.Schema;
+import io.tallystream.cli.send.IdStore.IdRange;
+import io.tallystream.formats.RecordReader.Chunk;
+import io.tallystream.formats.RecordReader.Run;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Reads each id of a spool once. If its chunks may share ids, it sorts those in temporary files.
+ */
+final class DistinctIds implements Closeable {
+  private static final int MAX_TRACKED_STREAM_COUNT = 1 << 20;
+  private static final Comparator<IdRange> ID_ORDER =
+      Comparator.comparingLong(IdRange::siteId)
+          .thenComparingLong(IdRange::streamId)
+          .thenComparingLong(IdRange::firstSequence);
+
+  private final ChunkSpool ids = new ChunkSpool(Schema.of());
+  private final IdSorter sorter;
+  private boolean chunksMayOverlap;
+  private long distinctCount;
+
+  DistinctIds(ChunkSpool spool, int bucketIdCount) throws IOException {
+    sorter = new IdSorter(ids, bucketIdCount);
+    Long2LongOpenHashMap lastSequencesByStreamHash = new Long2LongOpenHashMap();
+    lastSequencesByStreamHash.defaultReturnValue(-1);
+    spool.restartReading();
+    while (spool.hasNextChunk()) {
+      List<Run> runs = spool.readChunk().runs();
+      Columns emptyRows = new Columns(Schema.of(), 0);
+      emptyRows.addRows(runs.stream().mapToInt(Run::rowCount).sum());
+      ids.writeChunk(new Chunk(emptyRows, runs));
+      if (!chunksMayOverlap) {
+        for (IdRange range : mergeRuns(List.of(), runs)) {
+          long streamHash =
+              KeyHash.combineHash(KeyHash.combineHash(0, range.siteId()), range.streamId());
+          chunksMayOverlap |=
+              lastSequencesByStreamHash.put(streamHash, range.firstSequence() + range.count() - 1)
+                  >= range.firstSequence();
+        }
+        chunksMayOverlap |= lastSequencesByStreamHash.size() > MAX_TRACKED_STREAM_COUNT;
+      }
+    }
+    if (chunksMayOverlap) {
+      sorter.distributeRecords();
+    }
+  }
+
+  boolean hasNextPage() throws IOException {
+    return chunksMayOverlap ? sorter.hasNextChunk() : ids.hasNextChunk();
+  }
+
+  List<IdRange> readPage() throws IOException {
+    List<IdRange> page = List.of();
+    if (chunksMayOverlap) {
+      int bucket = sorter.getNextBucket();
+      while (sorter.hasNextChunk() && sorter.getNextBucket() == bucket) {
+        page = mergeRuns(page, sorter.readChunk().runs());
+      }
+    } else {
+      page = mergeRuns(page, ids.readChunk().runs());
+    }
+    distinctCount += page.stream().mapToLong(IdRange::count).sum();
+    return page;
+  }
+
+  /** Returns the number of records that repeat an id, once all pages are read. */
+  long getRepeatCount() {
+    return ids.getRecordCount() - distinctCount;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (ids) {
+      sorter.close();
+    }
+  }
+
+  /** Returns the union as disjoint ranges in ascending order. */
+  private static List<IdRange> mergeRuns(List<IdRange> ranges, List<Run> runs) {
+    List<IdRange> sorted = new ArrayList<>(ranges);
+    runs.forEach(
+        run ->
+            sorted.add(
+                new IdRange(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount())));
+    sorted.sort(ID_ORDER);
+    List<IdRange> merged = new ArrayList<>();
+    for (IdRange range : sorted) {
+      IdRange last = merged.isEmpty() ? null : merged.get(merged.size() - 1);
+      if (last != null
+          && last.siteId() == range.siteId()
+          && last.streamId() == range.streamId()
+          && range.firstSequence() - last.firstSequence() <= last.count()) {
+        long count =
+            Math.max(last.count(), range.firstSequence() - last.firstSequence() + range.count());
+        merged.set(
+            merged.size() - 1,
+            new IdRange(last.siteId(), last.streamId(), last.firstSequence(), count));
+      } else {
+        merged.add(range);
+      }
+    }
+    return merged;
+  }
+}
