@@ -81,7 +81,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | audit index | Its heap limit shortens the archive with no alarm | fixed | `audit_heap_low` seen after 3,815 batches; [entry](bug-heap-shortens-audit-trail.md) |
 | billing lead | Very many final rows in a partition crash the ledger | fixed | [entry](bug-final-rows-exhaust-ledger.md). With 400 MiB, the export ended the node at 10 million rows and it exited again at 12 million; now 24 million are exported. Not covered: the PostgreSQL sink, and a hot copy's seed still holds a partition's stored rows |
 | billing lead | `audit record` exceeds its read timeout | fixed | [entry](bug-audit-record-times-out.md). 150 million rejects on a slowed JVM: timeout before, the right answer after 121 s now |
-| bug 22 | A subscriber is billed while its cycle day is changed, deleted or added | open (partly fixed) | [bug 22](bug-022-cycle-day-periods.md); known-bugs/adjustment_during_cycle_day_load.py |
+| bug 22 | A subscriber is billed while its cycle day is changed, deleted or added | fixed | [bug 22](bug-022-cycle-day-periods.md); also for closed periods, on real processes |
 | bug 34 | State expires while one site is refused beyond watermark_max_lag | open | known-bugs/limited_site_shifts_expiry.py: the site's count is 1 instead of 61 |
 | bug 52 | A relocated copy's blocks are billed by the original | refuted | 0 connections, exact totals |
 | bug 54 | A revocation is lost if all data is restored and hosts/ is not installed again | open | by reading: no node then has it; both scripts of 54 pass |
@@ -110,7 +110,8 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | history 1, cluster-leads | An abandoned ledger disk changes a manifest's attempt; a discarded execution becomes a checkpoint; the other leads | not tried |  |
 | history and cluster-leads, leads | Refused upgrade's zone; reject export across a failover; early expiry | not tried | [bug 24](bug-024-upgrade-time-options.md), 041 and 034 describe fixes; not rerun |
 | jobs and known, Elsewhere | Abandoned version in screening; apostrophes in records.csv; replan's time limits; keys named batch; concurrent loads; replan refused after a load | fixed earlier | By reading [bug 48](bug-048-abandoned-version-and-releases.md), 010, 024, 039, 021, 069 |
-| jobs and known, Elsewhere and Leads | restartWhen replaced by finalizeWhen; send beside a paused peer; restore of all nodes with long logs; Kafka half of docs 22 | not tried |  |
+| jobs lead | `restartWhen` replaced by `finalizeWhen` | refuted | `FinalTotalsTest`, no real processes: a key that has left is rejected if the new predicate matches its key fields, and otherwise restarts, as `restartWhen` had declared |
+| jobs and known, Elsewhere and Leads | send beside a paused peer; restore of all nodes with long logs; Kafka half of docs 22 | not tried |  |
 | jobs lead | The sample has no flatMap limit | fixed | Unit test; the same journal file |
 | jobs lead | U+FFFF crashes `job load` | fixed | By reading: already ended by [bug 8](bug-008-csv-dropped-rows-and-spaces.md) |
 | jobs leads | Pending watermark passes a new stream; clock jump reopens a final key; stopped call poisons others; upgrade changes a window's field | fixed earlier | Their scripts of bugs 33, 28, 31 and 32 pass |
@@ -126,7 +127,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | README, bug 44 | A restore of all but one stopped domain serves old totals | open | reproduced: known-bugs/restore_beside_stopped_domain.py; proof in [bug 44](bug-044-reads-after-restore.md) |
 | README, bug-011, bug-012 | `send --assign-ids` misses edited files | partly fixed | Concatenation is refused ([bug 11](bug-011-assigned-ids-moved-rows.md)). An insertion into a file of an earlier release is open: known-bugs/assigned_ids_of_earlier_release.py; nothing was stored about its rows. [bug 12](bug-012-billed-twice-around-upgrade.md)'s other remainders: not tried. |
 | README, bug-013 | A large unordered file gets late rows | partly fixed | 1,717,628 of 3 million late; now 0 of 1 million and of 4 million. Open once its windows take a quarter of the free state memory: known-bugs/unordered_file_exceeds_hold.py. [bug 13](bug-013-send-makes-rows-late.md) |
-| README, bug-028 | A narrower finalizeWhen reopens a key | partly fixed, open | Moved thresholds fixed; a single reopened key: known-bugs/reopened_key_restarts.py. Keys that left before 0.3.0 left no trace on the workers (by reading) |
+| README, bug-028 | A narrower finalizeWhen reopens a key | partly fixed, open | Moved thresholds and single reopened keys are [fixed](bug-tombstones-reject-new-keys.md). Keys that left before 0.3.0 left no trace on the workers (by reading) |
 | README, bug-030 | The scan cannot find all shared state | open | The same script: five charges for equal input, no alarm. Determinism is undecidable. [bug 30](bug-030-scan-misses-shared-state.md) |
 | README, bug-034 | State expires while only one site is refused | fixed, within bounds | Count 1 instead of 121 on processes; now 121. Open beyond watermark_max_lag or during a memory alarm. [bug 34](bug-034-refused-input-expires-state.md) |
 | reports lead | An export's name is not synced | fixed | [entry](bug-export-name-not-synced.md) |

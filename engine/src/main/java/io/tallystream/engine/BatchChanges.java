@@ -131,11 +131,7 @@ final class BatchChanges {
             }
           };
       tombstones.findCoveredKeys(state.lookups, keys, addFinalRow);
-      FinalKeyRanges.findCoveredKeys(
-          state.lookups,
-          keys,
-          key -> keepsFinalOutput && matchesEvictedKey(key, rows, context),
-          addFinalRow);
+      openKeyRanges(state, context).findCoveredKeys(keys, addFinalRow);
     }
     if (!keepsFinalOutput) {
       return;
@@ -188,10 +184,18 @@ final class BatchChanges {
     } finally {
       monitor.finishStep();
     }
-    applyLookupChanges(state, tombstones.takeChanges(state.lookups, program.versionNumber));
+    applyLookupChanges(
+        state, tombstones.takeChanges(state.lookups, openKeyRanges(state, operatorContext)));
     applyLookupChanges(state, EvictedKeys.createChanges(program, state.lookups, finalOutput));
     rows.compactStrings();
     touchedRows.clear();
+  }
+
+  private FinalKeyRanges openKeyRanges(StateTables state, OperatorContext context) {
+    return new FinalKeyRanges(
+        state.lookups,
+        program.versionNumber,
+        key -> keepsFinalOutput && matchesEvictedKey(key, state.table.getRows(), context));
   }
 
   private void applyLookupChanges(StateTables state, List<LookupChange> changes) {

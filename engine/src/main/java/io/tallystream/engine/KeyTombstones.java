@@ -46,7 +46,7 @@ final class KeyTombstones {
   }
 
   static boolean isTombstoneTable(String tableName) {
-    return tableName.startsWith(TABLE_PREFIX) || tableName.equals(FinalKeyRanges.TABLE_NAME);
+    return tableName.startsWith(TABLE_PREFIX) || FinalKeyRanges.ownsTable(tableName);
   }
 
   /** Adds a tombstone for a row of {@code rows}, which start with the key fields. */
@@ -60,7 +60,7 @@ final class KeyTombstones {
   }
 
   /** Returns the changes of {@code lookups} that store the keys added since the last call. */
-  List<LookupChange> takeChanges(LookupTables lookups, long jobVersionNumber) {
+  List<LookupChange> takeChanges(LookupTables lookups, FinalKeyRanges ranges) {
     if (addedKeysByMask.isEmpty()) {
       return List.of();
     }
@@ -90,7 +90,7 @@ final class KeyTombstones {
               changes, mask, createTombstones(lookups, mask, inexactKeys, MAX_BYTES, excessKeys));
         });
     if (excessKeys.getRowCount() > 0) {
-      changes.add(FinalKeyRanges.createChange(lookups, jobVersionNumber, excessKeys));
+      changes.addAll(ranges.createChanges(excessKeys));
     }
     addedKeysByMask.clear();
     return changes;

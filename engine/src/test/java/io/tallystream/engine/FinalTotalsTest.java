@@ -21,6 +21,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -274,6 +275,34 @@ class FinalTotalsTest {
   }
 
   @Test
+  void keysBeyondTheTombstoneLimitStayFinalWhenOnlyInnerKeysAreReopened() {
+    JobTester tester = createTester(SUMS);
+    IntStream.range(0, 60_000).forEach(period -> tester.addRecord("a", period, 100));
+    finalizeAndReopenKeys(tester, row -> row.getLong(PERIOD) >= 0);
+    upgradeJob(tester, SUMS.finalizeWhen(row -> row.getLong(PERIOD) % 1000 != 500));
+    IntStream.range(0, 60).forEach(index -> tester.addRecord("a", 1000 * index + 500, 5));
+
+    assertThat(tester.runBatch().getRejectReasons()).hasSize(60).containsOnly("key_finalized");
+  }
+
+  @Test
+  void scatteredFinalKeysStayFinalAndRejectNoKeyBetweenThem() {
+    int finalCount = 30_000;
+    for (boolean usesAccount : List.of(false, true)) {
+      JobTester tester = createTester(SUMS);
+      IntConsumer addKey =
+          number -> tester.addRecord(usesAccount ? "" + number : "0", usesAccount ? 0 : number, 5);
+      IntStream.range(0, finalCount).map(index -> 3 * index).forEach(addKey);
+      finalizeAndReopenKeys(
+          tester, row -> (Long.parseLong(row.getString(ACCOUNT)) + row.getLong(PERIOD)) % 3 == 0);
+      IntStream.range(0, 3 * finalCount).forEach(addKey);
+
+      assertThat(tester.runBatch().getRejectReasons().size()).isEqualTo(finalCount);
+      assertThat(tester.getKeyCount()).isEqualTo(2L * finalCount);
+    }
+  }
+
+  @Test
   void tombstonesOfUniqueKeysAreBounded() {
     KeyTombstones tombstones = new KeyTombstones(List.of(ACCOUNT));
     LookupTables lookups = new LookupTables();
@@ -282,18 +311,44 @@ class FinalTotalsTest {
       keys.setString(0, keys.addRows(1), index + "x".repeat(1024));
       tombstones.addKey(1, keys, index);
       if (index % 100 == 99) {
-        tombstones.takeChanges(lookups, 1).forEach(lookups::applyChange);
+        tombstones
+            .takeChanges(lookups, new FinalKeyRanges(lookups, 1, key -> true))
+            .forEach(lookups::applyChange);
       }
     }
 
     assertThat(lookups.listVersions().stream().mapToInt(table -> table.getRowCount()).sum())
         .isBetween(125, 129);
     BitSet covered = new BitSet();
-    FinalKeyRanges.findCoveredKeys(lookups, keys, key -> true, covered::set);
+    new FinalKeyRanges(lookups, 1, key -> true).findCoveredKeys(keys, covered::set);
     assertThat(covered.cardinality()).isZero();
-    FinalKeyRanges.findCoveredKeys(lookups, keys, key -> false, covered::set);
+    new FinalKeyRanges(lookups, 1, key -> false).findCoveredKeys(keys, covered::set);
     tombstones.findCoveredKeys(lookups, keys, covered::set);
     assertThat(covered.cardinality()).isEqualTo(5000);
+  }
+
+  /** Odd periods become final five rounds after the even ones around them. */
+  @Test
+  void listedFinalKeysAreCompactedOnceTheKeysBetweenThemAreFinal() {
+    LookupTables lookups = new LookupTables();
+    Columns allKeys = new Columns(Schema.of(PERIOD), 0);
+    for (int round = 1; round <= 200; round++) {
+      long endPeriod = 100L * round;
+      Columns keys = new Columns(allKeys.getSchema(), 0);
+      for (long period = endPeriod - 100; period < endPeriod; period++) {
+        keys.setLong(0, keys.addRows(1), period - 500 * (period & 1));
+        allKeys.appendRow(keys, keys.getRowCount() - 1);
+      }
+      new FinalKeyRanges(
+              lookups, 1, key -> key.getLong(0, 0) + 500 * (key.getLong(0, 0) & 1) < endPeriod)
+          .createChanges(keys)
+          .forEach(lookups::applyChange);
+    }
+
+    assertThat(lookups.listVersions()).allMatch(table -> table.getRowCount() < 2000);
+    BitSet covered = new BitSet();
+    new FinalKeyRanges(lookups, 2, key -> true).findCoveredKeys(allKeys, covered::set);
+    assertThat(covered.cardinality()).isEqualTo(20_000);
   }
 
   @Test
@@ -338,6 +393,17 @@ class FinalTotalsTest {
     assertThat(runRecord(tester.addRecord("b", 1, 7), 5)).containsExactly("key_finalized");
     assertThat(tester.getLedgerRows())
         .containsExactlyInAnyOrder(createRow("a", 1, 100), createRow("b", 1, 7));
+  }
+
+  @Test
+  void keyThatLeftByRestartWhenIsFinalOnlyIfALaterFinalizeWhenMatchesIt() {
+    JobTester tester = createTester(SUMS.restartWhen(row -> row.getLong(PERIOD) <= 2));
+    runRecord(tester.addRecord("a", 2, 100), 100);
+    upgradeJob(tester, SUMS.finalizeWhen(row -> row.getLong(PERIOD) <= 1));
+
+    assertThat(runRecord(tester.addRecord("a", 2, 5), 5)).containsExactly("key_finalized");
+    assertThat(tester.getLedgerRows())
+        .containsExactlyInAnyOrder(createRow("a", 1, 100), createRow("a", 2, 5));
   }
 
   @Test
