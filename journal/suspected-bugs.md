@@ -31,7 +31,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | docs 35, journal 3 | Bit rot under a running worker leaves `fully_replicated` true, and the next discarded disk loses data | open | Real processes: no loss with three workers, or with the ledger intact; with two workers and the only ledger node emptied, `checkpoint_missing`, and the old directories restore all totals. Damage can follow any check; narrowing the window was not tried. [entry](bug-lost-unplanned-block-no-alarm.md) |
 | docs 35 | Losing all copies of an unplanned block raises no alarm | fixed | For a leader that saw the block; simulated leader only. Same journal file |
 | docs 37 | After a full restart, input waits for a majority of the coordinators | fixed | Input now waits for the ledger instead, and `RepairTest` is as at cb435ba5. [bug 46](bug-046-restored-workers-acknowledge.md) |
-| docs 39 | On Java 20 and later, an endless job call keeps a core busy | open | Java 25, three such records: they were rejected and all others billed, but each idle worker used 2.4 cores. That JVM cannot stop a thread. README row; no script, since it needs another JDK |
+| docs 39 | On Java 20 and later, an endless job call keeps a core busy | partly fixed, open | [Fixed for the job's own code](bug-endless-call-on-java-20.md), by a unit test on Java 25; open for loops inside the JDK |
 | docs 40 | A sudden rise in `flatMap` output rejects valid records | open | 257,992 of 300,000 became open `output_limit` rejects; none was lost (known-bugs/sudden_expansion.py). No fix attempted: it needs a streaming shuffle, see map-output-limit.md |
 | docs 41 | A ledger that takes over 1 s a batch throttles input on idle nodes | open | 400,000 records/s fell to 30,000 with no alarm in 90 s; `max_backlog_millis` 30,000 lifted it (known-bugs/slow_ledger_throttles_input.py). One attempt to raise the alarm failed (admission.md). Its second part, one limited site holding a gateway's others, is a limit in docs/client.md; not run |
 | docs 42 | On a local cluster, every user of the machine can send and read | limit | True, but a limit that docs/security.md states; TLS prevents it |
@@ -47,7 +47,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | journal 15 | Correction ids collide for sequences from 2^38 | open | By reading: needs 64 bits of hashes to agree; no derivation from 126 to 102 bits avoids it. |
 | journal 17 | Output over 2 GB for one partition or worker never publishes | not tried | By reading it holds, and docs/job-api.md states it. Small heaps stall earlier; see docs 14 |
 | journal 19 | Heaps are exhausted despite admission | open (partly fixed) | A backlog's new keys: [entry](bug-outage-backlog-exceeds-state-limit.md). Computed strings: open, see docs 14. Moves between unequal heaps: not tried |
-| journal 20 | On Java 20 and later, a looping job thread is abandoned | open | See docs 39. An allocating thread was not tried |
+| journal 20 | On Java 20 and later, a looping job thread is abandoned | partly fixed, open | See docs 39. An allocating thread was not tried |
 | journal 22 | A fixed cost over 1 s a batch pins input at the minimum rate | open | See docs 41. The cold start on 2 CPUs was not tried |
 | journal 24 | Poison records in nearly every batch miss the liveness limit | fixed | Simulator only; [entry](bug-replans-wait-for-polls.md). The real-process figure (1,000 poison records in 171 s) was not remeasured. |
 | journal 25 | `fully_replicated` never comes while replicas keep refusing blocks | refuted | Reproduces in the simulator, but the status is right and comes once input pauses; `cluster restart` would wait under such load (by reading). [entry](loosened-checks.md) |

@@ -1,5 +1,6 @@
 package io.tallystream.cluster.sandbox;
 
+import io.tallystream.cluster.job.StoppableThread;
 import com.sun.management.ThreadMXBean;
 import io.tallystream.engine.operator.CallMonitor;
 import java.lang.management.ManagementFactory;
@@ -160,6 +161,11 @@ final class JobThread {
     }
   }
 
+  /** Makes the job's classes throw on this thread from now on, if they have stop checks. */
+  void requestStop() {
+    ((StoppableThread) getRunner().thread()).requestStop();
+  }
+
   /** Lets the thread end with its task. */
   void abandonThread() {
     executor.shutdown();
@@ -174,7 +180,7 @@ final class JobThread {
   }
 
   private static Thread createThread(Runnable task, long stackBytes) {
-    Thread thread = new Thread(null, task, "job-compute", stackBytes);
+    Thread thread = new StoppableThread(task, "job-compute", stackBytes);
     thread.setDaemon(true);
     return thread;
   }

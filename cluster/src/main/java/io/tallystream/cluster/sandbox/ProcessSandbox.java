@@ -128,6 +128,7 @@ public final class ProcessSandbox implements JobSandbox {
   private void stopTask(JobThread thread, Future<?> result) {
     job.reloadClasses();
     stopCount.incrementAndGet();
+    thread.requestStop();
     for (int count = 0; count < MAX_STOP_COUNT && !result.isDone(); count++) {
       if (!thread.listJobFrames().isEmpty()) {
         thread.stopCall();

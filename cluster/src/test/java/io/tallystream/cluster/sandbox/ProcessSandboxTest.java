@@ -1,5 +1,7 @@
 package io.tallystream.cluster.sandbox;
 
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -129,6 +131,25 @@ class ProcessSandboxTest {
   void callIsPoisonAlthoughItCatchesItsStopOrWrapsItsError() throws IOException {
     assertThat(listPoisonRecords("wrapped stack", "none", "caught loop", "none"))
         .containsExactly("[0] threw java.lang.StackOverflowError", "[2] did not return");
+  }
+
+  @Test
+  void endlessCallEndsItsThread() throws Exception {
+    Columns records = new Columns(job.getInputSchema(), 0);
+    records.setString(0, records.addRows(1), "loop");
+    TestRange range = TestRange.encodeRange(0, 1, 0, records, 10);
+    BatchHeader header = BatchHeader.newBuilder().setBatch(1).setPlanVersion(3).build();
+    CompletableFuture<Thread> thread = new CompletableFuture<>();
+    Supplier<?> task =
+        () -> {
+          thread.complete(Thread.currentThread());
+          return job.mapRange(header, range.plan(), range.blocks(), BitSet.valueOf(new long[] {1}));
+        };
+
+    assertThatThrownBy(() -> sandbox.runTask(JobSandbox.Limit.STRICT, task))
+        .isInstanceOf(JobSandbox.LimitError.class);
+    thread.get().join(30_000);
+    assertThat(thread.get().isAlive()).isFalse();
   }
 
   @Test
