@@ -1,4 +1,4 @@
-"""A job keeps a counter in a ThreadLocal, and uses it only for records outside the sample. Equal input gets different charges.
+"""A job counts its calls with a list in a ThreadLocal, and uses the count only for records outside the sample. Equal input gets different charges.
 
 --control sends no record that uses the counter."""
 from harness import Cluster, IS_CONTROL, format_job_configuration, report_result, run_isolated

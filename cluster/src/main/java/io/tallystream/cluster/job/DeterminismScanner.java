@@ -102,6 +102,7 @@ public final class DeterminismScanner {
     DeterminismScanner scanner = scanJob(loaded, FORBIDDEN_NEW_CALL);
     HashOrderAnalysis.checkClasses(scanner.scannedClasses, scanner.loader);
     SharedStateAnalysis.checkClasses(scanner.scannedClasses);
+    ThreadCounterAnalysis.checkClasses(scanner.scannedClasses);
     checkDomainLoadable(loaded.job().getClass());
   }
 
