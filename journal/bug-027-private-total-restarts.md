@@ -18,6 +18,17 @@ The cost: a latest-value job, such as the example `ThresholdAlertJob`, has some 
 
 **A failed attempt.** The engine repeated such a call with other outputs and private values, to see what the result depended on. An independent, model-run check showed that these were states which a job cannot reach. With 2^40 in a remainder, a correct `while` loop stopped billing. Jobs that skip repeated reports took each repetition for a duplicate, and valid records were rejected. Three restarted totals still passed, so the attempt was undone.
 
-No rule for calls can be exact: a session's overage must restart and a month's must not, and their code is the same. Refusing every undeclared job with private fields and a reset would be exact, but would also refuse correct programs of the released manual, and would not repair installed ones.
+**Why no fix exists.** The released manual says that after `expireAfter` a key "loses its private fields". So each case of the script is also, instruction for instruction, a correct program about sessions. With 100, an expiry and 150:
+
+| code, after `sum = addLong(SUM, amount)` | correct as | which requires | a total requires |
+|---|---|---|---|
+| `setLong(TOTAL, max(sum, getLong(TOTAL)))` | the largest session | 150 | 250 |
+| `addLong(TOTAL, sum - getLong(TOTAL))` | the current session | 150 | 250 |
+| `setLong(TOTAL, max(0, sum - 200))` | the session's overage | 0 | 50 |
+| `if (sum >= 200) setLong(TOTAL, sum)` | an alert for a large session | no row | 250 |
+
+The engine gets the same JAR and the same records from both authors. Whatever gives the second the last column, a reject or a refusal does the same to the first. `FinalTotalsTest.acceptsSessionOutputsWhoseCodeIsThatOfARestartedTotal` requires the third column, so it and the script cannot both pass.
+
+Refusing every undeclared job with private fields and a reset would be exact, but would also refuse correct programs of the released manual, and would not repair installed ones.
 
 `FinalTotalsTest` shows the guard, and that the jobs which the attempt broke are accepted.

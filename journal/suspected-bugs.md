@@ -12,9 +12,9 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | docs 16 | Batches of a nondeterministic job are published before a sample differs | open | known-bugs/hidden_counter_publishes.py. The gate's three timeouts: by reading, unchanged |
 | docs 18 | A resend whose original is gone cannot be verified | open | The causes within the retention are fixed ([bug 88](bug-088-equal-resends-unverified.md)). Beyond it, by reading: nothing is left to compare with on a finite disk; the record stays an open reject. |
 | docs 20, docs 49, journal 4 | Reject counter, conflict alarm, damage in a log's last group | fixed | [bug 96](bug-096-alarms-and-counters.md) |
-| docs 21 | `audit reconcile` keeps 0.1's wrong counts for a `flatMap` record that several partitions rejected | open | By reading the changelog only: 0.1.0 stored only sums and deleted the rejects, so they cannot be recounted. Totals are right. The command now explains a negative count; a low positive one cannot be recognized. No test |
+| docs 21 | `audit reconcile` keeps 0.1's wrong counts for a `flatMap` record that several partitions rejected | open | By reading the changelog only: 0.1.0 stored only sums and deleted the rejects, so they cannot be recounted. Totals are right. The command now explains a negative count; a low positive one cannot be recognized. `EarlierPlanVersionsTest` shows the sums |
 | docs 22 | A Kafka rewind over a message that 0.1 rejected and the user corrected | fixed, with a remainder | A new group billed 1,000 for 500; now 500. [entry](bug-kafka-rewind-across-upgrade.md). By reading, a correction sent only after the reread still counts twice (README). A group taken over by cb435ba5 uses the same code; not run. |
-| docs 23 | A 0.1 JAR joins an absent key as 0, and keys that 0.1 expired restart | open | Both seen on a cluster upgraded from 0.1 (rate 0; count 1, not 2). Both are that release's behaviour and documented. No fix tried |
+| docs 23 | A 0.1 JAR joins an absent key as 0, and keys that 0.1 expired restart | the first refuted, the second open | Both seen on a cluster upgraded from 0.1 (rate 0; count 1, not 2). The first is specified. For the second, [no fix was built](bug-keys-removed-by-earlier-releases.md) |
 | docs 24, journal 5 | An unclean election is missed at a transaction marker | refuted | Three brokers; committed and aborted last transaction, stopped and running source: reread from 0, totals exact (3 runs). |
 | docs 24, journal 5 | A topic recreated behind a broker with stale metadata bills twice | not reproduced | One of two brokers cut from the controller; 10 sources, running or started during the cut: exact, each with the alarm. By reading it needs the admin client on the stale broker and the consumer on the other, which was not forced. |
 | docs 24, journal 5 | A recreated topic raises no alarm without the state directory | open | Ran it: the new topic is billed whole and once, with no alarm for the 5 deleted, unread messages. Kafka deletes the offsets with the topic; a fix needs topic ids stored in the cluster. Not attempted. [entry](bug-kafka-recreated-topic-without-state.md); README; KafkaOffsetsIT.reportsARecreatedTopicWithoutTheStateDirectory. |
@@ -127,7 +127,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | README, bug 44 | A restore of all but one stopped domain serves old totals | open | reproduced: known-bugs/restore_beside_stopped_domain.py; proof in [bug 44](bug-044-reads-after-restore.md) |
 | README, bug-011, bug-012 | `send --assign-ids` misses edited files | partly fixed | Concatenation is refused ([bug 11](bug-011-assigned-ids-moved-rows.md)). An insertion into a file of an earlier release is open: known-bugs/assigned_ids_of_earlier_release.py; nothing was stored about its rows. [bug 12](bug-012-billed-twice-around-upgrade.md)'s other remainders: not tried. |
 | README, bug-013 | A large unordered file gets late rows | partly fixed | 1,717,628 of 3 million late; now 0 of 1 million and of 4 million. Open once its windows take a quarter of the free state memory: known-bugs/unordered_file_exceeds_hold.py. [bug 13](bug-013-send-makes-rows-late.md) |
-| README, bug-028 | A narrower finalizeWhen reopens a key | partly fixed, open | Moved thresholds and single reopened keys are [fixed](bug-tombstones-reject-new-keys.md). Keys that left before 0.3.0 left no trace on the workers (by reading) |
+| README, bug-028 | A narrower finalizeWhen reopens a key | partly fixed, open | Moved thresholds and single reopened keys are [fixed](bug-tombstones-reject-new-keys.md). Keys that left before 0.3.0 left no trace on the workers, and [restart](bug-keys-removed-by-earlier-releases.md) in a unit test |
 | README, bug-030 | The scan cannot find all shared state | open | The same script: five charges for equal input, no alarm. Determinism is undecidable. [bug 30](bug-030-scan-misses-shared-state.md) |
 | README, bug-034 | State expires while only one site is refused | fixed, within bounds | Count 1 instead of 121 on processes; now 121. Open beyond watermark_max_lag or during a memory alarm. [bug 34](bug-034-refused-input-expires-state.md) |
 | reports lead | An export's name is not synced | fixed | [entry](bug-export-name-not-synced.md) |

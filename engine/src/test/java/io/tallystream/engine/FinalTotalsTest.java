@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,33 @@ class FinalTotalsTest {
 
     assertThat(runRecord(tester, 150)).isEmpty();
     assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 1, 200));
+  }
+
+  /** The largest session, the current one, its overage, and an alert for a session of 200. */
+  @Test
+  void acceptsSessionOutputsWhoseCodeIsThatOfARestartedTotal() {
+    List<ObjLongConsumer<KeyedState>> writers =
+        List.of(
+            (state, sum) -> state.setLong(TOTAL, Math.max(sum, state.getLong(TOTAL))),
+            (state, sum) -> state.addLong(TOTAL, sum - state.getLong(TOTAL)),
+            (state, sum) -> state.setLong(TOTAL, Math.max(0, sum - 200)),
+            (state, sum) -> {
+              if (sum >= 200) {
+                state.setLong(TOTAL, sum);
+              }
+            });
+    List<Object> totals = new ArrayList<>();
+    for (ObjLongConsumer<KeyedState> writer : writers) {
+      Pipeline pipeline =
+          createPipeline(
+              (row, state) ->
+                  writer.accept(state, state.addLong(PRIVATE_VALUE, row.getLong(AMOUNT))));
+      JobTester tester = createExpiredKey(pipeline.expireAfter(HOUR), true);
+
+      assertThat(runRecord(tester, 150)).isEmpty();
+      tester.getLedgerRows().forEach(row -> totals.add(row.get(2)));
+    }
+    assertThat(totals).containsExactly(150L, 150L, 0L);
   }
 
   @Test

@@ -85,9 +85,9 @@ final class JobClassLoader extends ClassLoader {
       if (entryName.isPresent()) {
         definePackageOnce(getPackageName(name), source.manifest().getMainAttributes());
         byte[] content = source.archive().readEntry(entryName.get());
-if (StopChecks.IS_REQUIRED) {
-content = StopChecks.insertChecks(content);
-}
+        if (StopChecks.IS_REQUIRED) {
+          content = StopChecks.insertChecks(content);
+        }
         return defineClass(
             name,
             content,
@@ -122,7 +122,9 @@ content = StopChecks.insertChecks(content);
   }
 
   private boolean isNodeClass(String className) {
-    return className.startsWith(API_PREFIX) || className.equals(StoppableThread.class.getName()) || !ownPackageNames.contains(getPackageName(className));
+    return className.startsWith(API_PREFIX)
+        || className.equals(StoppableThread.class.getName())
+        || !ownPackageNames.contains(getPackageName(className));
   }
 
   private synchronized void definePackageOnce(String name, Attributes attributes) {

@@ -21,7 +21,9 @@ final class StopChecks extends MethodVisitor {
     super(Opcodes.ASM9, writer);
   }
 
-  /** Returns {@code bytecode} itself if it is malformed, or if the checks would make it too large. */
+  /**
+   * Returns {@code bytecode} itself if it is malformed, or if the checks would make it too large.
+   */
   static byte[] insertChecks(byte[] bytecode) {
     try {
       ClassWriter writer = new ClassWriter(0);
@@ -31,7 +33,8 @@ final class StopChecks extends MethodVisitor {
                 @Override
                 public MethodVisitor visitMethod(
                     int access, String name, String descriptor, String signature, String[] thrown) {
-                  return new StopChecks(super.visitMethod(access, name, descriptor, signature, thrown));
+                  return new StopChecks(
+                      super.visitMethod(access, name, descriptor, signature, thrown));
                 }
               },
               0);
@@ -64,6 +67,10 @@ final class StopChecks extends MethodVisitor {
   /** The call uses no operand, so the stack map frames stay valid. */
   private void insertCheck() {
     super.visitMethodInsn(
-        Opcodes.INVOKESTATIC, Type.getInternalName(StoppableThread.class), "checkStopRequest", "()V", false);
+        Opcodes.INVOKESTATIC,
+        Type.getInternalName(StoppableThread.class),
+        "checkStopRequest",
+        "()V",
+        false);
   }
 }

@@ -1,6 +1,5 @@
 package io.tallystream.cluster.job;
 
-import org.objectweb.asm.Type;
 import io.tallystream.cluster.config.ConfigurationException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -30,7 +30,8 @@ final class ThreadCounterAnalysis extends MethodAnalysis {
   private static final Pattern CONVERTS_NUMBER =
       Pattern.compile("java/lang/(Long|Integer|String)\\.(valueOf|\\w+Value|toString)");
   private static final Pattern ADDS_ATOMICALLY =
-      Pattern.compile("java/util/concurrent/atomic/Atomic(Long|Integer)\\.(incrementAndGet|getAndIncrement|addAndGet|getAndAdd)");
+      Pattern.compile(
+          "java/util/concurrent/atomic/Atomic(Long|Integer)\\.(incrementAndGet|getAndIncrement|addAndGet|getAndAdd)");
   private static final Pattern WRITES_FIELD =
       Pattern.compile("io/tallystream/api/job/\\w+\\.(set|add)(Long|String)");
 
@@ -170,7 +171,10 @@ final class ThreadCounterAnalysis extends MethodAnalysis {
     if (hasKind(first, Kind.CONTENT) && hasKind(second, Kind.CONSTANT)) {
       return loadLocation(result, getLocation(second));
     }
-    if (opcode >= Opcodes.IADD && opcode <= Opcodes.DADD && hasKind(first, Kind.LOADED) && isAddend(second)) {
+    if (opcode >= Opcodes.IADD
+        && opcode <= Opcodes.DADD
+        && hasKind(first, Kind.LOADED)
+        && isAddend(second)) {
       return trackValue(result, Kind.SUM, getLocation(first));
     }
     return deriveValue(result, List.of(first, second));
@@ -223,7 +227,8 @@ final class ThreadCounterAnalysis extends MethodAnalysis {
       return null;
     }
     if (first instanceof TrackedValue number && CONVERTS_NUMBER.matcher(name).matches()) {
-      return trackValue(result, number.kind == Kind.CONTENT ? Kind.LOADED : number.kind, number.location);
+      return trackValue(
+          result, number.kind == Kind.CONTENT ? Kind.LOADED : number.kind, number.location);
     }
     if (hasKind(first, Kind.CONTENT)
         && ADDS_ATOMICALLY.matcher(name).matches()
@@ -267,7 +272,8 @@ final class ThreadCounterAnalysis extends MethodAnalysis {
         : new TrackedValue(first, Kind.OTHER, WHOLE_CONTENT);
   }
 
-  private @Nullable BasicValue trackThreadLocal(AbstractInsnNode instruction, @Nullable BasicValue result) {
+  private @Nullable BasicValue trackThreadLocal(
+      AbstractInsnNode instruction, @Nullable BasicValue result) {
     if (!(instruction instanceof FieldInsnNode access) || !access.name.equals(field.name)) {
       return trackOther(result);
     }
@@ -301,13 +307,17 @@ final class ThreadCounterAnalysis extends MethodAnalysis {
 
   private @Nullable BasicValue deriveValue(@Nullable BasicValue result, List<BasicValue> operands) {
     recordUnknownUse(operands);
-    List<BasicValue> sources = operands.stream().filter(ThreadCounterAnalysis::dependsOnContent).toList();
+    List<BasicValue> sources =
+        operands.stream().filter(ThreadCounterAnalysis::dependsOnContent).toList();
     // The difference of two readings need not depend on earlier calls.
-    return sources.size() == 1 ? trackValue(result, Kind.DERIVED, getLocation(sources.get(0))) : trackOther(result);
+    return sources.size() == 1
+        ? trackValue(result, Kind.DERIVED, getLocation(sources.get(0)))
+        : trackOther(result);
   }
 
   private void recordUnknownUse(List<? extends BasicValue> values) {
-    mayBeReset |= values.stream().anyMatch(value -> hasKind(value, Kind.THREAD_LOCAL, Kind.CONTENT));
+    mayBeReset |=
+        values.stream().anyMatch(value -> hasKind(value, Kind.THREAD_LOCAL, Kind.CONTENT));
   }
 
   private static boolean isAddend(BasicValue value) {
@@ -331,7 +341,8 @@ final class ThreadCounterAnalysis extends MethodAnalysis {
     return trackValue(value, Kind.OTHER, WHOLE_CONTENT);
   }
 
-  private static @Nullable BasicValue trackValue(@Nullable BasicValue value, Kind kind, String location) {
+  private static @Nullable BasicValue trackValue(
+      @Nullable BasicValue value, Kind kind, String location) {
     return value == null ? null : new TrackedValue(value, kind, location);
   }
 }

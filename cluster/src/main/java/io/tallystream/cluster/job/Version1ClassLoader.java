@@ -22,9 +22,9 @@ final class Version1ClassLoader extends ClassLoader {
       throw new ClassNotFoundException(name);
     }
     byte[] content = archive.readEntry(entryName);
-if (StopChecks.IS_REQUIRED) {
-content = StopChecks.insertChecks(content);
-}
+    if (StopChecks.IS_REQUIRED) {
+      content = StopChecks.insertChecks(content);
+    }
     return defineClass(name, content, 0, content.length);
   }
 

@@ -1,7 +1,7 @@
 package io.tallystream.cluster.sandbox;
 
-import io.tallystream.cluster.job.StoppableThread;
 import com.sun.management.ThreadMXBean;
+import io.tallystream.cluster.job.StoppableThread;
 import io.tallystream.engine.operator.CallMonitor;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;

@@ -51,17 +51,22 @@ class StopChecksTest {
   @SuppressWarnings("unchecked")
   private static boolean isStopped(String kind, boolean requestsStop) throws Exception {
     byte[] bytecode;
-    try (InputStream input = Computations.class.getResourceAsStream("StopChecksTest$Computations.class")) {
+    try (InputStream input =
+        Computations.class.getResourceAsStream("StopChecksTest$Computations.class")) {
       bytecode = StopChecks.insertChecks(Objects.requireNonNull(input).readAllBytes());
     }
     Class<?> checkedClass = MethodHandles.lookup().defineHiddenClass(bytecode, true).lookupClass();
-    var computations = (ToLongBiFunction<String, Runnable>) checkedClass.getConstructor().newInstance();
+    var computations =
+        (ToLongBiFunction<String, Runnable>) checkedClass.getConstructor().newInstance();
     FutureTask<Boolean> task =
         new FutureTask<>(
             () -> {
               StoppableThread thread = (StoppableThread) Thread.currentThread();
               try {
-                assertThat(computations.applyAsLong(kind, requestsStop ? thread::requestStop : () -> {})).isNotNegative();
+                assertThat(
+                        computations.applyAsLong(
+                            kind, requestsStop ? thread::requestStop : () -> {}))
+                    .isNotNegative();
                 return false;
               } catch (JobSandbox.LimitError stop) {
                 return true;

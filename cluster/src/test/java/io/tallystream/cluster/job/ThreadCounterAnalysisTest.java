@@ -92,8 +92,11 @@ class ThreadCounterAnalysisTest {
   }
 
   private static void checkFunction(String body, Path directory) throws Exception {
-    Path source = Files.writeString(directory.resolve("CounterJob.java"), SOURCE.replace("BODY", body));
-    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", source.toString()))
+    Path source =
+        Files.writeString(directory.resolve("CounterJob.java"), SOURCE.replace("BODY", body));
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, "-proc:none", source.toString()))
         .isZero();
     try (URLClassLoader loader = new URLClassLoader(new URL[] {directory.toUri().toURL()})) {
       Job job = loader.loadClass("CounterJob").asSubclass(Job.class).getConstructor().newInstance();

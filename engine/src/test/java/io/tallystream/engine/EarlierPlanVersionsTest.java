@@ -1,0 +1,115 @@
+package io.tallystream.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Aggregate;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.RecordRejectedException;
+import io.tallystream.engine.testkit.LocalRunner;
+import io.tallystream.engine.testkit.TestRange;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.JobVersion;
+import io.tallystream.protocol.proto.PartitionOutput;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * What the batches of earlier releases leave behind. Each test passes its case with plan version 3,
+ * and is then expected to fail; see "Known issues" in README.md.
+ */
+class EarlierPlanVersionsTest {
+  private static final Field KEY = Field.ofInteger("key");
+  private static final Schema SCHEMA = Schema.of(KEY);
+  private static final Pipeline COUNTS =
+      Pipeline.readFrom(SCHEMA).keyBy(KEY).aggregate(Aggregate.count("count"));
+
+  @Test
+  void keepsATotalThatExpiredUnderVersion1() {
+    Pipeline pipeline = COUNTS.expireAfter(Duration.ofSeconds(1));
+
+    assertThat(isTotalRestarted(3, pipeline, pipeline)).isFalse();
+    assumeFalse(isTotalRestarted(0, pipeline, pipeline), "failed as expected: count=2 became 1");
+  }
+
+  @Test
+  void keepsATotalThatWasFinalUnderVersion2() {
+    Pipeline pipeline = COUNTS.finalizeWhen(row -> row.getLong(KEY) == 1);
+
+    assertThat(isTotalRestarted(3, COUNTS, pipeline)).isFalse();
+    assumeFalse(isTotalRestarted(2, COUNTS, pipeline), "failed as expected: count=2 became 1");
+  }
+
+  @Test
+  void countsARecordOnceThatSeveralPartitionsRejectedUnderVersion1() {
+    assertThat(countRejectsOfOneRecord(3)).isOne();
+    assumeFalse(countRejectsOfOneRecord(0) > 1, "failed as expected: one reject per partition");
+  }
+
+  /**
+   * Key 1 has two records, is idle under {@code upgraded}, and has a third under plan version 3.
+   */
+  private static boolean isTotalRestarted(int planVersion, Pipeline initial, Pipeline upgraded) {
+    LocalRunner runner =
+        new LocalRunner(
+            JobCompiler.compileVersions(
+                initial, (version, jar) -> version.getNumber() == 1 ? upgraded : initial, 1),
+            1);
+    runBatch(runner, planVersion, 0, 1, 1);
+    runBatch(runner, planVersion, 1, 2);
+    PartitionOutput output = runBatch(runner, 3, 2, 1).get(0);
+    if (output.getTotals().getRejected() == 1) {
+      return false;
+    }
+    Columns rows = new Columns(COUNTS.getSchemas().outputSchema(), 0);
+    RowCodec.appendRows(output.getRows(), rows);
+    return rows.getLong(1, 0) != 3;
+  }
+
+  private static long countRejectsOfOneRecord(int planVersion) {
+    Pipeline pipeline =
+        Pipeline.readFrom(SCHEMA)
+            .flatMap(
+                SCHEMA,
+                (row, emitter) -> {
+                  for (int key = 0; key < 20; key++) {
+                    emitter.addRow().setLong(KEY, key);
+                  }
+                })
+            .keyBy(KEY)
+            .process(
+                List.of(Field.ofInteger("total")),
+                List.of(),
+                (row, state) -> {
+                  throw new RecordRejectedException("invalid");
+                });
+    LocalRunner runner = new LocalRunner(JobCompiler.compileJob(parameters -> pipeline, 3), 3);
+    List<PartitionOutput> outputs = runBatch(runner, planVersion, 0, 1);
+    // The leader counts all parts of a split record as one.
+    return outputs.stream().mapToLong(output -> output.getTotals().getRejected()).sum()
+        + (outputs.stream().anyMatch(PartitionOutput::hasSplitRecords) ? 1 : 0);
+  }
+
+  private static List<PartitionOutput> runBatch(
+      LocalRunner runner, int planVersion, int jobVersionNumber, long... keys) {
+    long batch = runner.getStates().get(0).getBatch() + 1;
+    Columns records = new Columns(SCHEMA, 0);
+    for (long key : keys) {
+      records.setLong(0, records.addRows(1), key);
+    }
+    return runner.runBatch(
+        BatchHeader.newBuilder()
+            .setBatch(batch)
+            .setRangeCount(1)
+            .setPlanVersion(planVersion)
+            .setJobVersion(JobVersion.newBuilder().setNumber(jobVersionNumber))
+            .setCutTimeMillis(10_000 * batch)
+            .build(),
+        List.of(TestRange.encodeRange(0, 1, 10 * batch, records, 10)));
+  }
+}
