@@ -68,6 +68,7 @@ public final class TestWorker {
               context, receiver, new SiteRedirector(context, () -> degraded), TestRecords.SCHEMA);
           routes = new HttpRoutes();
           HttpIngest.addRoutes(routes, new TextIngest(context, receiver, TestRecords.SCHEMA));
+          service.serveComparisons(TestRecords.SCHEMA);
           storage = service;
         });
     waitUntilStarted();

@@ -308,6 +308,9 @@ final class BlockStore implements BlobStore.Owner {
   @Override
   public void updateReadability(StoredBlob record) {
     BlockKey key = BlockKey.decodeKey(record.key);
+    if (!record.readFailed) {
+      unindexedBlocks.addBlock(record, key.segment().equals(ownSegment));
+    }
     if (record.released) {
       retainedBlocks.updateReadability(key, record);
       return;

@@ -30,6 +30,7 @@ final class CopyFinder {
   private final WorkerContext context;
   private final BlockStore blocks;
   private final Metric indexBytesGauge;
+  private final Metric evictionCount;
 
   /** Used by one compute task at a time. */
   private final FrameIndex index;
@@ -42,6 +43,10 @@ final class CopyFinder {
     this.blocks = blocks;
     index = new FrameIndex(StorageSettings.getFrameIndexBytes(context));
     indexBytesGauge = context.getMetric("frame_index_bytes", "Heap of the index of stored frames.");
+    evictionCount =
+        context.getMetric(
+            "frame_index_evictions_total",
+            "Times that the index of stored frames dropped its oldest blocks.");
   }
 
   /** A query that arrives during a search replaces any other that waits. */
@@ -75,6 +80,7 @@ final class CopyFinder {
             report -> {
               searching = false;
               indexBytesGauge.set(index.estimateHeapBytes());
+              evictionCount.set(index.getEvictionCount());
               context
                   .messenger()
                   .sendMessage(request.leader(), Envelope.newBuilder().setResendReport(report));
@@ -83,7 +89,7 @@ final class CopyFinder {
   }
 
   private void indexBlock(Source source) {
-    if (!index.acceptsBlock(source.block())) {
+    if (!index.acceptsBlock(source.block()) || index.containsBlock(source.block())) {
       return;
     }
     try {
@@ -93,7 +99,7 @@ final class CopyFinder {
       }
       index.addBlock(source.block(), runs);
     } catch (IOException ignored) {
-      // The block was deleted, or the store has reported it as damaged.
+      // The block was deleted or is damaged, or it is queued again once a read of it succeeds.
     }
   }
 

@@ -40,6 +40,7 @@ final class FrameIndex {
   private final RunList runs = new RunList();
   private long frameBytes;
   private long compactionBytes;
+  private long evictionCount;
 
   /** Keeps the compiler from removing the loads that only warm the cache. */
   @SuppressWarnings("UnusedVariable")
@@ -56,6 +57,15 @@ final class FrameIndex {
   /** Returns whether the block is newer than any that the index had no room for. */
   boolean acceptsBlock(StoredBlob block) {
     return block.ordinal >= minOrdinal;
+  }
+
+  boolean containsBlock(StoredBlob block) {
+    return blocksByOrdinal.containsKey(block.ordinal);
+  }
+
+  /** Returns how often the oldest blocks were dropped to stay within the limit. */
+  long getEvictionCount() {
+    return evictionCount;
   }
 
   void addBlock(StoredBlob block, ByteSlice encodedRuns) {
@@ -177,6 +187,7 @@ final class FrameIndex {
     while (!blocksByOrdinal.isEmpty() && estimateHeapBytes() > maxBytes / 4 * 3) {
       long[] ordinals = blocksByOrdinal.keySet().longStream().sorted().toArray();
       minOrdinal = ordinals[ordinals.length / 4] + 1;
+      evictionCount++;
       removeDroppedBlocks();
     }
     compactionBytes = Math.min(maxBytes, Math.max(MIN_COMPACTION_BYTES, 2 * estimateHeapBytes()));

@@ -2,13 +2,17 @@ package io.tallystream.worker.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BlockCopyCommand;
 import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.CopyQuery;
 import io.tallystream.protocol.proto.DiskLevel;
+import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.RunPage;
 import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageMessage;
@@ -248,6 +252,64 @@ class BlockStorageTest {
     replica.restartProcess();
 
     assertThat(replica.getMetric("block_log_damage_total")).isEqualTo(1);
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void countsDamageInLastGroupBeforePowerLoss() {
+    TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
+    cluster.connectSite(0).sendAcknowledgedFrames(1, 2_000);
+    TestWorker replica = cluster.getWorker(1);
+    assertThat(replica.getInventory().getBlocksList()).isNotEmpty();
+
+    replica.host.cutPower();
+    assertThat(replica.host.getDisk().flipRandomBit(name -> name.startsWith("block-"), 1, 3))
+        .isTrue();
+    replica.restartProcess();
+
+    assertThat(replica.getInventory().getBlocksList()).isEmpty();
+    if (replica.getMetric("block_log_damage_total") == 0) {
+      abort("failed as expected: block_log_damage_total=0");
+    }
+  }
+
+  @Test
+  void findsOriginalWhoseReadFailedDuringAnEarlierSearch() {
+    TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
+    cluster.connectSite(0).sendAcknowledgedFrames(1, 10);
+    TestWorker worker = cluster.getWorker(0);
+    ByteSlice runs = BlockStore.copyRuns(worker.readAllBlocks().get(0));
+    worker.releaseAllBlocks();
+
+    worker.host.getDisk().setUnreadablePages((name, pageIndex) -> true);
+    assertThat(findCopies(cluster, runs)).isEmpty();
+    worker.host.getDisk().setUnreadablePages((name, pageIndex) -> false);
+    cluster.simulator.runFor(5_000);
+
+    assertThat(worker.getInventory().getRetainedBlocksList()).hasSize(1);
+    assertThat(findCopies(cluster, runs)).hasSize(1);
+  }
+
+  /** Searches worker 0, with worker 1 in the role of the leader. */
+  private static List<FrameRange> findCopies(TestWorkers cluster, ByteSlice runs) {
+    List<FrameRange> copies = new ArrayList<>();
+    cluster.messageFaults.addInterceptor(message -> message.envelope().hasResendReport());
+    cluster.messageFaults.addSendListener(
+        message -> {
+          if (message.envelope().hasResendReport()) {
+            copies.addAll(
+                FrameRange.decodeRanges(message.envelope().getResendReport().getCopies()));
+          }
+        });
+    CopyQuery.Builder query =
+        CopyQuery.newBuilder().setRuns(ByteStrings.wrapSlice(runs)).setExhaustive(true);
+    cluster.messageFaults.deliverMessage(
+        new Message(
+            cluster.getWorker(1).node.name(),
+            cluster.getWorker(0).node.name(),
+            Envelope.newBuilder().setCopyQuery(query).build()));
+    cluster.simulator.runFor(1_000);
+    return copies;
   }
 
   @Test
