@@ -14,7 +14,9 @@ The cost is time: `fully_replicated` and a drain wait for up to 40 GiB. `ReusedI
 
 **Drains at the limit.** A model-run check of that fix removed three of six workers that were all at `retained_block_bytes`. No worker had free capacity, so the drains copied nothing, and 1,000 of 6,000 recent resends became unverified.
 A draining worker's blocks now also go to workers at their limit. Each block carries the time since its release, in a fetch and in the `retained-blocks` file, and a worker deletes by that age. A copy ends at the first block that its target deletes, which then counts as a holder. A worker used to report the expiries of only 16 segments, too few for every drain to end; it now reports all of the last 10 minutes.
-Overload no longer suspends the copies that a drain waits for. Ages omit the time from the file's last write to a restart, so a worker's blocks can seem that much newer. The copies of a worker that is lost, not drained, are still replaced only into free capacity. `RepairPolicyTest` and `BlockStorageTest` show the fix.
+Overload no longer suspends the copies that a drain waits for. Ages omit the time from the file's last write to a restart, so a worker's blocks can seem that much newer. `RepairPolicyTest` and `BlockStorageTest` show the fix.
+
+**Losses at the limit.** The copies of a lost worker were still replaced only into free capacity, which a cluster under steady load lacks, and `fully_replicated` was true with two copies. They now also replace older blocks, and the status waits for that. `RepairPolicyTest` shows it.
 
 Two suspicions of the same test of the core were fixed with it. A dip of the free space below the reserve deleted all retained blocks, and now frees the shortfall and a quarter of the rest at each step.
 Repair copied one span per segment and round, and now queues them all; before that, a removal in `ReusedIdsTest` timed out.

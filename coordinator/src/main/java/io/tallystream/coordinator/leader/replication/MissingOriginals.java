@@ -20,8 +20,8 @@ import java.util.function.Predicate;
 
 /**
  * Finds the released blocks that lack a copy, and workers with the capacity to retain one. A worker
- * that deleted a block at its retention limit counts as a holder, so expiry is not undone. The
- * blocks of a draining worker also go to workers at their limit, which keep whichever are newer.
+ * that deleted a block at its retention limit counts as a holder, so expiry is not undone. If too
+ * few have capacity, the blocks go to workers at their limit, which keep whichever are newer.
  */
 final class MissingOriginals {
   /** Bounds what a transfer still copies after the missing replica has returned. */
@@ -88,11 +88,9 @@ final class MissingOriginals {
     holders.addAll(
         state.workers.chooseAdditionalReplicas(
             holders, copyCount, segment.low(), MissingOriginals::hasCapacity));
-    if (sources.stream().anyMatch(WorkerView::isDraining)) {
-      holders.addAll(
-          state.workers.chooseAdditionalReplicas(
-              holders, copyCount, segment.low(), DiskLevel.DISK_LEVEL_NO_SPARE_COPIES));
-    }
+    holders.addAll(
+        state.workers.chooseAdditionalReplicas(
+            holders, copyCount, segment.low(), DiskLevel.DISK_LEVEL_NO_SPARE_COPIES));
     for (WorkerView target : holders.subList(holderCount, holders.size())) {
       shortfalls.add(
           new Shortfall(new Interval(start, span.end()).toBlockInterval(segment), sources, target));

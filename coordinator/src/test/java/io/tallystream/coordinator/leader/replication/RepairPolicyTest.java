@@ -26,7 +26,11 @@ class RepairPolicyTest {
   @TestFactory
   Stream<DynamicTest> plansCopiesOfReleasedBlocks() {
     return Stream.of(
-        table.createRow("no capacity", cluster -> deleteReleasedBlocks(cluster), "complete"),
+        table.createRow(
+            "lost copy without free retention capacity",
+            cluster -> deleteReleasedBlocks(cluster),
+            "retain blocks 0 to 2 from w0 on w3",
+            "incomplete"),
         table.createRow(
             "lost copy",
             cluster ->
@@ -76,6 +80,7 @@ class RepairPolicyTest {
             cluster -> cluster.disconnectWorker(2).advanceTime(10_000),
             "copy blocks 2 to 6 from w0 to w3",
             "copy checkpoint p0 from w0 to w3",
+            "retain blocks 0 to 2 from w0 on w3",
             "incomplete"),
         table.createRow(
             "one live copy",
@@ -90,6 +95,7 @@ class RepairPolicyTest {
             cluster -> cluster.degradeWorker(0, false).advanceTime(10_000),
             "copy blocks 2 to 6 from w1 to w3",
             "copy checkpoint p0 from w1 to w3",
+            "retain blocks 0 to 2 from w1 on w3",
             "incomplete"),
         table.createRow(
             "blocks of a live writer may be in flight",
