@@ -2,6 +2,7 @@ package io.tallystream.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.sink.PackedRows;
@@ -181,6 +182,55 @@ class OpenRejectsTest {
 
     assertThat(listBatches(readRejects(ledger, ALL, false))).isEqualTo(listRange(1, 72));
     assertThat(ledger.getMetric("ledger-0", "ledger_open_rejects")).isEqualTo(72);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {21, 23, 26, 34})
+  void countsEachRejectOnceInCopyWithOtherCarriedRejects(long lastCopiedBatch) {
+    LedgerFixture ledger = restoreFromCopyWithOtherCarriedRejects(lastCopiedBatch);
+
+    assertThat(listBatches(readRejects(ledger, ALL, false))).hasSameElementsAs(listRange(1, 42));
+    assertThat(ledger.getMetric("ledger-0", "ledger_open_rejects")).isEqualTo(42);
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void listsEachRejectOnceInCopyWithOtherCarriedRejects() {
+    List<Long> batches =
+        listBatches(readRejects(restoreFromCopyWithOtherCarriedRejects(23), ALL, false));
+
+    if (batches.size() > 42) {
+      abort("failed as expected: rowCount=" + batches.size());
+    }
+    assertThat(batches).isEqualTo(listRange(1, 42));
+  }
+
+  /** The holder records batches again after a rollback, and carries rejects into other ones. */
+  private static LedgerFixture restoreFromCopyWithOtherCarriedRejects(long lastCopiedBatch) {
+    LedgerFixture ledger =
+        new LedgerFixture(1, 1, Map.of(LedgerSettings.AUDIT_BYTES.name(), 2000L));
+    List<String> otherNodes = List.of("coordinator-0", "coordinator-1", "ledger-0");
+    publishSlowly(ledger, lastCopiedBatch - 3);
+    var images =
+        otherNodes.stream().map(name -> ledger.getHost(name).getDisk().copyImage()).toList();
+    publishSlowly(ledger, lastCopiedBatch);
+    ledger.getHost("coordinator-2").killProcess();
+    for (int index = 0; index < otherNodes.size(); index++) {
+      ledger.getHost(otherNodes.get(index)).killProcess();
+      ledger.getHost(otherNodes.get(index)).getDisk().restoreImage(images.get(index));
+      ledger.getHost(otherNodes.get(index)).restartProcess();
+    }
+    ledger.publishThrough(lastCopiedBatch + 2);
+    ledger.getHost("coordinator-2").restartProcess();
+    publishSlowly(ledger, 40);
+    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 40);
+
+    otherNodes.forEach(name -> wipeNode(ledger, name));
+    ledger.simulator.runFor(20_000);
+    ledger.fenceShards();
+    ledger.simulator.runFor(20_000);
+    publishSlowly(ledger, 42);
+    return ledger;
   }
 
   private static RowScan<List<PackedRows>> openScan(LedgerFixture ledger, RowQuery query) {

@@ -28,6 +28,7 @@ final class RejectCounter {
   private final Schema rejectSchema;
   private final long startBatch;
   private final Long2ObjectMap<Counts> countsBySite = new Long2ObjectRBTreeMap<>();
+  private final RepeatedEntryDetector repeatedEntries = new RepeatedEntryDetector();
   private long nextBatch = 1;
 
   /** Above 0 only after a damaged item has interrupted the counting of a batch. */
@@ -95,15 +96,20 @@ final class RejectCounter {
 
   private void countRows(RejectRows rejects) {
     double rowBytes = (double) rejects.entry.getSerializedSize() / rejects.rows.getRowCount();
+    boolean repeated = repeatedEntries.addEntry(rejects.entry);
     for (int row = 0; row < rejects.rows.getRowCount(); row++) {
-      if (rejects.getResolution(row) == RejectRows.Resolution.OPEN) {
+      if (rejects.getResolution(row) != RejectRows.Resolution.OPEN) {
+        continue;
+      }
+      // A repeat is carried like any open row, so its bytes must not count as closed ones.
+      byteCount += rowBytes;
+      if (!repeated) {
         Counts counts = countsBySite.computeIfAbsent(rejects.getSiteId(row), key -> new Counts());
         counts.count++;
         counts.conflictCount += rejects.getReason(row).equals(JobSchemas.CONFLICT_REASON) ? 1 : 0;
         counts.restartCount +=
             rejects.getReason(row).startsWith(JobSchemas.RESTART_REASON + ":") ? 1 : 0;
         counts.byteCount += rowBytes;
-        byteCount += rowBytes;
       }
     }
   }
