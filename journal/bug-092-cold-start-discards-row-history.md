@@ -6,8 +6,11 @@ A copy takes over nothing in its first 5 s, but the empty holder was rebuilt at 
 
 The rebuild now waits while a copy is current, or may be once it has started. That can delay a rebuild by up to 10 s.
 
-A copy that started later was still seeded, because the rebuilt holder stored no digest of its seed's batch. The first commit after a seed now holds the seed's hash, and a rebuilt holder hands the shard
+A copy that started later was still seeded, because the rebuilt holder stored no digest of its seed's batch. Each commit now holds its predecessor's hash, in 10 bytes, and a rebuilt holder hands the shard
 to a copy that was not seeded. A failover prefers such a copy too. The past rows answer 410 until then, and again once the first node takes over after 11 minutes, as after any seed.
-The history is still lost if the copy lacks batches from before the seed, if the holder restarts before its first commit, or if the leader changes before the handover.
 
-`LedgerFailoverTest.copyKeepsItsRowHistoryWhenBothStartAndTheHolderIsEmpty` and `lateCopyServesItsRowHistoryAfterRebuildOfHolder` show it.
+At first, only the commit after a seed had that hash, and only the leader knew of the rebuild. The simulator answered 410 if the holder restarted before its first commit, or the leader changed before the handover. A replica now stores the view in which it was last rebuilt or seeded, and reports it.
+
+**Still open:** a copy that lacks released batches is seeded, and deletes its history (`known-bugs/lagging_copy_loses_row_history.py`). The rows of those batches were only on the lost disk, so a follower must start again from the totals in any case. Keeping the rows before that gap was not attempted.
+
+`LedgerFailoverTest.copyKeepsItsRowHistoryWhenBothStartAndTheHolderIsEmpty` and the four `lateCopyServesItsRowHistory*` tests show it.

@@ -4,7 +4,6 @@ import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.audit.AuditTrail;
-import io.tallystream.ledger.contract.ConflictFile;
 import io.tallystream.ledger.contract.ContractEnforcer;
 import io.tallystream.ledger.contract.ContractMetrics;
 import io.tallystream.ledger.contract.DurableShardState;
@@ -55,7 +54,7 @@ record ShardStorage(
                   spec,
                   sink,
                   store,
-                  new ConflictFile(context.disk(), spec.shardIndex()),
+                  context.disk(),
                   ContractMetrics.registerMetrics(context.metrics()),
                   startNonce);
           return new ShardStorage(sink, store, trail, enforcer, enforcer.getView(), resources);

@@ -165,6 +165,48 @@ class ContractTest {
   }
 
   @Test
+  void conflictOutlastsRestartBeforeItsBatchIsPublished() {
+    commitConflictingOutputs(2);
+    ledger.getHost("ledger-0").cutPower();
+    ledger.getHost("ledger-0").restartProcess();
+    assertThat(ledger.fenceShard(0).hasPublishedConflict()).isFalse();
+
+    ledger.publishThrough(3);
+    assertThat(ledger.fenceShard(0).getPublishedConflict().getBatch()).isEqualTo(2);
+  }
+
+  @Test
+  void conflictOutlastsDiscardBeforeItsBatchIsPublished() {
+    commitConflictingOutputs(2);
+    ledger.sendDiscard(0, 0, false);
+
+    ledger.publishThrough(3);
+    assertThat(ledger.fenceShard(0).getPublishedConflict().getBatch()).isEqualTo(2);
+  }
+
+  @Test
+  void conflictEndsIfAnotherPlanOfItsBatchIsPublished() {
+    PartitionOutput.Builder replaced = job.getOutput(1, 0).toBuilder().setPlanHash(12_345);
+    ledger.commitOutput(replaced.build());
+    assertThat(ledger.commitOutput(replaced.setOutputHash(5).build()))
+        .isEqualTo(COMMIT_STATUS_CHECKSUM_CONFLICT);
+    ledger.sendDiscard(0, 0, false);
+
+    ledger.publishThrough(2);
+    assertThat(ledger.fenceShard(0).hasPublishedConflict()).isFalse();
+  }
+
+  private void commitConflictingOutputs(long batch) {
+    ledger.publishThrough(batch - 1);
+    PartitionOutput.Builder output =
+        job.getOutput(batch, 0).toBuilder()
+            .setPlanHash(job.getManifest(batch).getHeader().getPlanHash());
+    ledger.commitOutput(output.build());
+    assertThat(ledger.commitOutput(output.setOutputHash(5).build()))
+        .isEqualTo(COMMIT_STATUS_CHECKSUM_CONFLICT);
+  }
+
+  @Test
   void rejectMetricIncludesReusedIds() {
     job.addUnverifiedDuplicates(1, 5);
     ledger.publishThrough(1);

@@ -220,6 +220,55 @@ class LedgerFailoverTest extends ScenarioTestBase {
 
   @SeededTest
   void lateCopyServesItsRowHistoryAfterRebuildOfHolder(long seed) {
+    ActiveFault outage = wipeIdleHolderWhileCopyIsDown(seed);
+    run.getWorkload().setProducing(true);
+    simulator.runFor(50_000);
+    assertThat(getCount("ledger_reseeds_total")).isPositive();
+    outage.endFault();
+
+    finishWithRowsOfFirstBatch();
+  }
+
+  @SeededTest
+  void lateCopyServesItsRowHistoryAfterRebuildAndLeaderChange(long seed) {
+    ActiveFault outage = wipeIdleHolderWhileCopyIsDown(seed);
+    run.getWorkload().setProducing(true);
+    simulator.runFor(50_000);
+    assertThat(getCount("ledger_reseeds_total")).isEqualTo(2);
+    faults.killNodes(List.of(getLeader())).endFault();
+    run.waitForBatches(5);
+    outage.endFault();
+
+    finishWithRowsOfFirstBatch();
+  }
+
+  @SeededTest
+  void lateCopyServesItsRowHistoryAfterRebuiltHolderRestartedWithoutACommit(long seed) {
+    ActiveFault outage = wipeIdleHolderWhileCopyIsDown(seed);
+    simulator.runFor(50_000);
+    assertThat(getCount("ledger_reseeds_total")).isEqualTo(2);
+    faults.killNodes(List.of(getLedgerNode(0))).endFault();
+    run.getWorkload().setProducing(true);
+    run.waitForBatches(5);
+    outage.endFault();
+
+    finishWithRowsOfFirstBatch();
+  }
+
+  @SeededTest
+  void lateCopyServesItsRowHistoryAfterRebuildAndRestartOfEveryNode(long seed) {
+    ActiveFault outage = wipeIdleHolderWhileCopyIsDown(seed);
+    run.getWorkload().setProducing(true);
+    simulator.runFor(50_000);
+    assertThat(getCount("ledger_reseeds_total")).isEqualTo(2);
+    faults.cutPower(cluster.listNodes()).endFault();
+    outage.endFault();
+
+    finishWithRowsOfFirstBatch();
+  }
+
+  /** Returns the outage of the copy. */
+  private ActiveFault wipeIdleHolderWhileCopyIsDown(long seed) {
     startProtectedCluster(seed, 2);
     run.getWorkload().setProducing(false);
     simulator.runFor(5_000);
@@ -227,17 +276,12 @@ class LedgerFailoverTest extends ScenarioTestBase {
         "a full release", () -> run.getHistory().getReleasedBatch() == run.getPublishedBatch());
     ActiveFault outage = faults.killNodes(List.of(getLedgerNode(1)));
     wipeNodes(List.of(getLedgerNode(0)));
-    run.getWorkload().setProducing(true);
-    simulator.runFor(50_000);
-    assertThat(getCount("ledger_reseeds_total")).isPositive();
-    outage.endFault();
-    simulator.runFor(30_000);
+    return outage;
+  }
 
-    List<Integer> statuses = new ArrayList<>();
-    HttpExchange.getResource(
-        getLedgerNode(1), "/v1/batches/1/rows", response -> statuses.add(response.status()));
-    run.waitUntil("a response", () -> !statuses.isEmpty());
-    assertThat(statuses).containsExactly(200);
+  private void finishWithRowsOfFirstBatch() {
+    simulator.runFor(30_000);
+    assertThat(readResource(getLedgerNode(1), "/v1/batches/1/rows").status()).isEqualTo(200);
     run.finishRun();
   }
 

@@ -1,52 +1,64 @@
 package io.tallystream.ledger.contract;
 
-import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.PublishedConflicts;
+import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.PendingConflict;
 import io.tallystream.protocol.proto.PublishedConflict;
 import io.tallystream.runtime.Disk;
-import io.tallystream.runtime.log.AtomicFiles;
-import java.io.IOException;
 import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The latest checksum conflict of a shard's published batches. It only sustains an alarm, and the
- * leader's fences restore it, so an I/O error does not stop the shard.
+ * The latest checksum conflict of a shard's published batches, which sustains an alarm and which
+ * the leader's fences restore, and the latest one that awaits the publication of its plan.
  */
-public final class ConflictFile {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ConflictFile.class);
+final class ConflictFile {
+  private final AdvisoryFile<PublishedConflict> publishedFile;
+  private final AdvisoryFile<PendingConflict> pendingFile;
 
-  private final Disk disk;
-  private final String fileName;
-  private PublishedConflict conflict = PublishedConflict.getDefaultInstance();
-
-  public ConflictFile(Disk disk, int shardIndex) {
-    this.disk = disk;
-    fileName = "checksum-conflict-" + shardIndex;
-    try {
-      Optional<ByteSlice> content = AtomicFiles.readFile(disk, fileName);
-      if (content.isPresent()) {
-        conflict = PublishedConflict.parseFrom(content.get().asByteBuffer());
-      }
-    } catch (IOException failure) {
-      LOGGER.warn("Cannot read {}: {}", fileName, failure.toString());
-    }
+  ConflictFile(Disk disk, int shardIndex) {
+    publishedFile =
+        new AdvisoryFile<>(disk, "checksum-conflict-" + shardIndex, PublishedConflict.parser());
+    pendingFile =
+        new AdvisoryFile<>(
+            disk, "checksum-conflict-pending-" + shardIndex, PendingConflict.parser());
   }
 
   Optional<PublishedConflict> findConflict() {
-    return conflict.getBatch() > 0 ? Optional.of(conflict) : Optional.empty();
+    return publishedFile.findMessage();
   }
 
   void storeIfLater(PublishedConflict candidate) {
-    if (PublishedConflicts.selectLater(conflict, candidate).equals(conflict)) {
-      return;
+    if (candidate.getBatch() > 0) {
+      publishedFile.storeMessage(
+          PublishedConflicts.selectLater(findConflict().orElse(candidate), candidate));
     }
-    conflict = candidate;
-    try {
-      AtomicFiles.writeFile(disk, fileName, ByteSlice.wrap(conflict.toByteArray()));
-    } catch (IOException failure) {
-      LOGGER.warn("Cannot write {}: {}", fileName, failure.toString());
+  }
+
+  void storeIfLater(long batch, String description, @Nullable HistoryMark publishedMark) {
+    PublishedConflict.Builder candidate =
+        PublishedConflict.newBuilder().setBatch(batch).setDescription(description);
+    if (publishedMark != null) {
+      candidate.setPublishedMark(publishedMark);
+    }
+    storeIfLater(candidate.build());
+  }
+
+  void storePending(long batch, long planHash) {
+    pendingFile.storeMessage(
+        PendingConflict.newBuilder().setBatch(batch).setPlanHash(planHash).build());
+  }
+
+  /** Call it when the plan {@code planHash} of {@code batch} has been published. */
+  void publishPending(long batch, long planHash, @Nullable HistoryMark publishedMark) {
+    if (pendingFile
+        .findMessage()
+        .filter(pending -> pending.getBatch() == batch && pending.getPlanHash() == planHash)
+        .isPresent()) {
+      storeIfLater(
+          batch,
+          "batch=%d: output_hash differed before the publication".formatted(batch),
+          publishedMark);
     }
   }
 }

@@ -41,11 +41,11 @@ import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.Publish;
-import io.tallystream.protocol.proto.PublishedConflict;
 import io.tallystream.protocol.proto.SeedRequest;
 import io.tallystream.protocol.proto.ShardHolder;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.SplitOutcomes;
+import io.tallystream.runtime.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +69,10 @@ public final class ContractEnforcer {
   private final Sink sink;
   private final AuditStore audit;
   private final ConflictFile conflictFile;
+
+  /** The view in which the last rebuild or seed ended, and so cut off the row history. */
+  private final AdvisoryFile<ShardHolder> seedViewFile;
+
   private final ContractMetrics metrics;
   private final long startNonce;
   private final RowValidator validator;
@@ -106,14 +110,15 @@ public final class ContractEnforcer {
       SinkSpec spec,
       Sink sink,
       AuditStore audit,
-      ConflictFile conflictFile,
+      Disk disk,
       ContractMetrics metrics,
       long startNonce)
       throws IOException {
     this.spec = spec;
     this.sink = sink;
     this.audit = audit;
-    this.conflictFile = conflictFile;
+    conflictFile = new ConflictFile(disk, spec.shardIndex());
+    seedViewFile = new AdvisoryFile<>(disk, "seed-view-" + spec.shardIndex(), ShardHolder.parser());
     this.metrics = metrics;
     this.startNonce = startNonce;
     validator = new RowValidator(spec.schemas());
@@ -170,7 +175,11 @@ public final class ContractEnforcer {
       write.writeCopy(states, token);
       conflict = "";
       seeds.clear();
+      boolean wasReseeding = reseeding;
       loadState();
+      if (wasReseeding && !reseeding) {
+        seedViewFile.storeMessage(holder);
+      }
     }
   }
 
@@ -235,6 +244,7 @@ public final class ContractEnforcer {
       metrics.reseeds().increment();
       seeds.clear();
       reseeding = false;
+      seedViewFile.storeMessage(holder);
     } else {
       metrics.rejectedRecords().add(manifest.rejectedCount() + manifest.conflictCount());
     }
@@ -248,16 +258,12 @@ public final class ContractEnforcer {
     publishedMark = HistoryMarks.createMark(header);
     metrics.publishedBatch().set(batch);
     storePublishedConflict();
+    conflictFile.publishPending(batch, publishedPlanHash, publishedMark);
   }
 
   private void storePublishedConflict() {
     if (!conflict.isEmpty() && differingBatch <= publishedBatch) {
-      PublishedConflict.Builder published =
-          PublishedConflict.newBuilder().setBatch(differingBatch).setDescription(conflict);
-      if (publishedMark != null) {
-        published.setPublishedMark(publishedMark);
-      }
-      conflictFile.storeIfLater(published.build());
+      conflictFile.storeIfLater(differingBatch, conflict, publishedMark);
     }
   }
 
@@ -321,6 +327,7 @@ public final class ContractEnforcer {
             .setConflict(conflict)
             .setConflictBatch(conflict.isEmpty() ? 0 : conflictBatch);
     conflictFile.findConflict().ifPresent(status::setPublishedConflict);
+    seedViewFile.findMessage().ifPresent(view -> status.setSeedViewNumber(view.getViewNumber()));
     chains.forEach(chain -> status.addCommittedBatches(chain.getLastBatch()));
     chains.stream()
         .filter(chain -> chain.getLastBatch() > chain.getBaseBatch())
@@ -381,6 +388,7 @@ public final class ContractEnforcer {
     publishedBatch = state.publishedBatch();
     publishedPlanHash = state.publishedPlanHash();
     publishedMark = null;
+    conflictFile.publishPending(publishedBatch, publishedPlanHash, publishedMark);
     reseeding = state.reseeding();
     chains = spec.listPartitions().stream().map(partition -> new PartitionChain()).toList();
     state
@@ -401,6 +409,16 @@ public final class ContractEnforcer {
       PartitionChain chain = findChain(output.getPartition(), output.getBatch(), 1);
       CommitStatus status = chain.classifyOutput(output);
       if (status == COMMIT_STATUS_CHECKSUM_CONFLICT) {
+        // A wrong previous_hash shows that the outputs of the preceding batch differed.
+        long comparedBatch = Math.min(output.getBatch(), chain.getLastBatch());
+        if (comparedBatch > publishedBatch && output.getBatch() >= differingBatch) {
+          conflictFile.storePending(comparedBatch, chain.getPlanHash(comparedBatch));
+        } else if (comparedBatch <= publishedBatch && output.getBatch() > publishedBatch) {
+          conflictFile.storeIfLater(
+              comparedBatch,
+              "batch=%d: output_hash differs from a later previous_hash".formatted(comparedBatch),
+              publishedMark);
+        }
         differingBatch = Math.max(differingBatch, output.getBatch());
         throw new MalformedDataException(
             output.getBatch() > chain.getLastBatch()
@@ -416,8 +434,7 @@ public final class ContractEnforcer {
         metrics.retries().increment();
         return COMMIT_STATUS_RETRY;
       }
-      StateCommit commit =
-          validator.createStateCommit(token.epoch(), request, chain.endsWithSeed());
+      StateCommit commit = validator.createStateCommit(token.epoch(), request);
       if (commit.rowsOmitted()) {
         checkStoresState();
       }
@@ -470,7 +487,7 @@ public final class ContractEnforcer {
     } else {
       sink.seedPartition(token, head, chunks.get());
     }
-    chain.setSeed(head);
+    chain.setBase(head, 0);
     metrics.seeds().increment();
     return Optional.of(COMMIT_STATUS_COMMITTED);
   }

@@ -34,9 +34,6 @@ final class PartitionChain {
   /** 0 if unknown. */
   private long basePlanHash;
 
-  /** Whether the base is a seed that no commit has followed yet. */
-  private boolean endsWithSeed;
-
   boolean isSeeded() {
     return baseBatch != UNSEEDED;
   }
@@ -107,17 +104,7 @@ final class PartitionChain {
     baseHash = head.outputHash();
   }
 
-  void setSeed(PartitionHead head) {
-    setBase(head, 0);
-    endsWithSeed = true;
-  }
-
-  boolean endsWithSeed() {
-    return endsWithSeed;
-  }
-
   void addCommit(CommitSummary commit) {
-    endsWithSeed = false;
     CommitDetails details = ByteStrings.parseMessage(CommitDetails.parser(), commit.details());
     links.add(
         new Link(

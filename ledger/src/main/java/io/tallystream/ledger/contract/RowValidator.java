@@ -37,7 +37,7 @@ final class RowValidator {
   }
 
   /** As {@link #createCommit}, with the state's changes. */
-  StateCommit createStateCommit(long epoch, PartitionCommit commit, boolean followsSeed) {
+  StateCommit createStateCommit(long epoch, PartitionCommit commit) {
     PartitionOutput output = commit.getOutput();
     ByteSlice changes = ByteStrings.toSlice(output.getStateChanges());
     boolean hasSteps = ByteStrings.parseMessage(StateChanges.parser(), changes).getStepsCount() > 0;
@@ -47,11 +47,10 @@ final class RowValidator {
           "omitted_row_count=%d requires state_changes and no rows"
               .formatted(output.getOmittedRowCount()));
     }
-    return new StateCommit(
-        createCommit(epoch, commit, followsSeed), changes, output.getOmittedRowCount() > 0);
+    return new StateCommit(createCommit(epoch, commit), changes, output.getOmittedRowCount() > 0);
   }
 
-  Commit createCommit(long epoch, PartitionCommit commit, boolean followsSeed) {
+  Commit createCommit(long epoch, PartitionCommit commit) {
     PartitionOutput output = commit.getOutput();
     PackedRows changedRows = checkRows(output.getRows());
     PackedRows finalRows = checkRows(output.getFinalRows());
@@ -74,11 +73,9 @@ final class RowValidator {
             .setRejectCount(rejectRows.rowCount())
             .setTotals(output.getTotals())
             .setPlanHash(output.getPlanHash())
+            .setPreviousHash(output.getPreviousHash())
             .addAllFilteredSiteIds(output.getFilteredSiteIdsList())
             .addAllFilteredCounts(output.getFilteredCountsList());
-    if (followsSeed) {
-      details.setSeedHash(output.getPreviousHash());
-    }
     if (output.hasSplitRecords()) {
       Columns parts = new Columns(SplitRecords.SCHEMA, 0);
       EncodedRowsCodec.toPacked(output.getSplitRecords()).decodeInto(parts);

@@ -110,9 +110,9 @@ public record CopySource(SinkSpec spec, StateSink sink) {
         published.commits().stream()
             .map(commit -> ByteStrings.parseMessage(CommitDetails.parser(), commit.details()))
             .toList();
-    return details.stream().allMatch(CommitDetails::hasSeedHash)
+    return details.stream().allMatch(CommitDetails::hasPreviousHash)
         && DurableShardState.computeDigest(
-                details.stream().map(CommitDetails::getSeedHash).toList())
+                details.stream().map(CommitDetails::getPreviousHash).toList())
             == digest;
   }
 

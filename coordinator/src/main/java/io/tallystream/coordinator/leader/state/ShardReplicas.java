@@ -171,7 +171,7 @@ public final class ShardReplicas {
         }
         view.lagRounds = 0;
       }
-      view.seeded |= view.status.getReseeding();
+      view.seeded |= view.status.getReseeding() || reportsRecentSeed(view);
       view.caughtUp &= isAnswering(view);
       view.currentRounds =
           isCurrent(view) && (view.sharesSink || (view.caughtUp && !view.slow))
@@ -237,6 +237,12 @@ public final class ShardReplicas {
                     copy ->
                         (holder.slow || hasLongerHistory(copy))
                             && isHandoverDue(copy, intentBatch)));
+  }
+
+  /** A copy may have been the rebuilt holder of the previous view. */
+  private boolean reportsRecentSeed(ShardView view) {
+    return view.status.hasSeedViewNumber()
+        && view.status.getSeedViewNumber() >= holder.viewNumber - (view == holder ? 0 : 1);
   }
 
   private boolean hasLongerHistory(ShardView copy) {

@@ -62,7 +62,7 @@ public final class ShardView {
   /** Whether the node is to keep a copy. */
   boolean selected;
 
-  /** Whether this leader has seen the copy being seeded. */
+  /** Whether this leader has seen the replica being seeded, or it reports a recent seed. */
   boolean seeded;
 
   /** A batch that the holder had published {@link #lagRounds} rounds ago. */
