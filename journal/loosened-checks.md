@@ -11,7 +11,7 @@ A model that had written none of them compared each loosened check of the simula
 | One attempt wins each output (`OutputsAreVisibleOnce`, seed 66300719). | A second winner after any delivered request to drop the copy, also a stale or replayed one that the node ignored. | The node must confirm the drop. That excuse is right: the copy's commits are deleted, and `LedgerReader` requires that the winners which readers saw never change. |
 | Each stored copy has one outcome (`ExclusionModel`, seed 60601390). | A copy that was first a duplicate and then a reject, if an equal copy arrived in between and got no outcome. | The reassignment is right, since a manifest names only ids. `ExcludedCopies` adds that each duplicate needs a copy of its own from an earlier batch, and that no stored copy is rejected twice. |
 | An alarm has a cause (`AlarmsAreJustified`). | Eight alarms are new since 0.2, and no older rule was changed. But any earlier kill justifies `history_unverified` and `input_unreported`, and nearly every seed has one. | Twelve alarms about faults must also end once the faults have. An `input_unreported` that never ends passed every other check in 3 of 3 seeds. A false alarm that ends by itself can still pass. |
-| An unverified duplicate has lost its original (`mayLackOriginals`). | Every such reject after two disk losses however far apart, one removal, or any limit on a disk or the retention. | Repaired losses no longer add up, and a removal counts as one loss. **Still loose:** one limited disk, heap or retention setting excuses all of them for the rest of a run. Only the other seeds and `ReusedIdsTest` check them. |
+| An unverified duplicate has lost its original (`RetainedOriginals`). | Every such reject after two disk losses however far apart, one removal, or any limit on a disk or the retention. | Repaired losses no longer add up, and a removal counts as one loss. A limited disk or heap counts as the loss of its own domain only. Whatever the limits, no worker may have listed the original's block from the resend's exclusion until after its reject. **Still excused:** a worker whose frame index has overflowed, and a block that a limited worker deleted too early; `FrameIndexTest` and `BlockStorageTest` check those. |
 
 ## Right as they are
 
@@ -23,7 +23,7 @@ A model that had written none of them compared each loosened check of the simula
 | `RepairTest` keeps a majority of coordinators when all workers restart. | A removed worker on an old disk cannot tell that it was removed, so it must refuse input. `MembershipTest` runs the former faults, and expects that refusal and then exact totals. |
 | `SpoolAccidentTest` waits for the closed client's connection. | That is stricter: late frames of the first client could pass for records that the spool had kept. |
 
-## Three checks that were wrong
+## Checks that were wrong
 
 **`fully_replicated` under any load (seed 100600501).** While replicas keep refusing blocks, some block always awaits its third copy, so the status is rightly false. Reporting it anyway would weaken it, and making writers wait for three copies would let one slow disk limit all input.
 The wait before a fork keeps its load and its 120 s. It passes without the status only if refusals never paused for 3 s, releases continued, and the status comes within 10 s of the last acknowledgement once input pauses. `RepairTest.repairsBlocksThatReplicasKeepRefusing` then wipes a disk. Under such a load an operator, or `cluster restart`, waits too.
@@ -32,6 +32,17 @@ The wait before a fork keeps its load and its 120 s. It passes without the statu
 
 **Final reads (seeds 8000198, 8000321 and 81000108).** The reader started each unanswered query again every 50 ms. With pages of 294 bytes, one scan of thousands of rejects takes 4 s, so its copies filled all 256 slots and none ended in 120 s.
 A query is now repeated only after its previous request has ended, which also exposes a request that hangs. The three seeds pass with this change alone. Each page does decode its whole entry again, but a default page has 4 MB of rows.
+
+**Rejects that answer 410.** The reader failed on that status unless the audit retention was short, but a batch's rejects also go once closed ones take half of the budget. `RejectBudgetTest` ended too soon after its dismissals to meet that in 40 seeds; a test that keeps reading failed in 2 of 2.
+The status is now allowed for rejects alone, under a small budget and after a dismissal.
+
+## Changed tests, read by a model that wrote none of them
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| Two tests of expiry in `AuditReportTest` set `READ_FLOOR_MILLIS` to 0. | Yes. They expected a batch to be gone within the 2 s for which it must stay readable. | Yes. No assertion changed, and a new test checks both sides of the floor. |
+| `ForkResolutionTest.billsInputUnderFixedWatermarkUntilTheHoldEnds` compares with the logged expiry time instead of the last batch's. | Yes. An idle leader now logs later times, which are in the backup. | No. It read its expectation after the restore, so an advance before the fork's detection passed. That value must now equal the backup's. |
+| `OnlySendersMakeRecordsLate` exempts placeholders. | Yes. No watermark rejects one. | Yes. The id must have a placeholder and its run no event time; the bounds on expiry and arrival still apply. |
 
 ## A check during a startup
 

@@ -5,6 +5,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.ClusterShape;
 import io.tallystream.simulation.cluster.DurableState;
 import io.tallystream.simulation.cluster.LedgerReader;
+import io.tallystream.simulation.cluster.RetainedOriginals;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.fault.FaultInjector;
 import io.tallystream.simulation.fault.Faults;
@@ -81,9 +82,15 @@ public final class SimulationRun {
         new BlockContents(
             workload.getHistory(), contents -> new DurableState(cluster).addBlocksTo(contents));
     cluster.getMessageFaults().addSendListener(message -> blocks.handleMessage(message.envelope()));
-    history = new BatchHistory(workload.getHistory(), model, blocks, cluster::mayLackOriginals);
+    history =
+        new BatchHistory(
+            workload.getHistory(),
+            model,
+            blocks,
+            simulator::getNowMillis,
+            new RetainedOriginals(cluster)::checkReject);
     checker = new InvariantChecker(cluster, history);
-    reader = new LedgerReader(cluster, checker::checkLedgerRead);
+    reader = new LedgerReader(cluster, history::hasDismissal, checker::checkLedgerRead);
     faults = new Faults(cluster, workload.listHosts());
     operator = new JobOperator(cluster, model);
     cluster.startNodes();

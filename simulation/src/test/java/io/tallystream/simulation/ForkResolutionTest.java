@@ -210,12 +210,19 @@ class ForkResolutionTest {
   void billsInputUnderFixedWatermarkUntilTheHoldEnds(long seed) {
     startCluster(seed, 3_600_000);
     produceRecords();
+    long backupExpiryTimeMillis =
+        cluster
+            .findLeader()
+            .orElseThrow()
+            .node()
+            .callCoordinator(role -> role.getMetadata().getExpiryTimeMillis());
     var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
     produceRecords();
     restoreDisks(backup);
     SimulatedNode leader = waitForFork();
     long restoredExpiryTimeMillis =
         leader.callCoordinator(role -> role.getMetadata().getExpiryTimeMillis());
+    assertThat(restoredExpiryTimeMillis).isEqualTo(backupExpiryTimeMillis);
     leader.runOnCoordinator(
         role ->
             role.resolveFork(
@@ -360,7 +367,7 @@ class ForkResolutionTest {
     outage.endFault();
     simulator.runFor(20_000);
     List<LedgerRead> reads = new ArrayList<>();
-    new LedgerReader(cluster, reads::add);
+    new LedgerReader(cluster, () -> false, reads::add);
     simulator.runFor(5_000);
     assertThat(reads)
         .filteredOn(read -> read.kind() == LedgerRead.Kind.TOTALS)

@@ -68,6 +68,19 @@ class RejectBudgetTest extends ScenarioTestBase {
         .isGreaterThan(40_000);
   }
 
+  @SeededTest
+  void rejectsOfABatchAreGoneOnceDismissedOnesTakeHalfTheBudget(long seed) {
+    traffic = new TrafficProfile(3, 30, 8, 100, 0, 0, 0, 0.3, false);
+    shape.putSetting(LedgerSettings.REJECT_BYTES, 40_000);
+    startCluster(seed);
+    waitForAlarm("sites is refused");
+    assertThat(getCount("ledger_read_status_410")).isZero();
+
+    dismissAllRejects();
+
+    run.waitUntil("a read with status=410", () -> getCount("ledger_read_status_410") > 0);
+  }
+
   private void dismissAllRejects() {
     dismissRejects(Long.MAX_VALUE);
   }

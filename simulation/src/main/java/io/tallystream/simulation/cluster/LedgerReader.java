@@ -40,13 +40,16 @@ public final class LedgerReader {
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
+  private final BooleanSupplier hasDismissal;
   private final Consumer<LedgerRead> listener;
   private final Set<Query> pendingFinalQueries = new LinkedHashSet<>();
   private final Map<Query, BooleanSupplier> openFinalQueries = new LinkedHashMap<>();
   private final Map<String, JsonNode> winnersByPlan = new HashMap<>();
   private long visibleBatch;
 
-  public LedgerReader(SimulatedCluster cluster, Consumer<LedgerRead> listener) {
+  public LedgerReader(
+      SimulatedCluster cluster, BooleanSupplier hasDismissal, Consumer<LedgerRead> listener) {
+    this.hasDismissal = hasDismissal;
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.listener = listener;
@@ -157,11 +160,18 @@ public final class LedgerReader {
     }
   }
 
-  /** A shard may lose the rows of past batches, but manifests and rejects only expire. */
+  /**
+   * A shard may lose the rows of past batches, but manifests and rejects only expire. A batch's
+   * rejects expire early once dismissed ones take half of the reject budget.
+   */
   private boolean mayExpire(Kind kind) {
     boolean hasShortRetention =
         cluster.getSpec().settings().containsKey(LedgerSettings.AUDIT_BYTES.name());
-    return kind == Kind.ROWS || (kind != Kind.TOTALS && hasShortRetention);
+    boolean hasSmallRejectBudget =
+        cluster.getSpec().settings().containsKey(LedgerSettings.REJECT_BYTES.name());
+    return kind == Kind.ROWS
+        || (kind != Kind.TOTALS && hasShortRetention)
+        || (kind == Kind.REJECTS && hasSmallRejectBudget && hasDismissal.getAsBoolean());
   }
 
   private static List<List<Object>> parseManifest(ByteSlice body) throws IOException {

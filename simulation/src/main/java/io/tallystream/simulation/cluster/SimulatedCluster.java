@@ -154,12 +154,18 @@ public final class SimulatedCluster {
   public boolean mayLackOriginals() {
     boolean hasRemoval =
         simulator.getOccurrenceCounts().containsKey("worker_removed") || countLoggedRemovals() > 0;
-    return maxDamagedDomainCount + (hasRemoval ? 1 : 0) >= spec.getDurableDomainCount()
-        || listNodes(Role.WORKER).stream()
-            .anyMatch(
+    long limitedDomainCount =
+        nodesByName.values().stream()
+            .filter(node -> node.hasRole(Role.WORKER))
+            .filter(
                 node ->
                     node.getHost().getDisk().wasCapacityLimited()
                         || node.getHost().wasHeapLimited())
+            .map(node -> node.getSpec().domain())
+            .distinct()
+            .count();
+    return maxDamagedDomainCount + limitedDomainCount + (hasRemoval ? 1 : 0)
+            >= spec.getDurableDomainCount()
         || spec.settings().containsKey(StorageSettings.RETAINED_BLOCK_BYTES.name())
         || spec.settings().containsKey(StorageSettings.RESEND_INDEX_BYTES.name());
   }

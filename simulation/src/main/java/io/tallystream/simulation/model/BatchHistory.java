@@ -2,6 +2,7 @@ package io.tallystream.simulation.model;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -15,7 +16,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +43,9 @@ public final class BatchHistory {
       RecordHistory records,
       JobModel model,
       BlockContents blocks,
-      BooleanSupplier mayLackOriginals) {
-    exclusions = new ExclusionModel(records, blocks, mayLackOriginals);
+      LongSupplier clock,
+      Consumer<UnverifiedDuplicate> unverifiedCheck) {
+    exclusions = new ExclusionModel(records, blocks, clock, unverifiedCheck);
     this.records = records;
     this.model = model;
   }
@@ -112,6 +115,11 @@ public final class BatchHistory {
 
   public boolean hasRejects(long batch) {
     return !getExpectedOutput(batch).getRejects().isEmpty();
+  }
+
+  public boolean hasDismissal() {
+    return plans.subList(0, (int) getIntentBatch()).stream()
+        .anyMatch(plan -> !RejectFilters.listDismissals(plan.getManifest().getHeader()).isEmpty());
   }
 
   /** Returns the reason of every expected reject. */

@@ -16,12 +16,14 @@ import io.tallystream.simulation.workload.RecordHistory;
 import io.tallystream.simulation.workload.SentRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -33,7 +35,10 @@ import java.util.function.Supplier;
 public final class ExclusionModel {
   private final RecordHistory records;
   private final BlockContents blocks;
-  private final BooleanSupplier mayLackOriginals;
+  private final LongSupplier clock;
+  private final Consumer<UnverifiedDuplicate> unverifiedCheck;
+  private final Map<SentRecord.Id, StoredCopy> acceptedCopies = new HashMap<>();
+  private final Map<StoredCopy, Long> exclusionMillisByCopy = new HashMap<>();
 
   /** One element for each excluded copy that has no outcome yet. */
   private final Map<SentRecord.Id, List<SentRecord>> pendingById = new LinkedHashMap<>();
@@ -43,10 +48,15 @@ public final class ExclusionModel {
 
   private final ExcludedCopies excludedCopies = new ExcludedCopies(this::isDuplicate);
 
-  ExclusionModel(RecordHistory records, BlockContents blocks, BooleanSupplier mayLackOriginals) {
+  ExclusionModel(
+      RecordHistory records,
+      BlockContents blocks,
+      LongSupplier clock,
+      Consumer<UnverifiedDuplicate> unverifiedCheck) {
     this.records = records;
     this.blocks = blocks;
-    this.mayLackOriginals = mayLackOriginals;
+    this.clock = clock;
+    this.unverifiedCheck = unverifiedCheck;
   }
 
   public List<SentRecord> listPending() {
@@ -68,9 +78,11 @@ public final class ExclusionModel {
         SentRecord record = copy.record();
         if (getOriginal(record).isPlanned()) {
           excludedCopies.addExclusion(copy, batch);
+          exclusionMillisByCopy.put(copy, clock.getAsLong());
           pendingById.computeIfAbsent(record.getId(), id -> new ArrayList<>()).add(record);
         } else {
           records.setOriginal(record);
+          acceptedCopies.put(record.getId(), copy);
           record.setBatch(batch);
           accepted.add(record);
         }
@@ -104,9 +116,7 @@ public final class ExclusionModel {
           SentRecord record = rejected.record();
           check(
               duplicateIds.remove(record.getId())
-                  && (conflict
-                      ? !isDuplicate(record)
-                      : !isEmpty(record) && mayLackOriginals.getAsBoolean()),
+                  && (conflict ? !isDuplicate(record) : !isEmpty(record)),
               () ->
                   "batch=%d wrongly rejects %s as %s"
                       .formatted(batch, record, exclusion.getOutcome().name()));
@@ -118,6 +128,7 @@ public final class ExclusionModel {
             conflicts.add(record);
           } else {
             unverifiedCount++;
+            checkUnverified(rejected, batch);
           }
         }
       }
@@ -129,6 +140,15 @@ public final class ExclusionModel {
             && manifest.getUnverifiedCount() == unverifiedCount,
         () -> "wrong conflict_count or unverified_count in batch=" + batch);
     checkConflictOriginals(manifest, conflicts);
+  }
+
+  private void checkUnverified(StoredCopy rejected, long batch) {
+    SentRecord.Id id = rejected.record().getId();
+    StoredCopy original = Objects.requireNonNull(acceptedCopies.get(id));
+    long exclusionMillis = Objects.requireNonNull(exclusionMillisByCopy.get(rejected));
+    unverifiedCheck.accept(
+        new UnverifiedDuplicate(
+            id, batch, exclusionMillis, original.segment(), original.blockIndex()));
   }
 
   private void checkConflictOriginals(Manifest manifest, List<SentRecord> conflicts) {
