@@ -16,7 +16,12 @@ public final class ExpandingJob implements Job {
     var input = Pipeline.readFrom(Schema.of(KEY, SIZE));
     if (parameters.findValue("text", Boolean::parseBoolean).orElse(false)) {
       return input
-          .withString(TEXT, row -> "x".repeat((int) row.getLong(SIZE)))
+          .map(
+              Schema.of(KEY, TEXT),
+              (row, output) ->
+                  output
+                      .setLong(KEY, row.getLong(KEY))
+                      .setString(TEXT, "x".repeat((int) row.getLong(SIZE))))
           .keyBy(KEY)
           .process(
               List.of(TOTAL),

@@ -13,7 +13,10 @@ import io.tallystream.engine.operator.PlanRules;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One version of a job, split at the shuffle: before the first join, or else at the key. */
+/**
+ * One version of a job, split at the shuffle: before the first join, or else at the key. From plan
+ * version 3, strings that would only pass through the shuffle are computed after it.
+ */
 final class Program {
   final Pipeline pipeline;
   final long versionNumber;
@@ -45,6 +48,10 @@ final class Program {
   private final boolean reducesWithFunctions;
 
   Program(Pipeline pipeline, long versionNumber, int partitionCount) {
+    this(pipeline, versionNumber, partitionCount, Integer.MAX_VALUE);
+  }
+
+  private Program(Pipeline pipeline, long versionNumber, int partitionCount, int maxMapStepCount) {
     if (partitionCount < 1) {
       throw new IllegalArgumentException(
           "partitionCount=%d must be at least 1".formatted(partitionCount));
@@ -59,7 +66,10 @@ final class Program {
     partitionFields = pipeline.keyFields().subList(0, pipeline.partitionFieldCount());
     List<Transform> transforms = pipeline.source().getTransforms();
     mapTransforms =
-        transforms.stream().takeWhile(step -> !(step instanceof Transform.Join)).toList();
+        transforms.stream()
+            .takeWhile(step -> !(step instanceof Transform.Join))
+            .limit(maxMapStepCount)
+            .toList();
     reduceTransforms = transforms.subList(mapTransforms.size(), transforms.size());
     reducesWithFunctions =
         !reduceTransforms.isEmpty()
@@ -79,6 +89,26 @@ final class Program {
         !expandsRecords
             && mapTransforms.stream().noneMatch(Transform.MapRow.class::isInstance)
             && schemas.inputSchema().fields().containsAll(partitionFields);
+  }
+
+  /** Returns this version, split as in a batch with {@code rules}. */
+  Program applyRules(PlanRules rules) {
+    // After a flatMap, a reducer could reject only its own rows of a record.
+    if (!rules.isAtLeast(PlanRules.VERSION_3) || expandsRecords || !reducesWithFunctions) {
+      return this;
+    }
+    int mapStepCount = mapTransforms.size();
+    for (int index = mapStepCount - 1; index >= 0; index--) {
+      Transform step = mapTransforms.get(index);
+      if (step instanceof Transform.WithString text && !isPartitionField(text.field())) {
+        mapStepCount = index;
+      } else if (!(step instanceof Transform.WithLong number) || isPartitionField(number.field())) {
+        break;
+      }
+    }
+    return mapStepCount == mapTransforms.size()
+        ? this
+        : new Program(pipeline, versionNumber, partitionCount, mapStepCount);
   }
 
   /** Binds every step to its fields, which otherwise happens in the first batch. */
@@ -122,6 +152,10 @@ final class Program {
   /** Returns the index in {@code schema} of each of {@code fields}, by name. */
   static int[] getFieldIndexes(Schema schema, List<Field> fields) {
     return fields.stream().map(Field::name).mapToInt(schema::getFieldIndex).toArray();
+  }
+
+  private boolean isPartitionField(Field field) {
+    return new Schema(partitionFields).findFieldIndex(field.name()) >= 0;
   }
 
   private Schema selectShuffleFields() {

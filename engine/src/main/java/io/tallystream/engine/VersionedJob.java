@@ -209,11 +209,11 @@ final class VersionedJob implements CompiledJob {
         return new LoadedProgram(createProgram(pipeline.get(), version), Optional.empty());
       }
     }
-    return new LoadedProgram(
+    Program program =
         version.getNumber() == 0 && !(reloaded && resolver.isLoadedFromJar(version))
             ? initial
-            : createProgram(resolver.resolvePipeline(version, jar), version),
-        resolver.findClassLoader(jar));
+            : createProgram(resolver.resolvePipeline(version, jar), version);
+    return new LoadedProgram(program.applyRules(rules), resolver.findClassLoader(jar));
   }
 
   private Program createProgram(Pipeline pipeline, JobVersion version) {

@@ -10,6 +10,7 @@ import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.engine.testkit.LocalRunner;
 import io.tallystream.engine.testkit.TestRange;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -122,6 +123,36 @@ class MapOutputTest {
       assertThat(rejects.getString(4, row)).isEqualTo("output_limit: step 2 (flatMap)");
     }
     assertThat(sumCounts()).isEqualTo(2_000 * 20 + (2_000L - rejects.getRowCount()) * 10_000);
+  }
+
+  @Test
+  void computesAStringOutsideTheKeyAfterTheShuffleFromPlanVersion3() {
+    Field text = Field.ofString("text");
+    Field length = Field.ofInteger("length");
+    Pipeline pipeline =
+        Pipeline.readFrom(INPUT)
+            .withLong(KEY, row -> row.getLong(VALUE) % 10)
+            .withString(text, row -> "x".repeat((int) row.getLong(VALUE)))
+            .keyBy(KEY)
+            .process(
+                List.of(length),
+                List.of(),
+                (row, state) -> state.addLong(length, row.getString(text).length()));
+    CompiledJob textJob = JobCompiler.compileJob(parameters -> pipeline, 1);
+    Columns records = new Columns(INPUT, 0);
+    IntStream.range(-1, 2_000).forEach(value -> records.setLong(0, records.addRows(1), value));
+    TestRange range = TestRange.encodeRange(0, 1, 0, records, 1_000);
+    for (int planVersion : List.of(2, 3)) {
+      BatchHeader header = HEADER.toBuilder().setPlanVersion(planVersion).build();
+      ByteSlice shuffleBlock =
+          textJob.mapRange(header, range.plan(), range.blocks(), BitSet.valueOf(new long[] {1}))[0];
+      outputs.clear();
+      outputs.addAll(new LocalRunner(textJob, 1).runBatch(header, List.of(range)));
+
+      assertThat(shuffleBlock.length() < 100_000).isEqualTo(planVersion == 3);
+      assertThat(sumCounts()).isEqualTo(1_999_000);
+      assertThat(sumTotals(ControlTotals::getRejected)).isOne();
+    }
   }
 
   /** Also checks that a replay of one partition gets the same shuffle block. */
