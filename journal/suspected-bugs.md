@@ -134,7 +134,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | reports lead | A client uses only a name's first address | fixed | [entry](bug-endpoint-with-several-addresses.md) |
 | reports lead | A ledger node whose every write fails raises no alarm | fixed | [entry](bug-failing-ledger-disk-has-no-alarm.md) |
 | review lead | A timed-out `ledger dismiss` applies later | fixed | [bug 23](bug-023-timed-out-command.md). With paused workers, the reject was closed after the timeout; now it stays open |
-| review lead | A reject of an abandoned 0.1 batch gets a new correction id, and is billed twice | open (partly fixed) | [entry](bug-replanned-reject-corrected-twice.md). Real 0.1, upgrade and fork: 1,000 bytes for 500; now 500 in both orders with `send`. Still twice if the second export is POSTed (known-bugs/correction_posted_under_both_ids.py) or, by reading, sent with no leader or before the first is planned |
+| review lead | A reject of an abandoned 0.1 batch gets a new correction id, and is billed twice | fixed | [entry](bug-replanned-reject-corrected-twice.md). Real 0.1, upgrade and fork: 1,000 bytes for 500; now 500 in both orders with `send`. A second correction over HTTP is rejected by the plan |
 | review lead | `job load cycle_days` is aborted if its scan takes over 10 minutes | fixed | [entry](bug-slow-scan-aborts-load.md). A scan of 650 s: exit 1 before, 0 after |
 | review lead | A site's credential can hold the watermark | fixed | [entry](bug-site-holds-watermark.md): 200 before, 403 after |
 | review lead 4 | A discarded execution becomes a checkpoint | fixed | Shown with a real leader and fake workers, not on processes. [entry](bug-discarded-execution-checkpoint.md). By reading, a reseed still checks no hash |

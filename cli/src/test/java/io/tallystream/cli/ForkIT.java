@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import io.tallystream.protocol.CorrectionIds;
 import static io.tallystream.cli.Tally.runTally;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -428,6 +429,31 @@ class ForkIT {
       JsonNode totals = Json.parseJson(cluster.getPath("ledger-0", "/v1/audit/totals").body());
       assertThat(totals.path("rejected").asLong()).isEqualTo(10_000);
       waitForRows(cluster, "/v1/rejects", 0);
+    }
+  }
+
+  @Test
+  void billsOnlyTheFirstCorrectionOfARejectWithTwoCorrectionIds() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster("--workers", 2, "--job", "period-totals");
+      cluster.postCsvRows(
+          "worker-0", "1,1,0,200,1970-03-20T00:00:00Z,1,0\n1,1,1,200,1970-03-20T00:00:00Z,20,0\n");
+      waitForRows(cluster, "/v1/rejects", 2);
+      correctOpenRejects(cluster);
+      waitForRows(cluster, "/v1/rejects", 0);
+
+      cluster.postCsvRows(
+          "worker-0",
+          "1,%d,0,200,2024-03-20T00:00:00Z,1,0\n1,%1$d,1,200,1970-03-20T00:00:00Z,20,0\n"
+              .formatted(CorrectionIds.deriveId(1, 0, /* planVersion= */ 0).streamId()));
+      assertThat(waitForRows(cluster, "/v1/rejects", 2))
+          .allMatch(row -> row.path("reason").asText().equals("repeated_correction"));
+      correctOpenRejects(cluster);
+      cluster.postCsvRows("worker-0", "1,1,2,201,2024-03-20T00:00:00Z,300,0\n");
+
+      assertThat(waitForRows(cluster, "/v1/totals", 2))
+          .map(row -> row.path("uplink_bytes").asLong())
+          .containsExactlyInAnyOrder(21L, 300L);
     }
   }
 

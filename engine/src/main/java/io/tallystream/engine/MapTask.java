@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
@@ -310,6 +311,9 @@ final class MapTask implements OperatorContext {
         if (!reader.getPlaceholderRows().get(origin) && !rejections.isRejected(origin)) {
           rejections.rejectOrigin(origin, record.getReason());
           hasQuarantine = true;
+        } else if (rejections.isRejected(origin) && record.getReason().equals(CorrectionIds.REPEATED_REASON)) {
+          // A reject for an invalid time would be exported with a new id, and could be billed.
+          rejections.replaceReason(origin, record.getReason());
         }
       }
       if (end > chunkEnd) {

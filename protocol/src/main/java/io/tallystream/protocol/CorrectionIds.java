@@ -15,6 +15,9 @@ public final class CorrectionIds {
   /** The reason of a reject whose record a correction replaced in an abandoned history. */
   public static final String CORRECTED_REASON = "corrected_before_fork";
 
+  /** The reason of a correction whose reject has an earlier one under its other correction id. */
+  public static final String REPEATED_REASON = "repeated_correction";
+
   private static final int STREAM_FIELD = 1;
   private static final int SEQUENCE_FIELD = 2;
   private static final int STREAM_HASH_BITS = 39;
@@ -40,7 +43,7 @@ public final class CorrectionIds {
 
   /** Returns whether {@code record} is quarantined as corrected, and not as a poison record. */
   public static boolean isCorrected(QuarantinedRecord record) {
-    return record.getReason().equals(CORRECTED_REASON);
+    return record.getReason().equals(CORRECTED_REASON) || record.getReason().equals(REPEATED_REASON);
   }
 
   /** Returns whether a reject with {@code reason} has the id of another, accepted record. */

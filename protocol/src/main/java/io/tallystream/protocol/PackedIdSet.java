@@ -1,5 +1,6 @@
 package io.tallystream.protocol;
 
+import java.util.function.Consumer;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.IdLayer.Cursor;
@@ -107,6 +108,22 @@ public final class PackedIdSet {
       }
     }
     return overlaps;
+  }
+
+  /** Passes each stream of a site to {@code visitor}, at least once. */
+  public void visitStreams(long siteId, Consumer<StreamKey> visitor) {
+    int lastIndex = segments.isEmpty() ? -1 : findSegment(siteId, Long.MAX_VALUE, Long.MAX_VALUE);
+    for (int index = findSegment(siteId, Long.MIN_VALUE, 0); index <= lastIndex; index++) {
+      for (IdLayer layer : segments.get(index).layers()) {
+        for (Cursor cursor = layer.seekCursor(siteId, Long.MIN_VALUE, 0);
+            cursor.isValid() && cursor.siteId <= siteId;
+            cursor.advanceCursor()) {
+          if (cursor.siteId == siteId) {
+            visitor.accept(new StreamKey(siteId, cursor.streamId));
+          }
+        }
+      }
+    }
   }
 
   /** Returns one segment's intervals in ascending order, with no event times. */

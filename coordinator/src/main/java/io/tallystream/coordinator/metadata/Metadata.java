@@ -115,7 +115,7 @@ public final class Metadata {
       return Optional.empty();
     }
     PlanBuilder builder =
-        new PlanBuilder(sequenceIndex, history.getCorrectedIds(), entry.getFormatVersion() == 1);
+        new PlanBuilder(sequenceIndex, history.getCorrectedIds(), entry.getFormatVersion());
     preparedPlan = builder;
     return Optional.of(
         () -> indexAllocation(entry.getAllocation(), entry.getFormatVersion(), builder));

@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.metadata;
 
+import java.util.Comparator;
+import io.tallystream.protocol.StreamKey;
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.FrameRange;
@@ -27,10 +29,11 @@ import java.util.stream.LongStream;
 final class PlanBuilder implements SequenceIndex.RunVisitor {
   private final SequenceIndex index;
   private final CorrectedIds correctedIds;
-  private final boolean version1;
+  private final int formatVersion;
   private final BatchPlan.Builder plan = BatchPlan.newBuilder();
   private final Manifest.Builder manifest = Manifest.newBuilder();
   private final List<FrameRange> exclusions = new ArrayList<>();
+  private final List<RepeatedCorrections.AcceptedRun> corrections = new ArrayList<>();
   private final RunList acceptedRuns = new RunList();
   private final RunList excludedRuns = new RunList();
   private final RunList blockRuns = new RunList();
@@ -44,10 +47,10 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   private long excludedCount;
   private long maxAcceptedEventTime = Long.MIN_VALUE;
 
-  PlanBuilder(SequenceIndex index, CorrectedIds correctedIds, boolean version1) {
+  PlanBuilder(SequenceIndex index, CorrectedIds correctedIds, int formatVersion) {
     this.index = index;
     this.correctedIds = correctedIds;
-    this.version1 = version1;
+    this.formatVersion = formatVersion;
   }
 
   /** Returns the latest event time of the accepted runs, or {@link Long#MIN_VALUE}. */
@@ -103,6 +106,9 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     for (AllocatedRange allocatedRange : allocation.getRangesList()) {
       plan.addRanges(planRange(allocatedRange).setRangeIndex(plan.getRangesCount()));
     }
+    if (!corrections.isEmpty()) {
+      quarantineRepeatedCorrections();
+    }
     manifest.setAcceptedRuns(acceptedRuns.encodeRuns()).setRecordCount(acceptedCount);
   }
 
@@ -114,7 +120,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
       BatchAllocation allocation, BatchHeader header, ExcludedRecords excludedRecords) {
     exclusions.forEach(records -> excludedRecords.addExclusion(records, header));
     manifest.setHeader(header);
-    if (version1) {
+    if (formatVersion == 1) {
       manifest.setExcludedRuns(excludedRuns.encodeRuns()).setDuplicateCount(excludedCount);
     } else {
       VerdictPlanner.planVerdicts(allocation.getVerdictsList(), excludedRecords, manifest, plan);
@@ -144,6 +150,10 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   @Override
   public void visitAccepted(long firstSequence, long count) {
     quarantineCorrectedIds(firstSequence, count);
+    if (formatVersion >= 3 && CorrectionIds.isCorrectionStream(blockRuns.getStreamId(runIndex))) {
+      corrections.add(new RepeatedCorrections.AcceptedRun(plan.getRangesCount(), rangeRecordCount,
+          new StreamKey(blockRuns.getSiteId(runIndex), blockRuns.getStreamId(runIndex)), firstSequence, count));
+    }
     addPart(acceptedRuns, firstSequence, count);
     acceptedRuns.setMinEventTime(blockRuns.getMinEventTime(runIndex));
     acceptedCount += count;
@@ -165,7 +175,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
             blockRuns.getSiteId(runIndex),
             blockRuns.getStreamId(runIndex),
             firstSequence));
-    if (version1 && blockRuns.getMaxEventTime(runIndex) > maxEventTime) {
+    if (formatVersion == 1 && blockRuns.getMaxEventTime(runIndex) > maxEventTime) {
       exclusion.setConflictAfterMillis(maxEventTime);
     }
     range.addExclusions(exclusion);
@@ -177,12 +187,33 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     for (IntervalSet.Interval offsets :
         correctedIds.listOffsets(
             blockRuns.getSiteId(runIndex), blockRuns.getStreamId(runIndex), firstSequence, count)) {
-      range.addQuarantinedRecords(
-          QuarantinedRecord.newBuilder()
-              .setRecordIndex(Math.toIntExact(rangeRecordCount + offsets.start()))
-              .setFollowingRecordCount(Math.toIntExact(offsets.end() - offsets.start() - 1))
-              .setReason(CorrectionIds.CORRECTED_REASON));
+      range.addQuarantinedRecords(createQuarantine(rangeRecordCount, offsets, CorrectionIds.CORRECTED_REASON));
     }
+  }
+
+  private void quarantineRepeatedCorrections() {
+    RepeatedCorrections repeated = new RepeatedCorrections(index, corrections);
+ List<PlanRange.Builder> ranges = plan.getRangesList().stream().map(PlanRange::toBuilder).toList();
+    for (RepeatedCorrections.AcceptedRun run : corrections) {
+      IntervalSet offsets = repeated.findOffsets(run);
+      correctedIds.listOffsets(run.stream().siteId(), run.stream().streamId(), run.firstSequence(), run.count())
+          .forEach(corrected -> offsets.removeInterval(corrected.start(), corrected.end()));
+      for (IntervalSet.Interval interval : offsets.listIntervals()) {
+        ranges.get(run.rangeIndex()).addQuarantinedRecords(createQuarantine(run.recordIndex(), interval, CorrectionIds.REPEATED_REASON));
+      }
+    }
+    plan.clearRanges();
+ for (PlanRange.Builder planned : ranges) {
+      List<QuarantinedRecord> sorted = planned.getQuarantinedRecordsList().stream().sorted(Comparator.comparingInt(QuarantinedRecord::getRecordIndex)).toList();
+      plan.addRanges(planned.clearQuarantinedRecords().addAllQuarantinedRecords(sorted));
+    }
+  }
+
+  private static QuarantinedRecord.Builder createQuarantine(int firstRecordIndex, IntervalSet.Interval offsets, String reason) {
+    return QuarantinedRecord.newBuilder()
+        .setRecordIndex(Math.toIntExact(firstRecordIndex + offsets.start()))
+        .setFollowingRecordCount(Math.toIntExact(offsets.end() - offsets.start() - 1))
+        .setReason(reason);
   }
 
   private void addPart(RunList target, long firstSequence, long count) {

@@ -1,5 +1,8 @@
 package io.tallystream.coordinator.metadata;
 
+import io.tallystream.protocol.StreamKey;
+import java.util.Set;
+import java.util.function.Consumer;
 import io.tallystream.coordinator.metadata.StreamTable.Column;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.IntervalSet;
@@ -177,6 +180,22 @@ public final class SequenceIndex {
       mergedTime = Math.max(mergedTime, run.maxEventTime());
     }
     intervals.put(mergedFirst, new Interval(mergedFirst, mergedLast, mergedTime));
+  }
+
+  boolean containsStream(long siteId, long streamId) {
+    return streams.findRow(siteId, streamId) != StreamTable.NO_ROW
+        || packedIds.findLastSequence(siteId, streamId) >= 0;
+  }
+
+  /** Passes each stream of {@code siteIds} to {@code visitor}, at least once and in any order. */
+  void visitStreams(Set<Long> siteIds, Consumer<StreamKey> visitor) {
+    siteIds.forEach(siteId -> packedIds.visitStreams(siteId, visitor));
+    for (int row = 1; row <= streams.getStreamCount(); row++) {
+      long siteId = streams.getCell(row, Column.SITE_ID);
+      if (siteIds.contains(siteId)) {
+        visitor.accept(new StreamKey(siteId, streams.getCell(row, Column.STREAM_ID)));
+      }
+    }
   }
 
   /** Returns how many of {@code count} ids from {@code first} the index holds. */

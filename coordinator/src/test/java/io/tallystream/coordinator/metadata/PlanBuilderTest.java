@@ -1,5 +1,12 @@
 package io.tallystream.coordinator.metadata;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.PackedIdSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.protocol.RunList;
@@ -9,7 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PlanBuilderTest {
-  private final SequenceIndex index = new SequenceIndex();
+  private final SequenceIndex index = new SequenceIndex(new PackedIdSet(4), 1);
 
   @Test
   void rewindEndsWithTheResendOfAStreamsLastId() {
@@ -24,17 +31,62 @@ class PlanBuilderTest {
     assertThat(countRewindRuns(0)).isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 3, 0", "3, 0, 0", "0, 3, 274877906942", "3, 0, 1800000000000"})
+  void quarantinesCorrectionWhoseOtherIdIsAccepted(int firstVersion, int secondVersion, long sequence) {
+    RunList originals = new RunList();
+    for (int streamId = 0; streamId < 60; streamId++) {
+      originals.addRun(streamId % 3, streamId, sequence, 4, 0);
+    }
+    addCorrections(originals, firstVersion, sequence + 1, sequence + 2);
+    assertThat(planQuarantines(originals)).isEmpty();
+    index.packIdsIfDue();
+    RunList runs = new RunList();
+    addCorrections(runs, secondVersion, sequence, sequence + 1, sequence + 2, sequence + 3);
+
+    assertThat(planQuarantines(runs)).containsExactly("1=repeated_correction", "2=repeated_correction");
+  }
+
+  @Test
+  void quarantinesOnlyTheLaterOfTwoCorrectionsInOnePlan() {
+    RunList runs = new RunList();
+    runs.addRun(1, 31, 0, 1, 0);
+    addCorrections(runs, 3, 0);
+    addCorrections(runs, 0, 0);
+
+    assertThat(planQuarantines(runs)).containsExactly("2=repeated_correction");
+  }
+
+  private static void addCorrections(RunList runs, int planVersion, long... sequences) {
+    for (long sequence : sequences) {
+      CorrectionIds.CorrectionId id = CorrectionIds.deriveId(31, sequence, planVersion);
+      runs.addRun(1, id.streamId(), id.sequence(), 1, 0);
+    }
+  }
+
+  /** Returns the index and the reason of each quarantined record. */
+  private List<String> planQuarantines(RunList runs) {
+    BatchPlan plan = planRuns(runs).buildPlan(BatchAllocation.getDefaultInstance(), BatchHeader.getDefaultInstance(), new ExcludedRecords(new SegmentBlocks()));
+    return plan.getRanges(0).getQuarantinedRecordsList().stream()
+        .flatMap(record -> IntStream.rangeClosed(0, record.getFollowingRecordCount()).mapToObj(offset -> (record.getRecordIndex() + offset) + "=" + record.getReason()))
+        .toList();
+  }
+
   private int countRewindRuns(long... sequences) {
     RunList runs = new RunList();
     for (long sequence : sequences) {
       runs.addRun(1, 1, sequence, 1, 1_000);
     }
+    return planRuns(runs).listRewindRuns().getRunCount();
+  }
+
+  private PlanBuilder planRuns(RunList runs) {
     PlanBuilder builder =
-        new PlanBuilder(index, new CorrectedIds(List.of()), /* version1= */ false);
+        new PlanBuilder(index, new CorrectedIds(List.of()), /* formatVersion= */ 3);
     builder.planRanges(
         BatchAllocation.newBuilder()
             .addRanges(AllocatedRange.newBuilder().addBlockRuns(runs.encodeRuns()))
             .build());
-    return builder.listRewindRuns().getRunCount();
+    return builder;
   }
 }

@@ -77,6 +77,11 @@ public final class Rejections {
     rejectOrigin(origin, "nondeterministic_function: " + stepName);
   }
 
+  /** Replaces the reason of a rejected {@code origin}. */
+  public void replaceReason(int origin, String reason) {
+    reasons[origin] = reason;
+  }
+
   public int getCount() {
     return count;
   }

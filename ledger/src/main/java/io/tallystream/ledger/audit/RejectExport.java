@@ -118,7 +118,7 @@ public final class RejectExport {
   private static boolean mayBeCounted(RecordId id, String reason, Set<RecordId> uncountedIds) {
     return PartialRejects.isPartial(reason)
         ? !uncountedIds.contains(id)
-        : CorrectionIds.isReusedId(reason);
+        : CorrectionIds.isReusedId(reason) || reason.equals(CorrectionIds.REPEATED_REASON);
   }
 
   private static Set<RecordId> readUncountedIds(PartitionRows entry) {
