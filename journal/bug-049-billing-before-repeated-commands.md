@@ -22,7 +22,10 @@ and the next command waits for that. An operator who left out an upgrade would h
 So is an export that is sent before a close that can be repeated.
 `ForkIT.billsUsageBetweenAbandonedCommandsInItsOriginalOrder` shows all three.
 
-A stage names blocks, so it cannot order a record that must be sent again: one that the workers lack, or that shares a block with a conflict.
+A block with a conflict was discarded, so that the conflict could not take its original's id, and its other records lost their stage. The resolution now lists the ids that such a block awaits, and the leader plans it once the index has them.
+That outlasts the hold and a second fork (`ForkIT.billsBlockOfConflictInItsStageAfterTheOriginal`, `BlockExporterTest`). The list is one log entry, so it ends at 50,000 conflicts.
+
+A stage names blocks, so it cannot order a record that must be sent again because the workers lack it.
 Its new block may also hold current input, and a plan takes whole blocks. `resolve-fork` then still says to postpone the close, and the record follows every repeated upgrade and load. Both remain known issues.
 
 ## Full logs

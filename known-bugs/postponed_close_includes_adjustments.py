@@ -1,4 +1,4 @@
-"""A fork abandons usage that shares a block with a conflict, a period close and an adjustment. The repeated close includes the adjustment.
+"""A fork abandons usage that the workers lack, a period close and an adjustment. The repeated close includes the adjustment.
 
 --control has no adjustment."""
 from harness import Cluster, IS_CONTROL, format_records, report_result, run_isolated, wait_until
@@ -16,18 +16,20 @@ def run_case(work_directory):
         return 1, 1, sequence, 100, "2026-01-10T00:00:00Z", byte_count, byte_count
 
     cluster.start_cluster()
-    cluster.back_up_coordinator()
-    cluster.post_records(format_records([create_record(0, 10)]))
+    cluster.back_up_coordinator(*cluster.get_names("worker"))
+    records = [create_record(0, 500)]
+    cluster.post_records(format_records(records))
     cluster.require_outcomes(1)
-    cluster.post_records(format_records([create_record(0, 99), create_record(1, 500)]))
-    cluster.require_outcomes(3)
     cluster.run_tally("period", "close", "2026-01-01", check=True)
     if not IS_CONTROL:
-        cluster.post_records(format_records([create_record(2, 7)]))
-        cluster.require_outcomes(4)
+        records.append(create_record(1, 7))
+        cluster.post_records(format_records(records[1:]))
+        cluster.require_outcomes(2)
     expected_totals = list_totals()
-    cluster.run_tally("send", cluster.restore_coordinator_and_resolve_fork(), check=True)
-    cluster.require_outcomes(3 if IS_CONTROL else 4)
+    export_path = cluster.restore_coordinator_and_resolve_fork()
+    cluster.post_records(format_records(records))
+    cluster.run_tally("send", export_path, check=True)
+    cluster.require_outcomes(len(records))
     cluster.run_tally("period", "close", "2026-01-01", check=True)
     totals = list_totals()
     return report_result(f"(is_adjustment, uplink_bytes)={expected_totals}", totals, totals == expected_totals)

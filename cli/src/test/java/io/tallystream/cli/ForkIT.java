@@ -1,11 +1,11 @@
 package io.tallystream.cli;
 
-import io.tallystream.protocol.CorrectionIds;
 import static io.tallystream.cli.Tally.runTally;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.Json;
+import io.tallystream.protocol.CorrectionIds;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -212,7 +212,7 @@ class ForkIT {
   }
 
   @Test
-  void rejectsConflictsAgainAndPostponesCloseAfterUnbilledUsage() throws Exception {
+  void rejectsConflictsAgain() throws Exception {
     try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
       startAfterBackup(cluster);
       cluster.postCsvRows("worker-0", "1,1,0,200,2024-03-20T00:00:00Z,1,0\n");
@@ -226,6 +226,32 @@ class ForkIT {
       runTally("period", "close", "2024-03-01", "-d", cluster.directory).requireSuccess();
 
       String instructions = restoreAndResolveFork(cluster);
+      cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
+
+      assertThat(waitForRows(cluster, "/v1/rejects", 3))
+          .map(row -> row.path("uplink_bytes").asLong())
+          .containsExactlyInAnyOrder(20L, 30L, 50L);
+      assertThat(waitForRows(cluster, "/v1/totals", 2))
+          .map(row -> row.path("uplink_bytes").asLong())
+          .containsExactlyInAnyOrder(1L, 4L);
+      assertThat(instructions).doesNotContain("Do not repeat a period close");
+    }
+  }
+
+  @Test
+  void postponesCloseAndConflictsWhileOriginalsMustBeResent() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      startAfterBackup(cluster);
+      cluster.postCsvRows("worker-0", "1,1,0,200,2024-03-20T00:00:00Z,1,0\n");
+      waitForRows(cluster, "/v1/totals", 1);
+      runTally("period", "close", "2024-03-01", "-d", cluster.directory).requireSuccess();
+      cluster.runClusterCommand("stop").requireSuccess();
+      runShell(cluster, "rm -r data/worker-* && cp -a night/worker-* data");
+
+      String instructions = restoreAndResolveFork(cluster);
+      Files.writeString(
+          directory.resolve("abandoned/conflicts.csv"),
+          ClusterFixture.CSV_HEADER + "1,1,0,200,2024-03-20T00:00:00Z,20,0\n");
       String refusal =
           runTally(
                   "send",
@@ -235,16 +261,40 @@ class ForkIT {
                   "-d",
                   cluster.directory)
               .errors();
-      cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
 
-      assertThat(waitForRows(cluster, "/v1/rejects", 3))
-          .map(row -> row.path("uplink_bytes").asLong())
-          .containsExactlyInAnyOrder(20L, 30L, 50L);
-      assertThat(waitForRows(cluster, "/v1/totals", 2))
-          .map(row -> row.path("uplink_bytes").asLong())
-          .containsExactlyInAnyOrder(1L, 4L);
       assertThat(instructions).contains("Do not repeat a period close");
       assertThat(refusal).contains("original records");
+    }
+  }
+
+  @Test
+  void billsBlockOfConflictInItsStageAfterTheOriginal() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      startAfterBackup(cluster);
+      cluster.postCsvRows("worker-0", "1,1,0,200,2024-03-20T00:00:00Z,1,0\n");
+      waitForRows(cluster, "/v1/totals", 1);
+      cluster.postCsvRows(
+          "worker-1", "1,1,0,200,2024-03-20T00:00:00Z,8,0\n1,1,1,200,2024-03-20T00:00:00Z,20,0\n");
+      waitForRows(cluster, "/v1/rejects", 1);
+      cluster.postCsvRows(
+          "worker-0", "1,1,1,200,2024-03-20T00:00:00Z,9,0\n1,1,2,200,2024-03-20T00:00:00Z,300,0\n");
+      waitForRows(cluster, "/v1/rejects", 2);
+      Object[] closeCommand = {"period", "close", "2024-03-01", "-d", cluster.directory};
+      runTally(closeCommand).requireSuccess();
+      cluster.postCsvRows("worker-0", "1,1,3,200,2024-03-21T00:00:00Z,4000,0\n");
+      waitForRows(cluster, "/v1/totals", 2);
+
+      String instructions = restoreAndResolveFork(cluster);
+      runTally(closeCommand).requireSuccess();
+      cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
+
+      assertThat(waitForRows(cluster, "/v1/totals", 2))
+          .map(row -> row.path("uplink_bytes").asLong())
+          .containsExactlyInAnyOrder(321L, 4000L);
+      assertThat(waitForRows(cluster, "/v1/rejects", 2))
+          .map(row -> row.path("uplink_bytes").asLong())
+          .containsExactlyInAnyOrder(8L, 9L);
+      assertThat(instructions).doesNotContain("Do not repeat a period close");
     }
   }
 
@@ -448,6 +498,7 @@ class ForkIT {
               .formatted(CorrectionIds.deriveId(1, 0, /* planVersion= */ 0).streamId()));
       assertThat(waitForRows(cluster, "/v1/rejects", 2))
           .allMatch(row -> row.path("reason").asText().equals("repeated_correction"));
+      Files.delete(directory.resolve("rejects.csv"));
       correctOpenRejects(cluster);
       cluster.postCsvRows("worker-0", "1,1,2,201,2024-03-20T00:00:00Z,300,0\n");
 

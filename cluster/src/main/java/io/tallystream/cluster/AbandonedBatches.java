@@ -148,6 +148,10 @@ final class AbandonedBatches {
     return rejectCount;
   }
 
+  void addConflict(Columns rows, int row) {
+    conflictHashes.add(hashRecord(rows, row));
+  }
+
   /** Returns whether a batch rejected this record because another one had its id. */
   boolean isConflict(Columns rows, int row) {
     return !conflictHashes.isEmpty() && conflictHashes.contains(hashRecord(rows, row));
@@ -187,7 +191,7 @@ final class AbandonedBatches {
     rejectCount += rejects.getRowCount();
     for (int row = 0; row < rejects.getRowCount(); row++) {
       if (CorrectionIds.getReason(rejects, row).equals(JobSchemas.CONFLICT_REASON)) {
-        conflictHashes.add(hashRecord(rejects, row));
+        addConflict(rejects, row);
       } else {
         rejectedIds.addIds(
             StreamKey.fromRow(rejects, row), rejects.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1);

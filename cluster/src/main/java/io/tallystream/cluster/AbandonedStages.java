@@ -1,15 +1,11 @@
 package io.tallystream.cluster;
 
-import com.google.protobuf.ByteString;
-import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.cluster.RecordIdSet.StreamKey;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.SegmentBlocks;
-import io.tallystream.protocol.Block;
 import io.tallystream.protocol.CommandCounter;
 import io.tallystream.protocol.JobCommands;
-import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CommandCounts;
 import io.tallystream.protocol.proto.HoldStage;
@@ -56,9 +52,13 @@ final class AbandonedStages {
     getLastStage().ids.addRuns(runs);
   }
 
+  /** Returns whether each of {@code ids} is in a block of its own stage. */
+  boolean hasStoredIds(RecordIdSet ids) {
+    return storedIds.containsIds(ids);
+  }
+
   /** Assigns a block to the latest stage of its ids, unless the stage of one is unknown. */
-  void addBlock(BlockInterval location, ByteSlice block, PublishedInput published) {
-    RecordIdSet ids = readIds(block);
+  void addBlock(BlockInterval location, RecordIdSet ids, PublishedInput published) {
     IntSummaryStatistics stageIndexes = new IntSummaryStatistics();
     stageIndexes.accept(0);
     ids.visitIds(
@@ -109,20 +109,6 @@ final class AbandonedStages {
   /** Returns the ids of the blocks that precede every abandoned command. */
   Columns listFirstStageRuns() {
     return firstStageStoredIds.listRuns();
-  }
-
-  private static RecordIdSet readIds(ByteSlice block) {
-    RunList runs =
-        RunList.decodeRuns(
-            ByteString.copyFrom(Block.decodeBlock(block).encodedRuns().toByteArray()));
-    RecordIdSet ids = new RecordIdSet();
-    for (int index = 0; index < runs.getRunCount(); index++) {
-      ids.addIds(
-          new StreamKey(runs.getSiteId(index), runs.getStreamId(index)),
-          runs.getFirstSequence(index),
-          runs.getCount(index));
-    }
-    return ids;
   }
 
   /** Returns -1 if no stage has the id. */

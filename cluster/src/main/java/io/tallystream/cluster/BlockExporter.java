@@ -7,15 +7,19 @@ import io.tallystream.cluster.RecordIdSet.StreamKey;
 import io.tallystream.coordinator.metadata.SegmentBlocks;
 import io.tallystream.engine.BlockRecords;
 import io.tallystream.formats.RowWriter;
+import io.tallystream.protocol.Block;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.DeferredBlock;
 import io.tallystream.worker.storage.StoredBlocks;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +53,8 @@ final class BlockExporter {
   private final Map<StreamKey, Long2LongMap> candidatesByStream = new HashMap<>();
   private final SegmentBlocks supersededBlocks = new SegmentBlocks();
   private final RecordIdSet correctedIds = new RecordIdSet();
+  private final ConflictBlocks conflictBlocks = new ConflictBlocks();
+  private final List<DeferredBlock> deferredBlocks = new ArrayList<>();
   private long conflictCount;
   private long recordCount;
   private long excludedCount;
@@ -73,6 +79,10 @@ final class BlockExporter {
     return supersededBlocks.listBlocks();
   }
 
+  List<DeferredBlock> getDeferredBlocks() {
+    return deferredBlocks;
+  }
+
   long getExcludedCount() {
     return excludedCount;
   }
@@ -94,7 +104,7 @@ final class BlockExporter {
    */
   void exportRecords(RowWriter recordWriter, RowWriter excludedWriter, RowWriter conflictWriter)
       throws IOException {
-    visitDistinctBlocks(false, (segment, index, block) -> collectIds(block));
+    visitDistinctBlocks(false, this::collectIds);
     if (!repeatedIds.isEmpty()) {
       visitDistinctBlocks(true, this::rankCandidates);
     }
@@ -107,6 +117,10 @@ final class BlockExporter {
                 recordWriter,
                 excludedWriter,
                 conflictWriter));
+    conflictBlocks.removeOrderedEntries().forEach(this::deferBlock);
+    for (ConflictBlocks.Entry entry : conflictBlocks.getRemainingEntries()) {
+      supersedeIfRejected(entry, conflictWriter);
+    }
   }
 
   /** Returns whether the record with this id was sent again as a correction. */
@@ -134,7 +148,10 @@ final class BlockExporter {
         });
   }
 
-  private void collectIds(ByteSlice block) {
+  private void collectIds(SegmentId segment, long index, ByteSlice block) {
+    RecordIdSet awaitedIds =
+        published.getAwaitedIds(
+            new IntervalSet.Interval(index, index + 1).toBlockInterval(segment));
     Columns rows = BlockRecords.decodeRecords(block, schemas).rows();
     for (int row = 0; row < rows.getRowCount(); row++) {
       StreamKey stream = StreamKey.fromRow(rows, row);
@@ -143,6 +160,11 @@ final class BlockExporter {
         repeatedIds.addIds(stream, sequence, 1);
       }
       storedIds.addIds(stream, sequence, 1);
+      // A later record of the block may equal the original.
+      if (awaitedIds.containsId(stream, sequence)) {
+        awaitedIds.removeId(stream, sequence);
+        abandoned.addConflict(rows, row);
+      }
     }
   }
 
@@ -186,8 +208,9 @@ final class BlockExporter {
     Columns rows = BlockRecords.decodeRecords(block, schemas).rows();
     Columns records = new Columns(rows.getSchema(), rows.getRowCount());
     Columns excluded = new Columns(rows.getSchema(), 0);
-    boolean isSuperseded = false;
-    boolean reusesUnpublishedId = false;
+    RecordIdSet originalIds = new RecordIdSet();
+    RecordIdSet reusedIds = new RecordIdSet();
+    boolean hasRejectedConflict = false;
     for (int row = 0; row < rows.getRowCount(); row++) {
       StreamKey stream = StreamKey.fromRow(rows, row);
       long sequence = rows.getLong(RecordIdSet.SEQUENCE_FIELD, row);
@@ -195,8 +218,11 @@ final class BlockExporter {
       if (repeatedIds.containsId(stream, sequence)) {
         reason = compareWithCandidate(rows, row, getCandidates(stream).get(sequence));
         if (reason.isEmpty()) {
-          if (published.containsId(stream, sequence)
-              || writtenRepeatedIds.containsId(stream, sequence)) {
+          if (published.containsId(stream, sequence)) {
+            continue;
+          }
+          if (writtenRepeatedIds.containsId(stream, sequence)) {
+            originalIds.addIds(stream, sequence, 1);
             continue;
           }
           writtenRepeatedIds.addIds(stream, sequence, 1);
@@ -204,6 +230,14 @@ final class BlockExporter {
       } else if (abandoned.isConflict(rows, row)) {
         reason = JobSchemas.CONFLICT_REASON;
       }
+      if (reason.isEmpty()) {
+        originalIds.addIds(stream, sequence, 1);
+      } else if (!published.containsId(stream, sequence)
+          && !originalIds.containsId(stream, sequence)) {
+        reusedIds.addIds(stream, sequence, 1);
+        hasRejectedConflict |= abandoned.isConflict(rows, row);
+      }
+      // A corrected record stays in its block, because its plan quarantines it.
       if (reason.isEmpty() && isCorrected(stream, sequence)) {
         reason = CORRECTED_REASON;
         correctedIds.addIds(stream, sequence, 1);
@@ -211,11 +245,6 @@ final class BlockExporter {
       if (reason.isEmpty()) {
         records.appendRow(rows, row);
       } else {
-        // A corrected record may stay in its block, because its plan quarantines it.
-        if (!reason.equals(CORRECTED_REASON) && !published.containsId(stream, sequence)) {
-          reusesUnpublishedId = true;
-          isSuperseded |= abandoned.isConflict(rows, row);
-        }
         excluded.appendRow(rows, row);
         excluded.setString(
             rows.getSchema().getFieldCount() - 1, excluded.getRowCount() - 1, reason);
@@ -225,11 +254,37 @@ final class BlockExporter {
     excludedWriter.writeRows(excluded);
     recordCount += records.getRowCount();
     excludedCount += excluded.getRowCount();
-    if (isSuperseded) {
-      supersededBlocks.addBlocks(location);
-      writeConflicts(excluded, conflictWriter);
-    } else if (!reusesUnpublishedId) {
-      abandoned.getStages().addBlock(location, block, published);
+    RecordIdSet ids =
+        RecordIdSet.decodeRuns(ByteStrings.wrapSlice(Block.decodeBlock(block).encodedRuns()));
+    if (reusedIds.isEmpty()) {
+      conflictBlocks.addOriginals(ids);
+      abandoned.getStages().addBlock(location, ids, published);
+      return;
+    }
+    ConflictBlocks.Entry entry =
+        new ConflictBlocks.Entry(location, ids, reusedIds, excluded, hasRejectedConflict);
+    if (originalIds.isEmpty() || !conflictBlocks.addEntry(entry)) {
+      supersedeIfRejected(entry, conflictWriter);
+    }
+  }
+
+  private void deferBlock(ConflictBlocks.Entry entry) {
+    deferredBlocks.add(
+        DeferredBlock.newBuilder()
+            .setBlock(entry.location())
+            .setAwaitedRuns(entry.reusedIds().encodeRuns())
+            .build());
+    // Otherwise the stage would wait for an original that the hold delays.
+    if (abandoned.getStages().hasStoredIds(entry.reusedIds())) {
+      abandoned.getStages().addBlock(entry.location(), entry.ids(), published);
+    }
+  }
+
+  private void supersedeIfRejected(ConflictBlocks.Entry entry, RowWriter conflictWriter)
+      throws IOException {
+    if (entry.hasRejectedConflict()) {
+      supersededBlocks.addBlocks(entry.location());
+      writeConflicts(entry.excluded(), conflictWriter);
     }
   }
 

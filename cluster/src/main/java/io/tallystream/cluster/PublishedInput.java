@@ -1,5 +1,6 @@
 package io.tallystream.cluster;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.cluster.RecordIdSet.StreamKey;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.SegmentBlocks;
@@ -7,15 +8,23 @@ import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.DeferredBlock;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The blocks and ids of the batches up to {@code publishedBatch} of a stored metadata log. */
 final class PublishedInput {
   private final Metadata metadata;
   private final SegmentBlocks unpublishedBlocks = new SegmentBlocks();
   private final RecordIdSet unpublishedIds = new RecordIdSet();
+  private final Map<BlockInterval, ByteString> awaitedRunsByBlock = new HashMap<>();
 
   PublishedInput(Metadata metadata, long publishedBatch) {
     this.metadata = metadata;
+    for (DeferredBlock deferred : metadata.getHistory().getResolution().getDeferredBlocksList()) {
+      awaitedRunsByBlock.put(deferred.getBlock(), deferred.getAwaitedRuns());
+    }
     for (long batch = Math.max(publishedBatch, metadata.getReleasedBatch()) + 1;
         batch <= metadata.getPlannedBatch();
         batch++) {
@@ -40,6 +49,12 @@ final class PublishedInput {
   boolean containsBlock(SegmentId segment, long index) {
     return metadata.getPlannedBlocks().getBlocks(segment).containsInterval(index, index + 1)
         && !unpublishedBlocks.getBlocks(segment).containsInterval(index, index + 1);
+  }
+
+  /** Returns the ids of the conflicts for which an earlier resolution has deferred a block. */
+  RecordIdSet getAwaitedIds(BlockInterval block) {
+    ByteString runs = awaitedRunsByBlock.get(block);
+    return runs == null ? new RecordIdSet() : RecordIdSet.decodeRuns(runs);
   }
 
   boolean containsId(StreamKey stream, long sequence) {

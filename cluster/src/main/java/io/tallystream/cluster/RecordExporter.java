@@ -165,7 +165,9 @@ public final class RecordExporter {
     }
     readAbandonedUpdates().forEach(abandoned::addUpdate);
     ForkResolution.Builder resolution =
-        ForkResolution.newBuilder().addAllSupersededBlocks(blocks.listSupersededBlocks());
+        ForkResolution.newBuilder()
+            .addAllSupersededBlocks(blocks.listSupersededBlocks())
+            .addAllDeferredBlocks(blocks.getDeferredBlocks());
     findHold().ifPresent(resolution::setHold);
     if (!correctedIds.isEmpty()) {
       resolution.addCorrectedRuns(correctedIds.encodeRuns());

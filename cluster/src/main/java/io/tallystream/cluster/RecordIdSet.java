@@ -24,6 +24,19 @@ final class RecordIdSet {
   /** Holds each sequence minus 1, so that an interval can end after {@link Long#MAX_VALUE}. */
   private final Map<StreamKey, IntervalSet> intervalsByStream = new LinkedHashMap<>();
 
+  /** Returns the ids of an encoded {@link RunList}. */
+  static RecordIdSet decodeRuns(ByteString encodedRuns) {
+    RunList runs = RunList.decodeRuns(encodedRuns);
+    RecordIdSet ids = new RecordIdSet();
+    for (int index = 0; index < runs.getRunCount(); index++) {
+      ids.addIds(
+          new StreamKey(runs.getSiteId(index), runs.getStreamId(index)),
+          runs.getFirstSequence(index),
+          runs.getCount(index));
+    }
+    return ids;
+  }
+
   boolean isEmpty() {
     return intervalsByStream.values().stream().allMatch(IntervalSet::isEmpty);
   }
@@ -39,6 +52,18 @@ final class RecordIdSet {
   boolean containsId(StreamKey stream, long sequence) {
     IntervalSet intervals = intervalsByStream.get(stream);
     return intervals != null && intervals.containsInterval(sequence - 1, sequence);
+  }
+
+  boolean containsIds(RecordIdSet other) {
+    return other.intervalsByStream.entrySet().stream()
+        .allMatch(
+            entry -> {
+              IntervalSet intervals =
+                  intervalsByStream.getOrDefault(entry.getKey(), new IntervalSet());
+              return entry.getValue().listIntervals().stream()
+                  .allMatch(
+                      interval -> intervals.containsInterval(interval.start(), interval.end()));
+            });
   }
 
   /** Returns the ids as rows of {@link AuditSchemas#RUNS}. */

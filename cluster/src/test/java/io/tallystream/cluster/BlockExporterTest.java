@@ -10,6 +10,7 @@ import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.engine.BlockRecords;
 import io.tallystream.formats.RowWriter;
@@ -52,8 +53,7 @@ class BlockExporterTest {
           .getSchemas();
 
   private final Metadata metadata = new Metadata();
-  private final AbandonedBatches abandoned =
-      new AbandonedBatches(SCHEMAS.getRejectSchema(), metadata);
+  private AbandonedBatches abandoned = new AbandonedBatches(SCHEMAS.getRejectSchema(), metadata);
   private final List<ByteSlice> blocks = new ArrayList<>();
   private final Set<Integer> deletedIndexes = new HashSet<>();
 
@@ -166,6 +166,51 @@ class BlockExporterTest {
         assertExport(0, List.of(), List.of("1,1,0,10,corrected", "1,1,0,77,sequence_conflict"));
 
     assertThat(exporter.getConflictCount()).isEqualTo(1);
+  }
+
+  @Test
+  void defersBlockOfConflictAndKeepsItsOriginalAtASecondFork() throws IOException {
+    rejectBlock(addBlock(1, 0, 77, 11), JobSchemas.CONFLICT_REASON);
+    addBlock(1, 0, 10);
+    List<String> records = List.of("1,1,1,11,", "1,1,0,10,");
+    List<String> excluded = List.of("1,1,0,77,sequence_conflict");
+    BlockExporter exporter = assertExport(0, records, excluded);
+    assertThat(exporter.listSupersededBlocks()).isEmpty();
+    metadata.applyEntry(
+        Metadata.encodeEntry(
+            MetadataEntry.newBuilder()
+                .setForkResolution(
+                    ForkResolution.newBuilder()
+                        .addAllDeferredBlocks(exporter.getDeferredBlocks()))));
+    HoldView hold = new HoldView(metadata);
+    assertThat(hold.findDeferredBlocks().getBlocks(SEGMENT).listIntervals())
+        .containsExactly(new IntervalSet.Interval(0, 1));
+
+    abandoned = new AbandonedBatches(SCHEMAS.getRejectSchema(), metadata);
+    assertThat(assertExport(0, records, excluded).getDeferredBlocks())
+        .isEqualTo(exporter.getDeferredBlocks());
+
+    planBlock(1);
+    assertThat(hold.findDeferredBlocks().listBlocks()).isEmpty();
+    planBlock(0);
+    assertThat(metadata.getHistory().getResolution().getDeferredBlocksList()).isEmpty();
+  }
+
+  @Test
+  void supersedesBlocksThatDependOnAMissingOriginal() throws IOException {
+    rejectBlock(addBlock(1, 0, 77, 11), JobSchemas.CONFLICT_REASON);
+    rejectBlock(addBlock(1, 1, 88, 12), JobSchemas.CONFLICT_REASON);
+
+    BlockExporter exporter =
+        assertExport(
+            0,
+            List.of("1,1,1,11,", "1,1,2,12,"),
+            List.of("1,1,0,77,sequence_conflict", "1,1,1,88,sequence_conflict"));
+
+    assertThat(exporter.getDeferredBlocks()).isEmpty();
+    assertThat(exporter.listSupersededBlocks())
+        .containsExactly(new IntervalSet.Interval(0, 2).toBlockInterval(SEGMENT));
+    assertThat(exporter.getConflictCount()).isEqualTo(2);
   }
 
   private int addBlock(long streamId, long firstSequence, long... amounts) {

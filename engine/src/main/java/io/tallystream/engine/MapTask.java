@@ -1,6 +1,5 @@
 package io.tallystream.engine;
 
-import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
@@ -11,6 +10,7 @@ import io.tallystream.engine.operator.OperatorChain;
 import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.Rejections;
 import io.tallystream.engine.operator.RowBatch;
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.Exclusion;
@@ -311,7 +311,8 @@ final class MapTask implements OperatorContext {
         if (!reader.getPlaceholderRows().get(origin) && !rejections.isRejected(origin)) {
           rejections.rejectOrigin(origin, record.getReason());
           hasQuarantine = true;
-        } else if (rejections.isRejected(origin) && record.getReason().equals(CorrectionIds.REPEATED_REASON)) {
+        } else if (rejections.isRejected(origin)
+            && record.getReason().equals(CorrectionIds.REPEATED_REASON)) {
           // A reject for an invalid time would be exported with a new id, and could be billed.
           rejections.replaceReason(origin, record.getReason());
         }

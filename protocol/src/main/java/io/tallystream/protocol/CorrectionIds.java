@@ -43,7 +43,8 @@ public final class CorrectionIds {
 
   /** Returns whether {@code record} is quarantined as corrected, and not as a poison record. */
   public static boolean isCorrected(QuarantinedRecord record) {
-    return record.getReason().equals(CORRECTED_REASON) || record.getReason().equals(REPEATED_REASON);
+    return record.getReason().equals(CORRECTED_REASON)
+        || record.getReason().equals(REPEATED_REASON);
   }
 
   /** Returns whether a reject with {@code reason} has the id of another, accepted record. */

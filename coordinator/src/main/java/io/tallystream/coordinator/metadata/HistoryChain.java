@@ -4,6 +4,7 @@ import io.tallystream.protocol.CommandCounter;
 import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BillingHold;
+import io.tallystream.protocol.proto.DeferredBlock;
 import io.tallystream.protocol.proto.ForkEvidence;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.History;
@@ -101,6 +102,17 @@ public final class HistoryChain {
             .addAllCorrectedRuns(resolution.getCorrectedRunsList())
             .build());
     evidence = ForkEvidence.getDefaultInstance();
+  }
+
+  void removeDeferredBlocks(SegmentBlocks plannedBlocks) {
+    if (resolution.getDeferredBlocksCount() > 0) {
+      List<DeferredBlock> unplanned =
+          resolution.getDeferredBlocksList().stream()
+              .filter(deferred -> !plannedBlocks.containsBlocks(deferred.getBlock()))
+              .toList();
+      resolution =
+          resolution.toBuilder().clearDeferredBlocks().addAllDeferredBlocks(unplanned).build();
+    }
   }
 
   void endHold(int historyNumber) {

@@ -2,14 +2,17 @@ package io.tallystream.coordinator.metadata;
 
 import io.tallystream.protocol.CommandCounter;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BillingHold;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CommandCounts;
 import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.DeferredBlock;
 import io.tallystream.protocol.proto.HoldStage;
 import io.tallystream.protocol.proto.JobVersion;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Decides what the hold of the latest fork resolution in {@code metadata} still delays. */
 public record HoldView(Metadata metadata) {
@@ -34,6 +37,28 @@ public record HoldView(Metadata metadata) {
         .takeWhile(this::isReached)
         .flatMap(stage -> stage.getBlocksList().stream())
         .toList();
+  }
+
+  /** Returns the blocks whose conflicts await their originals. The end of the hold frees none. */
+  public SegmentBlocks findDeferredBlocks() {
+    SegmentBlocks blocks = new SegmentBlocks();
+    for (DeferredBlock deferred : metadata.getHistory().getResolution().getDeferredBlocksList()) {
+      RunList runs = RunList.decodeRuns(deferred.getAwaitedRuns());
+      if (IntStream.range(0, runs.getRunCount())
+          .anyMatch(
+              run ->
+                  metadata
+                          .getSequenceIndex()
+                          .countIds(
+                              runs.getSiteId(run),
+                              runs.getStreamId(run),
+                              runs.getFirstSequence(run),
+                              runs.getCount(run))
+                      < runs.getCount(run))) {
+        blocks.addBlocks(deferred.getBlock());
+      }
+    }
+    return blocks;
   }
 
   /** Returns whether {@code command} closes a period that was open for blocks that are held. */

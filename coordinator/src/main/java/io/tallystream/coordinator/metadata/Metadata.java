@@ -480,6 +480,7 @@ public final class Metadata {
         ByteSlice.wrap(
             builder.buildPlan(allocation, header.build(), excludedRecords).toByteArray()));
     allocation.getRangesList().forEach(range -> plannedBlocks.addBlocks(range.getBlocks()));
+    history.removeDeferredBlocks(plannedBlocks);
     updateIndexSize();
     long eventTimeMillis = Math.min(builder.getMaxAcceptedEventTime(), header.getCutTimeMillis());
     if (!allocation.hasTimes() && eventTimeMillis > watermarkMillis.orElse(Long.MIN_VALUE)) {

@@ -1,13 +1,12 @@
 package io.tallystream.coordinator.metadata;
 
-import java.util.Comparator;
-import io.tallystream.protocol.StreamKey;
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -17,6 +16,7 @@ import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.QuarantinedRecord;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -151,8 +151,13 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   public void visitAccepted(long firstSequence, long count) {
     quarantineCorrectedIds(firstSequence, count);
     if (formatVersion >= 3 && CorrectionIds.isCorrectionStream(blockRuns.getStreamId(runIndex))) {
-      corrections.add(new RepeatedCorrections.AcceptedRun(plan.getRangesCount(), rangeRecordCount,
-          new StreamKey(blockRuns.getSiteId(runIndex), blockRuns.getStreamId(runIndex)), firstSequence, count));
+      corrections.add(
+          new RepeatedCorrections.AcceptedRun(
+              plan.getRangesCount(),
+              rangeRecordCount,
+              new StreamKey(blockRuns.getSiteId(runIndex), blockRuns.getStreamId(runIndex)),
+              firstSequence,
+              count));
     }
     addPart(acceptedRuns, firstSequence, count);
     acceptedRuns.setMinEventTime(blockRuns.getMinEventTime(runIndex));
@@ -187,29 +192,40 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     for (IntervalSet.Interval offsets :
         correctedIds.listOffsets(
             blockRuns.getSiteId(runIndex), blockRuns.getStreamId(runIndex), firstSequence, count)) {
-      range.addQuarantinedRecords(createQuarantine(rangeRecordCount, offsets, CorrectionIds.CORRECTED_REASON));
+      range.addQuarantinedRecords(
+          createQuarantine(rangeRecordCount, offsets, CorrectionIds.CORRECTED_REASON));
     }
   }
 
   private void quarantineRepeatedCorrections() {
     RepeatedCorrections repeated = new RepeatedCorrections(index, corrections);
- List<PlanRange.Builder> ranges = plan.getRangesList().stream().map(PlanRange::toBuilder).toList();
+    List<PlanRange.Builder> ranges =
+        plan.getRangesList().stream().map(PlanRange::toBuilder).toList();
     for (RepeatedCorrections.AcceptedRun run : corrections) {
       IntervalSet offsets = repeated.findOffsets(run);
-      correctedIds.listOffsets(run.stream().siteId(), run.stream().streamId(), run.firstSequence(), run.count())
+      correctedIds
+          .listOffsets(
+              run.stream().siteId(), run.stream().streamId(), run.firstSequence(), run.count())
           .forEach(corrected -> offsets.removeInterval(corrected.start(), corrected.end()));
       for (IntervalSet.Interval interval : offsets.listIntervals()) {
-        ranges.get(run.rangeIndex()).addQuarantinedRecords(createQuarantine(run.recordIndex(), interval, CorrectionIds.REPEATED_REASON));
+        ranges
+            .get(run.rangeIndex())
+            .addQuarantinedRecords(
+                createQuarantine(run.recordIndex(), interval, CorrectionIds.REPEATED_REASON));
       }
     }
     plan.clearRanges();
- for (PlanRange.Builder planned : ranges) {
-      List<QuarantinedRecord> sorted = planned.getQuarantinedRecordsList().stream().sorted(Comparator.comparingInt(QuarantinedRecord::getRecordIndex)).toList();
+    for (PlanRange.Builder planned : ranges) {
+      List<QuarantinedRecord> sorted =
+          planned.getQuarantinedRecordsList().stream()
+              .sorted(Comparator.comparingInt(QuarantinedRecord::getRecordIndex))
+              .toList();
       plan.addRanges(planned.clearQuarantinedRecords().addAllQuarantinedRecords(sorted));
     }
   }
 
-  private static QuarantinedRecord.Builder createQuarantine(int firstRecordIndex, IntervalSet.Interval offsets, String reason) {
+  private static QuarantinedRecord.Builder createQuarantine(
+      int firstRecordIndex, IntervalSet.Interval offsets, String reason) {
     return QuarantinedRecord.newBuilder()
         .setRecordIndex(Math.toIntExact(firstRecordIndex + offsets.start()))
         .setFollowingRecordCount(Math.toIntExact(offsets.end() - offsets.start() - 1))

@@ -13,7 +13,8 @@ import java.util.stream.Collectors;
 
 /**
  * Finds the corrections of one allocation whose reject already has a correction. A reject has two
- * correction ids if a fork abandoned its batch of release 0.1, and a later release planned it again.
+ * correction ids if a fork abandoned its batch of release 0.1, and a later release planned it
+ * again.
  */
 final class RepeatedCorrections {
   /** A run of a correction stream that the allocation added to the index. */

@@ -18,6 +18,11 @@ public final class SegmentBlocks {
     return blocks == null ? new IntervalSet() : blocks;
   }
 
+  public boolean containsBlocks(BlockInterval blocks) {
+    return getBlocks(SegmentId.fromProto(blocks.getSegment()))
+        .containsInterval(blocks.getStart(), blocks.getEnd());
+  }
+
   public void addBlocks(BlockInterval blocks) {
     blocksBySegment
         .computeIfAbsent(SegmentId.fromProto(blocks.getSegment()), segment -> new IntervalSet())

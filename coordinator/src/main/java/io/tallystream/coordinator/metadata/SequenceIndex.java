@@ -1,13 +1,11 @@
 package io.tallystream.coordinator.metadata;
 
-import io.tallystream.protocol.StreamKey;
-import java.util.Set;
-import java.util.function.Consumer;
 import io.tallystream.coordinator.metadata.StreamTable.Column;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.PackedIdSet;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.StreamKey;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -19,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /**

@@ -1,19 +1,19 @@
 package io.tallystream.coordinator.metadata;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import io.tallystream.protocol.proto.BatchHeader;
-import io.tallystream.protocol.proto.BatchPlan;
-import io.tallystream.protocol.CorrectionIds;
-import io.tallystream.protocol.PackedIdSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.PackedIdSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchPlan;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlanBuilderTest {
   private final SequenceIndex index = new SequenceIndex(new PackedIdSet(4), 1);
@@ -33,7 +33,8 @@ class PlanBuilderTest {
 
   @ParameterizedTest
   @CsvSource({"0, 3, 0", "3, 0, 0", "0, 3, 274877906942", "3, 0, 1800000000000"})
-  void quarantinesCorrectionWhoseOtherIdIsAccepted(int firstVersion, int secondVersion, long sequence) {
+  void quarantinesCorrectionWhoseOtherIdIsAccepted(
+      int firstVersion, int secondVersion, long sequence) {
     RunList originals = new RunList();
     for (int streamId = 0; streamId < 60; streamId++) {
       originals.addRun(streamId % 3, streamId, sequence, 4, 0);
@@ -44,7 +45,8 @@ class PlanBuilderTest {
     RunList runs = new RunList();
     addCorrections(runs, secondVersion, sequence, sequence + 1, sequence + 2, sequence + 3);
 
-    assertThat(planQuarantines(runs)).containsExactly("1=repeated_correction", "2=repeated_correction");
+    assertThat(planQuarantines(runs))
+        .containsExactly("1=repeated_correction", "2=repeated_correction");
   }
 
   @Test
@@ -66,9 +68,18 @@ class PlanBuilderTest {
 
   /** Returns the index and the reason of each quarantined record. */
   private List<String> planQuarantines(RunList runs) {
-    BatchPlan plan = planRuns(runs).buildPlan(BatchAllocation.getDefaultInstance(), BatchHeader.getDefaultInstance(), new ExcludedRecords(new SegmentBlocks()));
+    BatchPlan plan =
+        planRuns(runs)
+            .buildPlan(
+                BatchAllocation.getDefaultInstance(),
+                BatchHeader.getDefaultInstance(),
+                new ExcludedRecords(new SegmentBlocks()));
     return plan.getRanges(0).getQuarantinedRecordsList().stream()
-        .flatMap(record -> IntStream.rangeClosed(0, record.getFollowingRecordCount()).mapToObj(offset -> (record.getRecordIndex() + offset) + "=" + record.getReason()))
+        .flatMap(
+            record ->
+                IntStream.rangeClosed(0, record.getFollowingRecordCount())
+                    .mapToObj(
+                        offset -> (record.getRecordIndex() + offset) + "=" + record.getReason()))
         .toList();
   }
 

@@ -149,6 +149,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     List<Candidates> segments =
         new ArrayList<>(state.blocks.getSegments().stream().map(this::findCandidates).toList());
     removeHeldBlocks(segments);
+    removeDeferredBlocks(segments);
     segments.removeIf(candidates -> candidates.blocks.isEmpty());
     return segments;
   }
@@ -190,6 +191,15 @@ record BlockSelector(ClusterState state, Metadata metadata) {
       IntervalSet indexes = exemptBlocks.getBlocks(candidates.segment);
       candidates.blocks.removeIf(
           block -> !indexes.containsInterval(block.index(), block.index() + 1));
+    }
+  }
+
+  private void removeDeferredBlocks(List<Candidates> segments) {
+    SegmentBlocks deferredBlocks = new HoldView(metadata).findDeferredBlocks();
+    for (Candidates candidates : segments) {
+      IntervalSet indexes = deferredBlocks.getBlocks(candidates.segment);
+      candidates.blocks.removeIf(
+          block -> indexes.containsInterval(block.index(), block.index() + 1));
     }
   }
 

@@ -21,7 +21,9 @@ record HeldCommandFilter(ClusterState state, Metadata metadata) {
       return commands;
     }
     List<BlockInterval> unplanned =
-        hold.listExemptBlocks().stream().filter(blocks -> !isPlanned(blocks)).toList();
+        hold.listExemptBlocks().stream()
+            .filter(blocks -> !metadata.getPlannedBlocks().containsBlocks(blocks))
+            .toList();
     if (unplanned.isEmpty()) {
       return commands;
     }
@@ -33,13 +35,6 @@ record HeldCommandFilter(ClusterState state, Metadata metadata) {
                 command.getType().equals(JobCommands.ACCEPT_CLOCKS)
                     || !(hasPlannableBlock || JobCommands.closesPeriod(command)))
         .toList();
-  }
-
-  private boolean isPlanned(BlockInterval blocks) {
-    return metadata
-        .getPlannedBlocks()
-        .getBlocks(state.blocks.getSegment(blocks).id)
-        .containsInterval(blocks.getStart(), blocks.getEnd());
   }
 
   private boolean hasPlannableBlock(BlockInterval blocks) {
