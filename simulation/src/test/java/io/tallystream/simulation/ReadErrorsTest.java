@@ -9,7 +9,6 @@ import io.tallystream.simulation.model.WindowedUsageModel;
 import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.worker.context.StorageSettings;
 import java.util.List;
-import java.util.function.BiPredicate;
 
 /** Reads that fail with an I/O error, for a while or on a bad sector, lose nothing. */
 class ReadErrorsTest extends ScenarioTestBase {
@@ -68,7 +67,27 @@ class ReadErrorsTest extends ScenarioTestBase {
     run.finishRun();
   }
 
-  private void setUnreadablePages(Role role, BiPredicate<String, Long> filter) {
-    cluster.listNodes(role).forEach(node -> node.getHost().getDisk().setUnreadablePages(filter));
+  @SeededTest
+  void repairsBadSectorsThatTwoDomainsFindInTurn(long seed) {
+    startCluster(seed);
+    for (SimulatedNode worker : List.of(getWorker(0), getWorker(1))) {
+      ActiveFault outage = faults.killNodes(List.of(worker));
+      recordDamage(worker);
+      SimulatedDisk disk = worker.getHost().getDisk();
+      List<String> names = disk.listFiles();
+      disk.setUnreadablePages(
+          (name, pageIndex) -> names.contains(name) && name.startsWith("block-") && pageIndex == 0);
+      simulator.runFor(1_000);
+      outage.endFault();
+
+      run.waitForBatches(5);
+      run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+      cluster.getDamagedDomains().clear();
+      simulator.runFor(2_000);
+    }
+    faults.killNodes(cluster.listNodes(Role.WORKER)).endFault();
+    run.waitForBatches(5);
+    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    run.finishRun();
   }
 }

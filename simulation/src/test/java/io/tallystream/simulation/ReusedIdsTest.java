@@ -77,6 +77,26 @@ class ReusedIdsTest extends ScenarioTestBase {
     assertThat(getCount("block_log_damage_total")).isPositive();
   }
 
+  @SeededTest
+  void provesEveryResendAfterReadsFailedDuringTheSearchForOriginals(long seed) {
+    startCluster(seed);
+    Faults.ActiveFault outage =
+        faults.withholdMessages(message -> message.envelope().hasCopyQuery());
+    run.waitUntil("a release", () -> run.getHistory().getReleasedBatch() >= 10);
+    // A restart empties the cache of the blocks' ids.
+    faults.killNodes(cluster.listNodes(Role.WORKER)).endFault();
+    run.waitForBatches(5);
+    setUnreadablePages(Role.WORKER, (name, pageIndex) -> name.startsWith("block-"));
+    outage.endFault();
+    simulator.runFor(10_000);
+    setUnreadablePages(Role.WORKER, (name, pageIndex) -> false);
+
+    run.finishRun();
+
+    assertThat(getCount("block_log_read_errors_total")).isPositive();
+    assertThat(run.getHistory().listRejectReasons()).doesNotContain("unverified_duplicate");
+  }
+
   /** Keeps resends pending until every worker that first stored their originals is replaced. */
   private void checkResendsAfterReplacements(long seed, Consumer<SimulatedNode> replaceWorker) {
     startCluster(seed);

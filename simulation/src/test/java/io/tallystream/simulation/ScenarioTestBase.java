@@ -15,6 +15,7 @@ import io.tallystream.simulation.workload.TrafficProfile;
 import io.tallystream.worker.context.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -137,5 +138,9 @@ abstract class ScenarioTestBase {
         .flatMap(leader -> leader.status().alarms().stream())
         .filter(alarm -> alarm.contains(text))
         .toList();
+  }
+
+  void setUnreadablePages(Role role, BiPredicate<String, Long> filter) {
+    cluster.listNodes(role).forEach(node -> node.getHost().getDisk().setUnreadablePages(filter));
   }
 }

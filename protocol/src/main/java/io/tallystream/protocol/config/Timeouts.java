@@ -29,6 +29,9 @@ public final class Timeouts {
   /** The time after which a fault is no restart: what waits for it is given up or reported. */
   public static final long LOSS_MILLIS = 2 * RESTART_MILLIS;
 
+  /** How long a resend waits for an unreachable or unreadable copy that may be its original. */
+  public static final long ORIGINAL_MILLIS = 60_000;
+
   /** How long an outage or an earlier fault still affects decisions. */
   public static final long HISTORY_MILLIS = 120_000;
 

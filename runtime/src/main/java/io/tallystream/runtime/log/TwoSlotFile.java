@@ -10,17 +10,19 @@ import java.io.IOException;
 import java.util.Optional;
 
 /**
- * A small value that is replaced often. Writes alternate between two pages of one file, so each
+ * A small value that is replaced often. Writes alternate between two slots of one file, so each
  * takes one sync and no change of the directory, unlike {@link AtomicFiles}. Damage to the later
  * slot reveals the previous value. Not thread-safe.
  *
- * <p>Slot layout, little-endian: a CRC32C of the rest of the page, the format version (4 bytes),
- * the write number (8 bytes), the payload's length (4 bytes), the payload, and zeros.
+ * <p>Slot 0 has as many of the even pages as its value needs, and slot 1 of the odd pages. Slot
+ * layout, little-endian: a CRC32C of the rest of the slot, the format version (4 bytes), the write
+ * number (8 bytes), the payload's length (4 bytes), the payload, and zeros.
  */
 public final class TwoSlotFile {
-  private static final int FORMAT_VERSION = 1;
-  private static final int SLOT_BYTES = 4096;
-  private static final int MAX_PAYLOAD_BYTES = SLOT_BYTES - 20;
+  private static final int FORMAT_VERSION = 3;
+  private static final int PAGE_BYTES = 4096;
+  private static final int LENGTH_OFFSET = 16;
+  private static final int HEADER_BYTES = LENGTH_OFFSET + Integer.BYTES;
 
   private final Disk disk;
   private final String name;
@@ -44,27 +46,25 @@ public final class TwoSlotFile {
     }
     ByteSlice value = null;
     try (DiskFile file = disk.openFile(name)) {
-      for (int slot = 0; slot < Math.min(2, file.getSize() / SLOT_BYTES); slot++) {
-        long offset = (long) slot * SLOT_BYTES;
-        ByteSlice page;
+      for (int slotIndex = 0; slotIndex < 2; slotIndex++) {
+        ByteSlice slot;
         try {
-          page =
-              DiskReads.readOrReportBadSector(
-                  disk, () -> DiskReads.readBytes(file, name, offset, SLOT_BYTES));
-        } catch (CorruptDataException badSector) {
+          slot = readSlot(file, slotIndex);
+        } catch (CorruptDataException damage) {
           continue;
         }
-        ByteReader reader = new ByteReader(page);
-        if (reader.readInt() != computeChecksum(page)) {
+        ByteReader reader = new ByteReader(slot);
+        if (reader.readInt() != computeChecksum(slot)) {
           continue;
         }
         int version = reader.readInt();
-        if (version != FORMAT_VERSION) {
+        if (version < 1 || version > FORMAT_VERSION) {
           throw new IOException(
-              "%s has format version %d, expected %d".formatted(name, version, FORMAT_VERSION));
+              "%s has format version %d, expected 1 to %d"
+                  .formatted(name, version, FORMAT_VERSION));
         }
         // The previous process may have stopped before its sync, or after a failed one.
-        file.writeBytes(offset, page);
+        writeSlot(file, slotIndex, slot);
         long writeNumber = reader.readLong();
         if (writeNumber >= nextWriteNumber) {
           nextWriteNumber = writeNumber + 1;
@@ -82,24 +82,55 @@ public final class TwoSlotFile {
 
   /** Durably replaces the value. A crash leaves either the old or the new one. */
   public void writeValue(ByteSlice payload) throws IOException {
-    if (payload.length() > MAX_PAYLOAD_BYTES) {
-      throw new IllegalArgumentException(
-          "payload length=%d must be at most %d".formatted(payload.length(), MAX_PAYLOAD_BYTES));
-    }
-    ByteWriter slot = new ByteWriter(SLOT_BYTES);
+    int slotBytes = getPageCount(payload.length()) * PAGE_BYTES;
+    ByteWriter slot = new ByteWriter(slotBytes);
     slot.writeInt(0);
     slot.writeInt(FORMAT_VERSION);
     slot.writeLong(nextWriteNumber);
     slot.writeInt(payload.length());
     slot.writeBytes(payload);
-    ByteSlice page = slot.asSlice(0, SLOT_BYTES);
-    slot.setInt(0, computeChecksum(page));
+    ByteSlice pages = slot.asSlice(0, slotBytes);
+    slot.setInt(0, computeChecksum(pages));
     try (DiskFile file = disk.openFile(name)) {
-      file.writeBytes(nextWriteNumber % 2 * SLOT_BYTES, page);
+      writeSlot(file, (int) (nextWriteNumber % 2), pages);
       file.sync();
     }
     syncName();
     nextWriteNumber++;
+  }
+
+  private ByteSlice readSlot(DiskFile file, int slotIndex) throws IOException {
+    ByteWriter slot = new ByteWriter(PAGE_BYTES);
+    slot.writeBytes(readPage(file, getPageOffset(slotIndex, 0)));
+    int pageCount =
+        getPageCount(new ByteReader(slot.asSlice(LENGTH_OFFSET, Integer.BYTES)).readInt());
+    for (int pageIndex = 1; pageIndex < pageCount; pageIndex++) {
+      slot.writeBytes(readPage(file, getPageOffset(slotIndex, pageIndex)));
+    }
+    return slot.asSlice();
+  }
+
+  private ByteSlice readPage(DiskFile file, long offset) throws IOException {
+    if (offset + PAGE_BYTES > file.getSize()) {
+      throw new CorruptDataException("file %s has no page at offset=%d".formatted(name, offset));
+    }
+    return DiskReads.readOrReportBadSector(
+        disk, () -> DiskReads.readBytes(file, name, offset, PAGE_BYTES));
+  }
+
+  private static void writeSlot(DiskFile file, int slotIndex, ByteSlice slot) throws IOException {
+    for (int pageIndex = 0; pageIndex < slot.length() / PAGE_BYTES; pageIndex++) {
+      file.writeBytes(
+          getPageOffset(slotIndex, pageIndex), slot.slice(pageIndex * PAGE_BYTES, PAGE_BYTES));
+    }
+  }
+
+  private static int getPageCount(int payloadLength) {
+    return (int) (((long) payloadLength + HEADER_BYTES + PAGE_BYTES - 1) / PAGE_BYTES);
+  }
+
+  private static long getPageOffset(int slotIndex, int pageIndex) {
+    return (2L * pageIndex + slotIndex) * PAGE_BYTES;
   }
 
   private void syncName() throws IOException {
@@ -109,7 +140,7 @@ public final class TwoSlotFile {
     }
   }
 
-  private static int computeChecksum(ByteSlice page) {
-    return Checksums.computeCrc32c(page.slice(Integer.BYTES, SLOT_BYTES - Integer.BYTES));
+  private static int computeChecksum(ByteSlice slot) {
+    return Checksums.computeCrc32c(slot.slice(Integer.BYTES, slot.length() - Integer.BYTES));
   }
 }

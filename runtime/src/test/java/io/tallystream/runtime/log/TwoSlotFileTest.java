@@ -61,4 +61,22 @@ class TwoSlotFileTest {
     bytes[position] ^= 0x40;
     Files.write(directory.resolve("value"), bytes);
   }
+
+  @Test
+  void storesValuesOfSeveralPages() throws IOException {
+    Random random = new Random(1);
+    try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory)) {
+      TwoSlotFile file = new TwoSlotFile(disk, "value");
+      for (int length : new int[] {4_077, 4_076, 30_000, 1, 8_172, 9_000}) {
+        byte[] value = new byte[length];
+        random.nextBytes(value);
+        file.writeValue(ByteSlice.wrap(value));
+        file = new TwoSlotFile(disk, "value");
+        assertThat(file.recoverValue().orElseThrow().toByteArray()).isEqualTo(value);
+      }
+      damageByte(5 * SLOT_BYTES);
+      assertThat(new TwoSlotFile(disk, "value").recoverValue().map(ByteSlice::length))
+          .hasValue(8_172);
+    }
+  }
 }

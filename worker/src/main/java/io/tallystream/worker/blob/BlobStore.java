@@ -91,7 +91,7 @@ public final class BlobStore {
   /** The error of each record whose last read failed. The next one to be retried is first. */
   private final Map<StoredBlob, String> readErrors = new LinkedHashMap<>();
 
-  private final Optional<String> scanError;
+  private Optional<String> scanError;
   private final Metric readErrorCount;
   private final Metric damageCount;
   private final Metric syncCount;
@@ -165,6 +165,12 @@ public final class BlobStore {
   /** Returns the error that kept the recovery from reading a whole file, if any did. */
   public Optional<String> findScanError() {
     return scanError;
+  }
+
+  /** Gives up the records that the recovery could not read; later starts do not look for them. */
+  public void clearScanError() {
+    scanError = Optional.empty();
+    files.unpinFiles();
   }
 
   /** Returns the error of an unreleased record that is unreadable, or else the scan's. */

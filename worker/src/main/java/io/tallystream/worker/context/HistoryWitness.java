@@ -190,7 +190,11 @@ public final class HistoryWitness {
   public StorageCommands filterCommands(StorageCommands commands, HistoryUpdate update) {
     StorageCommands.Builder allowed = commands.toBuilder();
     if (isForked() || stored.getMark().getBatch() < update.getReleasedBatch()) {
-      allowed.clearReleasedBlocks().clearObsoleteCheckpoints().clearRetainedBlockCopies();
+      allowed
+          .clearReleasedBlocks()
+          .clearObsoleteCheckpoints()
+          .clearRetainedBlockCopies()
+          .clearRepairedStart();
     }
     if (stored.getMark().getHistoryNumber() != getMark().getHistoryNumber()) {
       allowed.clearBlockCopies().clearRetainedBlockCopies();

@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.Block;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.CopyQuery;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ResendReport;
@@ -12,7 +13,10 @@ import io.tallystream.worker.blob.StoredBlob;
 import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,8 @@ final class CopyFinder {
 
   private record Request(String leader, CopyQuery query) {}
 
+  private record SearchResult(ResendReport.Builder report, List<StoredBlob> failedBlocks) {}
+
   private final WorkerContext context;
   private final BlockStore blocks;
   private final Metric indexBytesGauge;
@@ -34,6 +40,9 @@ final class CopyFinder {
 
   /** Used by one compute task at a time. */
   private final FrameIndex index;
+
+  /** When the read failed that keeps each of these blocks out of the index. */
+  private final Map<StoredBlob, Long> failureMillisByBlock = new LinkedHashMap<>();
 
   private boolean searching;
   private @Nullable Request nextRequest;
@@ -64,6 +73,7 @@ final class CopyFinder {
     searching = true;
     CopyQuery query = request.query();
     UnindexedBlocks unindexed = blocks.getUnindexedBlocks();
+    failureMillisByBlock.keySet().removeIf(block -> block.deleted || !block.readFailed);
     List<Source> page =
         unindexed.takePage(query.getExhaustive(), PAGE_BYTES).stream()
             .map(block -> new Source(block, blocks.findCachedRuns(block)))
@@ -74,11 +84,16 @@ final class CopyFinder {
         .getComputeExecutor()
         .submitTask(
             () -> {
-              page.forEach(this::indexBlock);
-              return findCopies(query).setIndexing(indexing).build();
+              List<StoredBlob> failedBlocks = new ArrayList<>();
+              page.forEach(source -> indexBlock(source, failedBlocks));
+              return new SearchResult(findCopies(query).setIndexing(indexing), failedBlocks);
             },
-            report -> {
+            result -> {
               searching = false;
+              long nowMillis = context.getMonotonicMillis();
+              result.failedBlocks().forEach(block -> failureMillisByBlock.put(block, nowMillis));
+              ResendReport.Builder report =
+                  result.report().setHasUnreadableBlocks(hasRecentFailure(nowMillis));
               indexBytesGauge.set(index.estimateHeapBytes());
               evictionCount.set(index.getEvictionCount());
               context
@@ -88,7 +103,15 @@ final class CopyFinder {
             });
   }
 
-  private void indexBlock(Source source) {
+  private boolean hasRecentFailure(long nowMillis) {
+    return failureMillisByBlock.entrySet().stream()
+        .anyMatch(
+            failure ->
+                !failure.getKey().deleted
+                    && nowMillis - failure.getValue() < Timeouts.ORIGINAL_MILLIS);
+  }
+
+  private void indexBlock(Source source, List<StoredBlob> failedBlocks) {
     if (!index.acceptsBlock(source.block()) || index.containsBlock(source.block())) {
       return;
     }
@@ -98,8 +121,9 @@ final class CopyFinder {
         runs = Block.decodeBlock(blocks.getStore().readPayload(source.block())).encodedRuns();
       }
       index.addBlock(source.block(), runs);
-    } catch (IOException ignored) {
+    } catch (IOException failure) {
       // The block was deleted or is damaged, or it is queued again once a read of it succeeds.
+      failedBlocks.add(source.block());
     }
   }
 

@@ -130,6 +130,10 @@ public final class StorageService implements WorkerStorage {
 
   @Override
   public StorageInventory applyCommands(StorageCommands commands) {
+    if (commands.getRepairedStart().equals(ownSegment.toProto())) {
+      blocks.getStore().clearScanError();
+      checkpoints.getStore().clearScanError();
+    }
     blocks.releaseBlocks(commands.getReleasedBlocksList());
     for (CheckpointRef obsolete : commands.getObsoleteCheckpointsList()) {
       checkpointTransfers.cancelTransfer(obsolete);

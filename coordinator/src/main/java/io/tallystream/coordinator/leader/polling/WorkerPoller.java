@@ -216,6 +216,10 @@ public final class WorkerPoller {
     StorageCommands.Builder storage = context.outbox.takeStorageCommands(worker.name);
     if (worker.isLive()) {
       addDeletions(worker, storage);
+      StorageInventory inventory = worker.getReport().getStorage();
+      if (inventory.hasUnreadable() && worker.isReconciled() && state.repair.isComplete()) {
+        storage.setRepairedStart(inventory.getOwnSegment());
+      }
       poll.addAllWarmStates(warmStates.planCommands(worker));
       refusedSites.updateResendLimit(
           context.metadata, state.workers.getWorkers().size(), context.getMonotonicMillis());

@@ -42,9 +42,6 @@ public final class ResendVerifier {
   /** About what the workers compare in one round. The leader would match any more in vain. */
   private static final long MAX_PAGE_RECORDS = 1 << 19;
 
-  /** An unreachable worker may hold the only retained original, so it is awaited for this long. */
-  private static final long REPLICA_TIMEOUT_MILLIS = 60_000;
-
   private record Route(String resendReplica, String originalReplica) {}
 
   private static final class Round {
@@ -121,7 +118,9 @@ public final class ResendVerifier {
     current.progressed |= decidedAny || (current.exhaustive && report.getIndexing());
     current.incomplete |= current.comparing && !decidedAny;
     current.truncated |= report.getTruncated();
-    if (!report.getIndexing() && (!report.getTruncated() || current.page.size() == 1)) {
+    if (!report.getIndexing()
+        && !report.getHasUnreadableBlocks()
+        && (!report.getTruncated() || current.page.size() == 1)) {
       current.searchedWorkers.add(sender);
     }
     for (FrameRange copy : FrameRange.decodeRanges(report.getCopies())) {
@@ -260,7 +259,7 @@ public final class ResendVerifier {
                         || (awaitsUnreachable
                             && (mayHoldOnlyCopy
                                 || nowMillis - worker.getLivenessChangeMillis()
-                                    < REPLICA_TIMEOUT_MILLIS)))
+                                    < Timeouts.ORIGINAL_MILLIS)))
             .allMatch(worker -> current.searchedWorkers.contains(worker.name));
   }
 
