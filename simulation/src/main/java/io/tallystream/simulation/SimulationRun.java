@@ -53,6 +53,7 @@ public final class SimulationRun {
           "disk_unreadable",
           "history_forked",
           "history_unverified",
+          "input_uncopied",
           "input_unreported",
           "ledger_copy_missing",
           "ledger_link_broken",

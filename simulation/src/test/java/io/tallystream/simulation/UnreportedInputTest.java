@@ -203,6 +203,28 @@ class UnreportedInputTest extends ScenarioTestBase {
   @SeededTest
   void awaitsNoUnacknowledgedBlockOfWorkerWithBrokenLinks(long seed) {
     startSixWorkers(seed);
+    ActiveFault brokenLinks = breakPeerLinksOfReceiver();
+    simulator.runFor(30_000);
+
+    assertThat(getStatusPlanningDelayMillis()).isLessThan(20_000);
+    brokenLinks.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
+  void namesWorkerWithBrokenLinksWhoseBlockARestartedWorkerMayHaveLost(long seed) {
+    startSixWorkers(seed);
+    ActiveFault brokenLinks = breakPeerLinksOfReceiver();
+    faults.killNodes(List.of(getWorker(2))).endFault();
+
+    waitForAlarm("No other failure domain has copied input of worker-1");
+
+    brokenLinks.endFault();
+    run.finishRun();
+  }
+
+  /** Leaves worker 1 with blocks that no other worker can copy. */
+  private ActiveFault breakPeerLinksOfReceiver() {
     List<SimulatedNode> others = new ArrayList<>(cluster.listNodes(Role.WORKER));
     others.remove(getWorker(1));
     ActiveFault sitesReachOneWorker = separateSitesFrom(others);
@@ -212,11 +234,7 @@ class UnreportedInputTest extends ScenarioTestBase {
         faults.separateHosts(Faults.listHosts(List.of(getWorker(1))), Faults.listHosts(others));
     simulator.runFor(2_000);
     sitesReachOneWorker.endFault();
-    simulator.runFor(30_000);
-
-    assertThat(getStatusPlanningDelayMillis()).isLessThan(20_000);
-    brokenLinks.endFault();
-    run.finishRun();
+    return brokenLinks;
   }
 
   @SeededTest

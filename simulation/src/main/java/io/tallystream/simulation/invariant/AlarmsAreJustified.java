@@ -93,7 +93,8 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
     if (alarm.startsWith("No batch has been released")) {
       return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS);
     }
-    if (alarm.startsWith("Acknowledged records may exist only")) {
+    if (alarm.startsWith("Acknowledged records may exist only")
+        || alarm.startsWith("No other failure domain has copied")) {
       return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS) || cluster.hasHadFileError();
     }
     if (alarm.startsWith("Most workers' clocks")) {

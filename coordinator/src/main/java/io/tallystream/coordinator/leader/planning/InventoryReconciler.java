@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class InventoryReconciler {
   private final LeaderContext context;
   private final ClusterState state;
   private final WorkerFencer fencer;
+  private final UncopiedInputMonitor uncopiedInput;
   private final ReportTimes reportTimes = new ReportTimes();
   private final Map<String, Long> reconciledIdsByName = new HashMap<>();
   private final Map<String, Long> joinMillisByName = new HashMap<>();
@@ -52,6 +54,7 @@ public final class InventoryReconciler {
     this.context = context;
     this.state = state;
     fencer = new WorkerFencer(context, state);
+    uncopiedInput = new UncopiedInputMonitor(context);
     completeMillis = state.startMillis;
   }
 
@@ -71,6 +74,7 @@ public final class InventoryReconciler {
     long nowMillis = context.getMonotonicMillis();
     reconcileNewMembers(nowMillis);
     fencer.updateFence();
+    uncopiedInput.updateAlarms(listAwaitedSpans());
     List<WorkerView> holders =
         new UnreportedInput(state, context.metadata.getWorkerFence()).listPossibleHolders();
     if (holders.isEmpty()) {
@@ -145,6 +149,23 @@ public final class InventoryReconciler {
   private static long getPendingId(WorkerView worker) {
     long inventoryId = worker.getReport().getUnreconciledInventoryId();
     return inventoryId != 0 ? inventoryId : worker.getReport().getFenceReconciliationId();
+  }
+
+  /**
+   * Returns each segment's first single copies, if a round or a drain waits and can have targets.
+   */
+  private Map<SegmentId, Span> listAwaitedSpans() {
+    List<WorkerView> live = state.workers.getWorkers().stream().filter(WorkerView::isLive).toList();
+    Map<SegmentId, Span> spans = new TreeMap<>();
+    if ((!pendingIdsByName.isEmpty() || live.stream().anyMatch(WorkerView::isDraining))
+        && WorkerRegistry.countDomains(live) >= state.cluster.getDurableDomainCount()) {
+      for (SegmentView segment : state.blocks.getSegments()) {
+        listSingleCopies(segment).stream()
+            .findFirst()
+            .ifPresent(span -> spans.put(segment.id, span));
+      }
+    }
+    return spans;
   }
 
   private Map<SegmentId, Long> findSegmentEnds() {
