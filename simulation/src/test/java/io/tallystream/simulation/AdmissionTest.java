@@ -12,6 +12,7 @@ import io.tallystream.simulation.workload.SentRecord;
 import io.tallystream.simulation.workload.TrafficProfile;
 import java.util.HashSet;
 import java.util.List;
+import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.Set;
 
 /** With tasks that cost CPU time, input beyond the capacity waits at the sites. */
@@ -95,6 +96,29 @@ class AdmissionTest extends ScenarioTestBase {
     assertThat(limits).containsExactly(0L);
     outage.endFault();
     run.finishRun();
+  }
+
+  @SeededTest
+  void liftsLimitIfLedgerLatencyIsIndependentOfBatchSize(long seed) {
+    startOverloadedCluster(seed, /* microsPerRecord= */ 0);
+    setLedgerDelay(1_400);
+    simulator.runFor(120_000);
+    Set<Long> limits = new HashSet<>();
+    cluster
+        .getMessageFaults()
+        .addSendListener(
+            message -> limits.add(message.envelope().getWorkerPoll().getInputRateLimit()));
+
+    simulator.runFor(30_000);
+
+    assertThat(limits).containsExactly(0L);
+    assertThat(run.getWorkload().getHistory().getUnacknowledgedCount()).isLessThan(500);
+
+    setLedgerDelay(0);
+    setCpuCost(MICROS_PER_RECORD);
+    simulator.runFor(90_000);
+    assertThat(measureVisibilityMillis()).isLessThan(6_000);
+    finishWithFreeCpu();
   }
 
   @SeededTest
@@ -200,6 +224,15 @@ class AdmissionTest extends ScenarioTestBase {
   private void finishWithFreeCpu() {
     setCpuCost(0);
     run.finishRun();
+  }
+
+  private void setLedgerDelay(long delayMillis) {
+    simulator.countOccurrence("fault_slow_link");
+    List<SimulatedHost> ledgerHosts = faults.listHosts(Role.LEDGER);
+    for (SimulatedHost source : faults.listOtherHosts(ledgerHosts)) {
+      ledgerHosts.forEach(
+          target -> simulator.getNetwork().setExtraDelay(source, target, delayMillis));
+    }
   }
 
   private void setCpuCost(long microsPerRecord) {

@@ -220,6 +220,24 @@ class LeaderBatchesTest {
   }
 
   @Test
+  void raisesAlarmIfSendersWaitForALimitThatKeepsTheBacklogShort() {
+    FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of());
+    cluster.publishBatches(3);
+    cluster.setStalled(true);
+    cluster.getWorker(0).reportChange =
+        report -> report.setPendingMapCount(1).setInputLimited(true);
+    cluster.planBatch(10);
+    cluster.simulator.runFor(70_000);
+    assertThat(cluster.listAlarmCodes()).doesNotContain("input_throttled");
+
+    cluster.getWorker(0).reportChange =
+        report -> report.setPendingMapCount(1).setInputLimited(true).setRefusesInput(true);
+    cluster.simulator.runFor(70_000);
+
+    assertThat(cluster.listAlarmCodes()).contains("input_throttled");
+  }
+
+  @Test
   void limitsInputDuringAJobAlarmThatStallsNoBatch() {
     FakeCluster cluster =
         new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MIN_ADMISSION_RATE, 10));

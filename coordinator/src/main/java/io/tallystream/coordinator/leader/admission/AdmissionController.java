@@ -21,6 +21,9 @@ import java.util.Map;
  * waits for the ledger or for an operator instead, a limit would gain nothing, and there is none.
  */
 public final class AdmissionController {
+  /** Enough to keep every stage busy. Further batches would only repeat a batch's fixed costs. */
+  public static final int LATE_WINDOW_BATCHES = 3;
+
   private static final AlarmType INPUT_THROTTLED =
       new AlarmType(
           "input_throttled", "Add workers or ledger nodes; see \"Overload\" in the runbook.");
@@ -37,6 +40,9 @@ public final class AdmissionController {
   /** The fraction of the target delay that a saturated cluster has even without a queue. */
   private static final double SATURATED_DELAY_FRACTION = 0.7;
 
+  /** A batch can wait for the ledger's fixed latency once unplanned, and once per planned batch. */
+  private static final int LEDGER_LATENCY_FACTOR = LATE_WINDOW_BATCHES + 1;
+
   /** One worker's recent input, and its limit. */
   private static final class Input {
     /** The records that it admitted recently, decaying with time, up to {@link #admittedCount}. */
@@ -52,15 +58,17 @@ public final class AdmissionController {
   private final ClusterState state;
   private final Metadata metadata;
   private final PublicationMeter meter;
-  private final AdmissionPolicy policy;
+  private final LedgerLatencyMeter ledgerLatency = new LedgerLatencyMeter();
   private final Map<WorkerView, Input> inputsByWorker = new HashMap<>();
   private long lastRunMillis;
   private long lastLateMillis = Long.MIN_VALUE / 2;
+  private long lastThrottledMillis = Long.MIN_VALUE / 2;
   private long lastActivityMillis;
   private long lastCompleteMillis;
   private long lastUnsaturatedMillis;
   private long appliedBatchSum;
   private boolean limiting;
+  private boolean blocked;
 
   /** Whether the last allocation left input unplanned, and for how long that has been so. */
   private boolean capped;
@@ -72,31 +80,28 @@ public final class AdmissionController {
     this.state = state;
     metadata = context.metadata;
     meter = new PublicationMeter(state.publication.getPublishedBatch(), computeEarlierRate());
-    policy =
-        new AdmissionPolicy(
-            context.cluster.batchIntervalMillis()
-                + context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS));
     lastRunMillis = context.getMonotonicMillis();
     lastActivityMillis = lastRunMillis;
     lastCompleteMillis = lastRunMillis;
     lastUnsaturatedMillis = lastRunMillis;
   }
 
-  /** Returns whether the oldest unpublished batch is late because of the cluster's load. */
+  /** Returns whether the oldest unpublished batch is delayed by load or a slow ledger. */
   public boolean isBehind() {
-    return limiting && isLate();
+    return !blocked
+ && meter.getOldestWaitMillis() > context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS);
   }
 
   /** Returns the most records for the next batch, so that a backlog appears in regular steps. */
   public long getMaxBatchRecords() {
     return limiting
-        ? (long) Math.ceil(getCapacityPerSecond() * policy.targetDelayMillis() / 1_000)
+        ? (long) Math.ceil(getCapacityPerSecond() * getPolicy().targetDelayMillis() / 1_000)
         : Long.MAX_VALUE;
   }
 
   /** Returns the recent backlog relative to that of a saturated cluster; it may exceed 1. */
   public double getUtilization() {
-    return meter.getMeanDelayMillis() / (SATURATED_DELAY_FRACTION * policy.targetDelayMillis());
+    return meter.getMeanDelayMillis() / (SATURATED_DELAY_FRACTION * getPolicy().targetDelayMillis());
   }
 
   /** Returns the time in which the cluster could publish all unreleased records. */
@@ -119,7 +124,7 @@ public final class AdmissionController {
   public void handleFirstReport(WorkerReport report) {
     if (report.getInputLimited() && !limiting) {
       lastLateMillis = context.getMonotonicMillis();
-      meter.setMeanDelayMillis((double) policy.targetDelayMillis());
+      meter.setMeanDelayMillis((double) getPolicy().targetDelayMillis());
     }
   }
 
@@ -131,10 +136,12 @@ public final class AdmissionController {
     while (meter.getLastBatch() < metadata.getPlannedBatch()) {
       meter.addNextBatch(metadata.countRecords(meter.getLastBatch(), meter.getLastBatch() + 1));
     }
-    boolean blocked = detectBlock(nowMillis);
+    blocked = detectBlock(nowMillis);
     blocked |= detectFailover(nowMillis);
     long activeMillis = blocked ? 0 : elapsedMillis;
-    meter.recordProgress(activeMillis, state.publication.getPublishedBatch());
+    long oldestBatch = meter.getOldestBatch();
+    long publishedCount = meter.recordProgress(activeMillis, state.publication.getPublishedBatch());
+    measureLedgerLatency(activeMillis, oldestBatch, publishedCount);
     long backlogCount =
         state.runs.getPendingRecordCount()
             + metadata.countRecords(
@@ -144,12 +151,12 @@ public final class AdmissionController {
     // The backlog of a ledger outage counts, since it saturates the cluster when the outage ends.
     meter.recordDelay(
         state.isLedgerCaughtUp(context.getMonotonicMillis()) ? activeMillis : elapsedMillis,
-        Math.min(delayMillis, 2.0 * policy.targetDelayMillis()));
+        Math.min(delayMillis, 2.0 * getPolicy().targetDelayMillis()));
     // With a small window, no planned batch is ever late, and the backlog waits unplanned.
     cappedMillis = capped ? cappedMillis + activeMillis : 0;
     boolean backlogLate =
         Math.min((double) cappedMillis, delayMillis)
-            > (double) context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS);
+            > (double) getMaxBacklogMillis();
     if (!blocked && (isLate() || backlogLate)) {
       lastLateMillis = nowMillis;
     }
@@ -158,7 +165,7 @@ public final class AdmissionController {
         limiting
             ? Math.max(
                 getMinRate(),
-                policy.computeRate(getCapacityPerSecond(), delayMillis, nowMillis - lastLateMillis))
+                getPolicy().computeRate(getCapacityPerSecond(), delayMillis, nowMillis - lastLateMillis))
             : 0;
     assignLimits(rate, elapsedMillis);
     setGauges((long) rate, (long) delayMillis);
@@ -200,7 +207,46 @@ public final class AdmissionController {
   }
 
   private boolean isLate() {
-    return meter.getOldestWaitMillis() > context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS);
+    return meter.getOldestWaitMillis() > getMaxBacklogMillis();
+  }
+
+  /** Returns the setting, unless no input limit could achieve it with this ledger. */
+  private long getMaxBacklogMillis() {
+    return Math.max(
+        context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS),
+        LEDGER_LATENCY_FACTOR * ledgerLatency.getFixedLatencyMillis());
+  }
+
+  private AdmissionPolicy getPolicy() {
+    return new AdmissionPolicy(context.cluster.batchIntervalMillis() + getMaxBacklogMillis());
+  }
+
+  /** {@code oldestBatch} was the next to be published before {@code activeMillis}. */
+  private void measureLedgerLatency(long activeMillis, long oldestBatch, long publishedCount) {
+    if (countPartitionsBefore(oldestBatch) == 0) {
+      ledgerLatency.recordWait(activeMillis);
+    }
+    if (state.publication.getPublishedBatch() >= oldestBatch) {
+      long configuredDelayMillis =
+          context.cluster.batchIntervalMillis()
+              + context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS);
+      // The factor of 2 allows for the block by which a batch can exceed its limit.
+      ledgerLatency.recordPublication(
+          publishedCount <= 2 * getMinRate() * configuredDelayMillis / 1_000);
+    }
+  }
+
+  /** Returns the number of partitions in which no healthy worker has applied {@code batch}. */
+  private int countPartitionsBefore(long batch) {
+    BitSet currentPartitions = new BitSet();
+    for (WorkerView worker : state.workers.getWorkers()) {
+      for (Attempt attempt : worker.attempts.values()) {
+        if (worker.isHealthy() && attempt.hasApplied(batch)) {
+          currentPartitions.set(attempt.partition);
+        }
+      }
+    }
+    return context.cluster.partitionCount() - currentPartitions.cardinality();
   }
 
   private double getMinRate() {
@@ -237,15 +283,7 @@ public final class AdmissionController {
    * says nothing about its capacity, and a limit would only keep the backlog at the sites.
    */
   private boolean detectFailover(long nowMillis) {
-    BitSet currentPartitions = new BitSet();
-    for (WorkerView worker : state.workers.getWorkers()) {
-      for (Attempt attempt : worker.attempts.values()) {
-        if (worker.isHealthy() && attempt.hasApplied(state.publication.getPublishedBatch())) {
-          currentPartitions.set(attempt.partition);
-        }
-      }
-    }
-    int missingCount = context.cluster.partitionCount() - currentPartitions.cardinality();
+    int missingCount = countPartitionsBefore(state.publication.getPublishedBatch());
     if (missingCount == 0) {
       lastCompleteMillis = nowMillis;
     }
@@ -280,7 +318,15 @@ public final class AdmissionController {
   }
 
   private void raiseAlarmIfSaturated(long nowMillis) {
-    if (!limiting || getUtilization() < 1) {
+    if (limiting
+        && state.workers.getWorkers().stream()
+            .filter(WorkerView::isLive)
+            .map(WorkerView::getReport)
+            .anyMatch(report -> report.getInputLimited() && report.getRefusesInput())) {
+      lastThrottledMillis = nowMillis;
+    }
+    // A limit that is lifted for moments, or that keeps the backlog short, still delays senders.
+    if ((!limiting || getUtilization() < 1) && nowMillis - lastThrottledMillis >= HOLD_MILLIS) {
       lastUnsaturatedMillis = nowMillis;
       context.alarms.clearAlarm(INPUT_THROTTLED, "");
     } else if (nowMillis - lastUnsaturatedMillis > ALARM_DELAY_MILLIS) {

@@ -44,8 +44,13 @@ final class PublicationMeter {
     unpublishedBatches.add(new PlannedBatch(++lastBatch, recordCount, nowMillis));
   }
 
-  /** Accounts for {@code elapsedMillis}, at whose end {@code publishedBatch} was published. */
-  void recordProgress(long elapsedMillis, long publishedBatch) {
+  /** Returns the next batch to be published. */
+  long getOldestBatch() {
+    return lastBatch + 1 - unpublishedBatches.size();
+  }
+
+  /** Accounts for {@code elapsedMillis}, at whose end {@code publishedBatch} was published. Returns the number of newly published records. */
+  long recordProgress(long elapsedMillis, long publishedBatch) {
     nowMillis += elapsedMillis;
     if (!unpublishedBatches.isEmpty()) {
       recordsPerSecond *= Math.exp(-elapsedMillis / RATE_DECAY_MILLIS);
@@ -67,6 +72,7 @@ final class PublicationMeter {
         Math.max(
             recordsPerSecond + recordCount * 1_000 / RATE_DECAY_MILLIS,
             recordCount * 1_000.0 / latencyMillis);
+    return recordCount;
   }
 
   /** Adds a sample of the backlog's delay to its moving average. */

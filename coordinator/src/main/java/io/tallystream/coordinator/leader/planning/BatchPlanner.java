@@ -17,9 +17,6 @@ import java.util.List;
  * Decides when to allocate a batch, and commits the allocation. It never waits long for a worker.
  */
 public final class BatchPlanner {
-  /** Enough to keep every stage busy. Further batches would only repeat a batch's fixed costs. */
-  private static final int LATE_WINDOW_BATCHES = 3;
-
   private static final long IDLE_LOG_INTERVAL_MILLIS = 2_000;
 
   private final LeaderContext context;
@@ -114,7 +111,7 @@ public final class BatchPlanner {
     long plannedBatch = context.metadata.getPlannedBatch();
     return plannedBatch - publishedBatch
             >= context.getSetting(CoordinatorSettings.MAX_UNPUBLISHED_BATCHES)
-        || (admission.isBehind() && plannedBatch - publishedBatch >= LATE_WINDOW_BATCHES)
+        || (admission.isBehind() && plannedBatch - publishedBatch >= AdmissionController.LATE_WINDOW_BATCHES)
         || context.metadata.countRecords(publishedBatch, plannedBatch)
             >= BatchLimits.computeLimits(state).windowRecordCount();
   }
