@@ -46,6 +46,9 @@ public interface CompiledJob {
    */
   boolean expandsRecords();
 
+  /** Returns whether the job aggregates in windows, which no upgrade changes. */
+  boolean hasWindows();
+
   /** Returns the state of {@code partition} before batch 1. */
   PartitionState createState(int partition);
 

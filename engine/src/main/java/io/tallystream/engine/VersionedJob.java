@@ -132,6 +132,11 @@ final class VersionedJob implements CompiledJob {
     return initial.enlargesRecords || loadedEnlargingVersion;
   }
 
+  @Override
+  public boolean hasWindows() {
+    return initial.pipeline.window().isPresent();
+  }
+
   /** Returns version 0, whose schemas and state layout every later version shares. */
   Program getInitialProgram() {
     return initial;

@@ -93,7 +93,7 @@ final class MapRunner {
   }
 
   void addToReport(WorkerReport.Builder report) {
-    report.setPendingMapCount(getPendingCount());
+    report.setPendingMapCount(getPendingCount()).setJobHasWindows(context.job().hasWindows());
     if (context.job().expandsRecords()) {
       report.setMapExpansion(outputMeter.getExpansion());
     }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /** Selects the durable, unplanned blocks of one batch and groups them into ranges. */
@@ -75,6 +76,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     long byteBudget = maxByteCount;
     long intervalBudget = MAX_INDEX_INTERVALS;
     ToLongFunction<RunList> workEstimator = metadata.getSequenceIndex().createWorkEstimator();
+    Queue<Candidates> priorityTurns = prioritizeOldBlocks(segments);
     // Segments take turns, from a rotating start, so that a capped batch is fair to all of them.
     Queue<Candidates> rotation = new ArrayDeque<>();
     for (int offset = 0; offset < segments.size(); offset++) {
@@ -85,13 +87,17 @@ record BlockSelector(ClusterState state, Metadata metadata) {
         && runBudget > 0
         && byteBudget > 0
         && intervalBudget > 0) {
-      Candidates candidates = rotation.remove();
+      boolean hasPriority = !priorityTurns.isEmpty();
+      Candidates candidates = hasPriority ? priorityTurns.remove() : rotation.remove();
       PendingBlock block = candidates.blocks.get(candidates.selectedCount++);
       recordBudget -= block.recordCount();
       runBudget -= block.runCount();
       byteBudget -= block.byteCount();
       intervalBudget -= workEstimator.applyAsLong(RunList.decodeRuns(block.encodedRuns()));
-      if (candidates.selectedCount < candidates.blocks.size()) {
+      boolean hasNextBlock = candidates.selectedCount < candidates.blocks.size();
+      if (hasPriority && !hasNextBlock) {
+        rotation.remove(candidates);
+      } else if (!hasPriority && hasNextBlock) {
         rotation.add(candidates);
       }
     }
@@ -114,11 +120,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
         || blocks.get(0).minEventTimeMillis() > metadata.getLastHeader().getWatermarkMillis()) {
       return new OldestBlocks(List.of(), 0);
     }
-    long nextMillis =
-        segments.stream()
-            .mapToLong(candidates -> candidates.blocks.get(0).minEventTimeMillis())
-            .min()
-            .orElseThrow();
+    long nextMillis = findNextEventTimeMillis(segments);
     Set<PendingBlock> selected = Collections.newSetFromMap(new IdentityHashMap<>());
     long recordCount = 0;
     long runBudget = Math.min(MAX_INDEX_INTERVALS, getRunBudget());
@@ -137,6 +139,38 @@ record BlockSelector(ClusterState state, Metadata metadata) {
       candidates.selectedCount = candidates.blocks.size();
     }
     return new OldestBlocks(createRanges(segments, computeOutputLimits()), recordCount);
+  }
+
+  /**
+   * In the backlog of a job with windows, moves the blocks that are older than the next block of
+   * every segment to the front, and returns a turn for each, oldest first. The watermark must wait
+   * for them, so each block that preceded them would add windows and close none.
+   */
+  private Queue<Candidates> prioritizeOldBlocks(List<Candidates> segments) {
+    if (!StateMemoryPolicy.hasLongBacklog(state, BatchLimits.computeLimits(state).windowRecordCount())
+        || state.workers.getWorkers().stream()
+            .noneMatch(worker -> worker.getReport().getJobHasWindows())) {
+      return new ArrayDeque<>();
+    }
+    long nextMillis = findNextEventTimeMillis(segments);
+    List<Map.Entry<Long, Candidates>> turns = new ArrayList<>();
+    for (Candidates candidates : segments) {
+      candidates.blocks.sort(
+          Comparator.comparingLong(block -> Math.min(block.minEventTimeMillis(), nextMillis)));
+      candidates.blocks.stream()
+          .takeWhile(block -> block.minEventTimeMillis() < nextMillis)
+          .forEach(block -> turns.add(Map.entry(block.minEventTimeMillis(), candidates)));
+    }
+    turns.sort(Map.Entry.comparingByKey());
+    return new ArrayDeque<>(turns.stream().map(Map.Entry::getValue).toList());
+  }
+
+  /** Returns the earliest event time in the first block of any segment. */
+  private static long findNextEventTimeMillis(List<Candidates> segments) {
+    return segments.stream()
+        .mapToLong(candidates -> candidates.blocks.get(0).minEventTimeMillis())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private long getRunBudget() {
@@ -226,6 +260,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
 
   private void addRanges(Candidates candidates, long maxRecordCount, List<SelectedRange> ranges) {
     long maxByteCount = state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_BYTES);
+    candidates.blocks.subList(0, candidates.selectedCount).sort(Comparator.comparingLong(PendingBlock::index));
     int position = 0;
     while (position < candidates.selectedCount) {
       AllocatedRange.Builder range = AllocatedRange.newBuilder();

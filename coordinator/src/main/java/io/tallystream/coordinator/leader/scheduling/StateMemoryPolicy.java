@@ -59,9 +59,12 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
 
   /** Returns the shortages that limit the planning of a backlog. */
   public static List<Shortage> listBacklogShortages(ClusterState state, long windowRecordCount) {
-    return state.runs.getPendingRecordCount() > windowRecordCount || state.runs.hasBacklog()
-        ? listHeapShortages(state)
-        : List.of();
+    return hasLongBacklog(state, windowRecordCount) ? listHeapShortages(state) : List.of();
+  }
+
+  /** Returns whether the unplanned records may exceed {@code windowRecordCount}. */
+  public static boolean hasLongBacklog(ClusterState state, long windowRecordCount) {
+    return state.runs.getPendingRecordCount() > windowRecordCount || state.runs.hasBacklog();
   }
 
   /**

@@ -20,12 +20,31 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Memory stays full. The backlog has 200 blocks of 10 records, and a step has 4 blocks. */
+/** Memory is full by default. The backlog has 200 blocks of 10 records, and a step has 4 blocks. */
 class BacklogGuardTest {
   private static final int BLOCK_COUNT = 200;
   private static final int PAGE_BLOCK_COUNT = 25;
 
   private final List<Long> plannedIndexes = new ArrayList<>();
+  private long stateBytes = 650 << 20;
+  private boolean jobHasWindows;
+  private int pagesPerSecond = 1;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void plansOldBlocksBeforeMemoryIsFullOnlyIfJobHasWindows(boolean hasWindows) {
+    stateBytes = 0;
+    pagesPerSecond = BLOCK_COUNT / PAGE_BLOCK_COUNT;
+    jobHasWindows = hasWindows;
+
+    planBacklog(1000, index -> index < 180 ? 1000 + index : 1045);
+
+    assertThat(plannedIndexes).hasSize(BLOCK_COUNT).doesNotHaveDuplicates();
+    // The third batch of 16 blocks passes the time of the old records.
+    int firstIndex = hasWindows ? 48 : 180;
+    assertThat(plannedIndexes.subList(firstIndex, Math.min(firstIndex + 32, BLOCK_COUNT)))
+        .containsAll(LongStream.range(180, BLOCK_COUNT).boxed().toList());
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {10, 1000})
@@ -68,11 +87,15 @@ class BacklogGuardTest {
             .storeBlocks(0, 0, BLOCK_COUNT)
             .storeBlocks(1, 0, BLOCK_COUNT)
             .runAttempt(0, 0, 0)
-            .reportProgress(0, progress -> progress.setStateBytes(650 << 20));
+            .reportProgress(0, progress -> progress.setStateBytes(stateBytes))
+            .report(0, report -> report.setJobHasWindows(jobHasWindows));
     BacklogGuard guard = new BacklogGuard(cluster.state, cluster.metadata);
     long watermarkMillis = 0;
     for (int second = 0; second < 60; second++) {
-      answerRunRequests(cluster.advanceTime(1000), eventTimeByIndex);
+      cluster.advanceTime(1000);
+      for (int page = 0; page < pagesPerSecond; page++) {
+        answerRunRequests(cluster, eventTimeByIndex);
+      }
       BlockSelector.Selection selection =
           new BlockSelector(cluster.state, cluster.metadata).selectBlocks(160, Long.MAX_VALUE);
       List<AllocatedRange> ranges =
