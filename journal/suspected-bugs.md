@@ -33,7 +33,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | docs 37 | After a full restart, input waits for a majority of the coordinators | fixed | Input now waits for the ledger instead, and `RepairTest` is as at cb435ba5. [bug 46](bug-046-restored-workers-acknowledge.md) |
 | docs 39 | On Java 20 and later, an endless job call keeps a core busy | partly fixed, open | [Fixed for the job's own code](bug-endless-call-on-java-20.md), by a unit test on Java 25; open for loops inside the JDK |
 | docs 40 | A sudden rise in `flatMap` output rejects valid records | open | 257,992 of 300,000 became open `output_limit` rejects; none was lost (known-bugs/sudden_expansion.py). No fix attempted for rows, which need a streaming shuffle; some computed strings [are fixed](bug-sudden-expansion.md) |
-| docs 41 | A ledger that takes over 1 s a batch throttles input on idle nodes | open | 400,000 records/s fell to 30,000 with no alarm in 90 s; `max_backlog_millis` 30,000 lifted it (known-bugs/slow_ledger_throttles_input.py). One attempt to raise the alarm failed (admission.md). Its second part, one limited site holding a gateway's others, is a limit in docs/client.md; not run |
+| docs 41 | A ledger that takes over 1 s a batch throttles input on idle nodes | fixed | [Entry](bug-slow-ledger-throttles-input.md). Its second part, one limited site holding a gateway's others, is a limit in docs/client.md; not run |
 | docs 42 | On a local cluster, every user of the machine can send and read | limit | True, but a limit that docs/security.md states; TLS prevents it |
 | docs 43 | Certificates cannot rotate with overlap; a node that was down accepts a revoked credential | limit | Stated limits. Old and new credentials both worked; `revoke` ended both, and one issued afterwards worked. See journal 38 for the node. Renewal by restart and a new authority: by reading |
 | docs 44 | A remote PostgreSQL is not authenticated by default | fixed for TLS clusters | By reading, with a unit test. [entry](bug-postgresql-unauthenticated-server.md) |

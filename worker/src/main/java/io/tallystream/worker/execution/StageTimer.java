@@ -4,7 +4,7 @@ import io.tallystream.protocol.proto.StageTimes;
 import java.util.List;
 import java.util.TreeMap;
 
-/** Measures when the latest batches ended their stages on this worker, for the dashboard. */
+/** Measures when the latest batches ended their stages on this worker. */
 final class StageTimer {
   private static final int RETAINED_COUNT = 3;
 

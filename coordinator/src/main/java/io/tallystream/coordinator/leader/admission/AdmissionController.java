@@ -70,6 +70,9 @@ public final class AdmissionController {
   private boolean limiting;
   private boolean blocked;
 
+  /** A lower bound of the workers' time for the oldest batch. They report only the latest batches'. */
+  private long minWorkerMillis;
+
   /** Whether the last allocation left input unplanned, and for how long that has been so. */
   private boolean capped;
 
@@ -139,9 +142,7 @@ public final class AdmissionController {
     blocked = detectBlock(nowMillis);
     blocked |= detectFailover(nowMillis);
     long activeMillis = blocked ? 0 : elapsedMillis;
-    long oldestBatch = meter.getOldestBatch();
-    long publishedCount = meter.recordProgress(activeMillis, state.publication.getPublishedBatch());
-    measureLedgerLatency(activeMillis, oldestBatch, publishedCount);
+    updateMeters(activeMillis);
     long backlogCount =
         state.runs.getPendingRecordCount()
             + metadata.countRecords(
@@ -221,17 +222,26 @@ public final class AdmissionController {
     return new AdmissionPolicy(context.cluster.batchIntervalMillis() + getMaxBacklogMillis());
   }
 
-  /** {@code oldestBatch} was the next to be published before {@code activeMillis}. */
-  private void measureLedgerLatency(long activeMillis, long oldestBatch, long publishedCount) {
-    if (countPartitionsBefore(oldestBatch) == 0) {
-      ledgerLatency.recordWait(activeMillis);
+  private void updateMeters(long activeMillis) {
+    long oldestBatch = meter.getOldestBatch();
+    long waitMillis = meter.getOldestWaitMillis() + activeMillis;
+    long stallMillis = meter.getStallMillis() + activeMillis;
+    long publishedCount = meter.recordProgress(activeMillis, state.publication.getPublishedBatch());
+    boolean isApplied = countPartitionsBefore(oldestBatch) == 0;
+    if (!isApplied) {
+      minWorkerMillis =
+          waitMillis - Math.min(Timeouts.REPORT_MILLIS, context.cluster.batchIntervalMillis());
     }
     if (state.publication.getPublishedBatch() >= oldestBatch) {
+      long reportedMillis = state.timelines.findReducedMillis(oldestBatch).orElse(waitMillis);
+      long workerMillis = isApplied ? Math.max(minWorkerMillis, reportedMillis) : waitMillis;
+      minWorkerMillis = 0;
       long configuredDelayMillis =
           context.cluster.batchIntervalMillis()
               + context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS);
       // The factor of 2 allows for the block by which a batch can exceed its limit.
-      ledgerLatency.recordPublication(
+      ledgerLatency.addSample(
+ Math.max(0, Math.min(stallMillis, waitMillis - workerMillis)),
           publishedCount <= 2 * getMinRate() * configuredDelayMillis / 1_000);
     }
   }

@@ -14,20 +14,13 @@ final class LedgerLatencyMeter {
 
   private final long[] samplesMillis = new long[SAMPLE_COUNT];
   private int nextSampleIndex;
-  private long waitMillis;
   private long fixedLatencyMillis;
 
-  /** Adds time in which the oldest unpublished batch awaited only the ledger. */
-  void recordWait(long elapsedMillis) {
-    waitMillis += elapsedMillis;
-  }
-
-  /** Ends the wait. {@code isSmall} says whether the minimum rate admits what was published. */
-  void recordPublication(boolean isSmall) {
+  /** Adds the time for which the oldest unpublished batch awaited only the ledger. {@code isSmall} says whether the minimum rate admits what was published. */
+  void addSample(long waitMillis, boolean isSmall) {
     samplesMillis[nextSampleIndex] =
         isSmall ? waitMillis : Math.min(waitMillis, fixedLatencyMillis);
     nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
-    waitMillis = 0;
     fixedLatencyMillis =
         Arrays.stream(samplesMillis).sorted().toArray()[SAMPLE_COUNT - 1 - OUTLIER_COUNT];
   }

@@ -55,7 +55,7 @@ final class PublicationMeter {
     if (!unpublishedBatches.isEmpty()) {
       recordsPerSecond *= Math.exp(-elapsedMillis / RATE_DECAY_MILLIS);
       // An upper bound, which makes the estimate fall at once with the capacity.
-      long stallMillis = Math.min(getOldestWaitMillis(), nowMillis - lastPublicationMillis);
+      long stallMillis = getStallMillis();
       long plannedCount = unpublishedBatches.stream().mapToLong(PlannedBatch::recordCount).sum();
       if (stallMillis > MIN_STALL_MILLIS) {
         recordsPerSecond = Math.min(recordsPerSecond, plannedCount * 1_000.0 / stallMillis);
@@ -91,6 +91,11 @@ final class PublicationMeter {
 
   double getMeanDelayMillis() {
     return meanDelayMillis;
+  }
+
+  /** Returns the part of {@link #getOldestWaitMillis} since the last publication. */
+  long getStallMillis() {
+    return Math.min(getOldestWaitMillis(), nowMillis - lastPublicationMillis);
   }
 
   /** Returns the time since the oldest unpublished batch was planned, or 0 if there is none. */

@@ -5,9 +5,10 @@ import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.StageTimes;
 import io.tallystream.runtime.Metrics;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
-/** When the latest batches passed each stage, for the dashboard. */
+/** When the latest batches passed each stage. */
 public final class Timelines {
   /** The stages after the allocation, in order. */
   public enum Stage {
@@ -92,6 +93,14 @@ public final class Timelines {
       timeline.workerReducedMillis =
           Math.max(timeline.workerReducedMillis, times.getReducedMillis());
     }
+  }
+
+  /** Returns the time that the slowest worker has reported for {@code batch}, if any has. */
+  public OptionalLong findReducedMillis(long batch) {
+    Timeline timeline = timelines.get(batch);
+    return timeline == null || timeline.workerReducedMillis < 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(timeline.workerReducedMillis);
   }
 
   public void recordRetries(long batch, int count) {

@@ -22,8 +22,7 @@ class LedgerLatencyMeterTest {
 
   private long publishBatches(boolean isSmall, long... waitsMillis) {
     for (long waitMillis : waitsMillis) {
-      meter.recordWait(waitMillis);
-      meter.recordPublication(isSmall);
+      meter.addSample(waitMillis, isSmall);
     }
     return meter.getFixedLatencyMillis();
   }
