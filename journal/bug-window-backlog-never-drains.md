@@ -12,6 +12,8 @@ One old record near the end of the backlog still stopped billing, at 9.35 millio
 
 With more runs than the leader fetches (shown with a lowered `max_batch_runs`), the limit on state did not apply at all, because it counted only fetched records, and workers failed. It now applies to any unfetched backlog. During a shortage, the leader also scans that backlog and keeps the earliest time of each page (`ScannedPages`), so that the watermark can advance.
 
-**What remains.** If the blocks with old records exceed that step, the backlog still waits for more heap or workers. Planning more of them would exhaust the heaps, and a watermark that passed them would make acknowledged records `late`. `known-bugs/old_records_block_backlog.py` shows it.
+With an old record in each block of the last million, one step was too little. In the backlog of a job with windows, `BlockSelector` now plans such blocks as soon as the other blocks pass their time, while there is still room. All 10 million records were then billed. Other jobs keep their order, on which a keyed function may depend.
+
+**What remains.** The watermark passes a time only once every block with an earlier record is planned. If those blocks alone exceed the memory, no order of blocks drains the backlog, and it waits for more heap or workers (`known-bugs/old_records_block_backlog.py`). Passing them would make acknowledged records `late`, and a plan cannot name part of a block. Old blocks beyond the runs that the leader fetches are still found only during a shortage.
 
 **Tests.** `InputProgressTest.releasesWatermarkUpToEarliestRecordOfTheBacklog` and `BacklogGuardTest`.

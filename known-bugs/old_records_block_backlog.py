@@ -1,4 +1,4 @@
-"""A windowed job never drains an outage's backlog if many of its last blocks have an old record.
+"""A windowed job never drains an outage's backlog if its blocks with an old record alone exceed the state memory.
 
 --control leaves out the old records."""
 import time
@@ -10,7 +10,7 @@ SUBSCRIBER_COUNT, WINDOW_COUNT, OLD_WINDOW_INDEX = 50_000, 200, 45
 
 
 def format_record(window_index, subscriber):
-    is_old = not IS_CONTROL and window_index >= WINDOW_COUNT - 20 and subscriber % 1000 == 0
+    is_old = not IS_CONTROL and window_index > OLD_WINDOW_INDEX and subscriber % 1000 == 0
     event_time = START_MILLIS - (WINDOW_COUNT - (OLD_WINDOW_INDEX if is_old else window_index)) * 10_000
     return f"1,1,{window_index * SUBSCRIBER_COUNT + subscriber},{subscriber},{event_time},100\n"
 
