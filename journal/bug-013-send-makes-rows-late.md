@@ -19,3 +19,7 @@ Without the hold, 4,518,560 rows of that file were late, against 38,672 in the r
 The same check killed a send and repeated it at once, and 2.2 of 4 million rows were late: the repetition reported a new backlog, which released the first run's watermarks. Its leading chunks, up to the count of duplicate ids, now have an unknown age. A repetition after the first run's report has expired can still have late rows. See `WatermarkHoldTest.reportsAnUnknownAgeWhileAResentChunkIsAheadOfAnUnsentRow`.
 
 An independent, model-run test showed that a restart of the cluster ended the hold: a new leader reported no state, so the old state looked like growth. The hold now ignores a leader that lacks a size (`WatermarkHoldTest`).
+
+Before it sends anything, `send` now estimates the state of the windows that the hold must keep, from a sample of the file's keys and windows (`HeldWindowEstimator`). Above half of the state memory the file is refused. Up to half of the free memory, the hold lasts until three quarters are taken. The cost is one more sort of a file that is large enough to matter. See `HoldMemoryCheckTest`.
+
+Still open: a filter or a computed key would require running the job in `send`, and an upper bound would refuse files that are billed correctly today. The refusal ignores the state that exists, because that includes the windows of an interrupted send of the same file. Both cases keep the warning.

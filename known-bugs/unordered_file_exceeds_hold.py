@@ -1,4 +1,4 @@
-"""The open windows of a file in random order end its hold on the watermark, and its remaining rows are late.
+"""In a job with a filter, the open windows of a file in random order end its hold on the watermark, and its remaining rows are late.
 
 --control sorts the file by event time."""
 from harness import IS_CONTROL, START_MILLIS, Cluster, format_job_configuration, report_result, run_isolated, write_file
@@ -12,7 +12,7 @@ def format_record(sequence):
 
 
 def run_case(work_directory):
-    cluster = Cluster(work_directory, coordinator_count=1, partition_count=24, configuration=format_job_configuration(work_directory, "IntervalUsageJob"))
+    cluster = Cluster(work_directory, coordinator_count=1, partition_count=24, configuration=format_job_configuration(work_directory, "IntervalUsageJob", min_bytes="1"))
     cluster.start_cluster()
     path = f"{work_directory}/usage.csv"
     write_file(path, "site_id,stream_id,sequence,subscriber,event_time,bytes\n" + "".join(map(format_record, range(ROW_COUNT))))

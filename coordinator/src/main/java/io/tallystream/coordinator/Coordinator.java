@@ -200,6 +200,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
     return getLeader().map(Leader::computeStateMemoryUsage).orElse(0.0);
   }
 
+  /** Returns the leader's estimate of that size, or 0. */
+  public long computeStateCapacityBytes() {
+    return getLeader().map(Leader::computeStateCapacityBytes).orElse(0L);
+  }
+
   /** Returns the applied metadata, which the caller must not modify. */
   public Metadata getMetadata() {
     return metadata;

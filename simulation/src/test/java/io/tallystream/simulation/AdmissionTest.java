@@ -8,11 +8,11 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.workload.SentRecord;
 import io.tallystream.simulation.workload.TrafficProfile;
 import java.util.HashSet;
 import java.util.List;
-import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.Set;
 
 /** With tasks that cost CPU time, input beyond the capacity waits at the sites. */

@@ -19,6 +19,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.job.SourceBacklogClient;
+import io.tallystream.cluster.job.TimeRoutes.ReportResponse;
 import io.tallystream.formats.ContentHash;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Lines;
@@ -244,6 +245,10 @@ public final class SendCommand implements Callable<Integer> {
                 .formatted(path, missingCount, RecordExporter.RECORDS_FILE));
       }
     }
+    SourceBacklogClient backlogClient =
+        new SourceBacklogClient(
+            config, new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential()));
+    double holdMemoryShare = checkHoldMemory(path, pipeline, spool, backlogClient);
     if (!keepHold && RecordExporter.isRecordsFile(path)) {
       // Only billing frees the log space that the export needs.
       endHold(config, /* keepsWindowsOpen= */ true);
@@ -265,15 +270,33 @@ public final class SendCommand implements Callable<Integer> {
       spool.startReading(ids);
       OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
       spool.startReading(ids);
-      SourceBacklogClient backlogClient =
-          new SourceBacklogClient(
-              config, new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential()));
       // The wait lets a send that follows at once count these records as duplicates.
       acceptedIds.waitUntilAccepted(
           sender.sendRecords(
-              pipeline.window().isPresent() ? backlogClient : null, duplicateCount.orElse(0)),
+              pipeline.window().isPresent() ? backlogClient : null,
+              duplicateCount.orElse(0),
+              holdMemoryShare),
           MAX_PLANNING_WAIT);
       return duplicateCount.stream().map(count -> count + ids.skippedCount()).findAny();
+    }
+  }
+
+  /** An export is never refused, because a recovery depends on it. */
+  private static double checkHoldMemory(
+      Path path, Pipeline pipeline, ChunkSpool spool, SourceBacklogClient backlogClient)
+      throws IOException {
+    boolean isExempt =
+        pipeline.window().isEmpty()
+            || spool.getRecordCount() <= SpoolSender.computeBucketRowCount(spool)
+            || RecordExporter.isRecordsFile(path)
+            || RecordExporter.isConflictsFile(path);
+    Optional<ReportResponse> memory = isExempt ? Optional.empty() : backlogClient.readStateMemory();
+    try {
+      return memory.isEmpty()
+          ? WatermarkHold.FREE_MEMORY_SHARE
+          : HoldMemoryCheck.selectMemoryShare(pipeline, spool, memory.get());
+    } catch (MalformedDataException refusal) {
+      throw createRefusal(path, String.valueOf(refusal.getMessage()), refusal);
     }
   }
 

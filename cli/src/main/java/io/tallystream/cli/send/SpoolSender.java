@@ -50,8 +50,10 @@ final class SpoolSender implements AutoCloseable {
    *
    * @param backlogClient for a job with windows, whose records are also sent in order of event time
    * @param duplicateCount the number of records that an earlier send may have sent
+   * @param holdMemoryShare the result of {@link HoldMemoryCheck}
    */
-  List<Run> sendRecords(@Nullable SourceBacklogClient backlogClient, long duplicateCount)
+  List<Run> sendRecords(
+      @Nullable SourceBacklogClient backlogClient, long duplicateCount, double holdMemoryShare)
       throws IOException, InterruptedException {
     this.duplicateCount = duplicateCount;
     // The rows of a small file arrive together.
@@ -64,7 +66,8 @@ final class SpoolSender implements AutoCloseable {
     try (WatermarkHold hold =
         new WatermarkHold(
             ageMillis -> backlogClient.sendReport(sourceId, ageMillis),
-            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()))) {
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+            holdMemoryShare)) {
       List<Run> lastRuns = sendChunks(true, hold);
       hold.reportFinished();
       if (hold.mayHaveLateRows()) {
@@ -75,16 +78,18 @@ final class SpoolSender implements AutoCloseable {
     }
   }
 
+  /** Wide records have smaller chunks, and a bucket may reach twice its intended size. */
+  static int computeBucketRowCount(ChunkSpool spool) {
+    return spool.getChunkCount() > 1
+        ? (int)
+            Math.min(MAX_BUCKET_ROW_COUNT, 1 + spool.getRecordCount() / spool.getChunkCount() / 2)
+        : MAX_BUCKET_ROW_COUNT;
+  }
+
   private List<Run> sendChunks(boolean holdsWatermark, @Nullable WatermarkHold hold)
       throws IOException, InterruptedException {
     List<Run> lastRuns = List.of();
-    // Wide records have smaller chunks, and a bucket may reach twice its intended size.
-    int bucketRowCount =
-        spool.getChunkCount() > 1
-            ? (int)
-                Math.min(
-                    MAX_BUCKET_ROW_COUNT, 1 + spool.getRecordCount() / spool.getChunkCount() / 2)
-            : MAX_BUCKET_ROW_COUNT;
+    int bucketRowCount = computeBucketRowCount(spool);
     if (hold != null
         && spool.getRecordCount() > bucketRowCount
         && spool.getSchema().findEventTimeIndex() >= 0) {

@@ -25,9 +25,10 @@ final class WatermarkHold implements AutoCloseable {
   static final long UNKNOWN_AGE_MILLIS = TimeUnit.DAYS.toMillis(365);
 
   /**
-   * The hold's share of the free state memory. The rest is for the rows sent until windows close.
+   * The hold's default share of the free state memory. The rest is for the rows sent until windows
+   * close.
    */
-  private static final double FREE_MEMORY_SHARE = 0.25;
+  static final double FREE_MEMORY_SHARE = 0.25;
 
   private static final long REPORT_INTERVAL_MILLIS = 500;
 
@@ -35,6 +36,7 @@ final class WatermarkHold implements AutoCloseable {
 
   private final Function<OptionalLong, CompletableFuture<Optional<ReportResponse>>> sender;
   private final LongSupplier clockMillis;
+  private final double freeMemoryShare;
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final Deque<SentChunk> chunks = new ArrayDeque<>();
   private volatile long backlogStartMillis;
@@ -46,7 +48,9 @@ final class WatermarkHold implements AutoCloseable {
   /** {@code sender} takes the age of the backlog, or nothing once the file is acknowledged. */
   WatermarkHold(
       Function<OptionalLong, CompletableFuture<Optional<ReportResponse>>> sender,
-      LongSupplier clockMillis) {
+      LongSupplier clockMillis,
+      double freeMemoryShare) {
+    this.freeMemoryShare = freeMemoryShare;
     this.sender = sender;
     this.clockMillis = clockMillis;
   }
@@ -98,7 +102,7 @@ final class WatermarkHold implements AutoCloseable {
       return; // The leader does not know every size yet.
     }
     minMemoryUsage = Math.min(minMemoryUsage, response.stateMemoryUsage());
-    if (response.stateMemoryUsage() - minMemoryUsage >= FREE_MEMORY_SHARE * (1 - minMemoryUsage)) {
+    if (response.stateMemoryUsage() - minMemoryUsage >= freeMemoryShare * (1 - minMemoryUsage)) {
       reportFinished();
     }
   }

@@ -20,9 +20,10 @@ class WatermarkHoldTest {
         age -> {
           lastReport.set(age);
           return CompletableFuture.completedFuture(
-              Optional.of(new ReportResponse(stateMemoryUsage)));
+              Optional.of(new ReportResponse(stateMemoryUsage, 1 << 30)));
         },
-        clockMillis::get);
+        clockMillis::get,
+        WatermarkHold.FREE_MEMORY_SHARE);
   }
 
   @Test

@@ -12,6 +12,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reports the age of a source's backlog to the leader; see {@link TimeRoutes}. */
 public record SourceBacklogClient(ClusterConfig config, NodeHttpClient client) {
+  /** Returns the leader's response to a report that changes nothing. */
+  public Optional<ReportResponse> readStateMemory() {
+    return sendReport(UUID.randomUUID(), OptionalLong.empty()).join();
+  }
+
   /** Completes with the leader's response, once every coordinator has answered or timed out. */
   public CompletableFuture<Optional<ReportResponse>> sendReport(
       UUID sourceId, OptionalLong backlogAgeMillis) {

@@ -25,7 +25,7 @@ import java.util.OptionalLong;
  */
 public final class TimeRoutes {
   /** The leader's response to a source's report. Input is refused at a usage of 1. */
-  public record ReportResponse(double stateMemoryUsage) {}
+  public record ReportResponse(double stateMemoryUsage, long stateCapacityBytes) {}
 
   static final String TIME_PATH = "/v1/time";
   static final String ACCEPT_PATH = "/v1/time/accept";
@@ -84,7 +84,11 @@ public final class TimeRoutes {
     responder.sendResponse(
         recorded
             ? HttpResponse.createJson(
-                200, Json.formatJson(new ReportResponse(coordinator.computeStateMemoryUsage())))
+                200,
+                Json.formatJson(
+                    new ReportResponse(
+                        coordinator.computeStateMemoryUsage(),
+                        coordinator.computeStateCapacityBytes())))
             : HttpResponse.createUnavailable(UNAVAILABLE));
   }
 

@@ -186,6 +186,10 @@ public final class Leader {
     return timePlanner.recordSourceBacklog(sourceId, backlogAgeMillis);
   }
 
+  public long computeStateCapacityBytes() {
+    return StateMemoryPolicy.computeCapacityBytes(state);
+  }
+
   public double computeStateMemoryUsage() {
     return StateMemoryPolicy.computeUsage(state);
   }

@@ -70,7 +70,9 @@ public final class AdmissionController {
   private boolean limiting;
   private boolean blocked;
 
-  /** A lower bound of the workers' time for the oldest batch. They report only the latest batches'. */
+  /**
+   * A lower bound of the workers' time for the oldest batch. They report only the latest batches'.
+   */
   private long minWorkerMillis;
 
   /** Whether the last allocation left input unplanned, and for how long that has been so. */
@@ -92,7 +94,7 @@ public final class AdmissionController {
   /** Returns whether the oldest unpublished batch is delayed by load or a slow ledger. */
   public boolean isBehind() {
     return !blocked
- && meter.getOldestWaitMillis() > context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS);
+        && meter.getOldestWaitMillis() > context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS);
   }
 
   /** Returns the most records for the next batch, so that a backlog appears in regular steps. */
@@ -104,7 +106,8 @@ public final class AdmissionController {
 
   /** Returns the recent backlog relative to that of a saturated cluster; it may exceed 1. */
   public double getUtilization() {
-    return meter.getMeanDelayMillis() / (SATURATED_DELAY_FRACTION * getPolicy().targetDelayMillis());
+    return meter.getMeanDelayMillis()
+        / (SATURATED_DELAY_FRACTION * getPolicy().targetDelayMillis());
   }
 
   /** Returns the time in which the cluster could publish all unreleased records. */
@@ -156,8 +159,7 @@ public final class AdmissionController {
     // With a small window, no planned batch is ever late, and the backlog waits unplanned.
     cappedMillis = capped ? cappedMillis + activeMillis : 0;
     boolean backlogLate =
-        Math.min((double) cappedMillis, delayMillis)
-            > (double) getMaxBacklogMillis();
+        Math.min((double) cappedMillis, delayMillis) > (double) getMaxBacklogMillis();
     if (!blocked && (isLate() || backlogLate)) {
       lastLateMillis = nowMillis;
     }
@@ -166,7 +168,8 @@ public final class AdmissionController {
         limiting
             ? Math.max(
                 getMinRate(),
-                getPolicy().computeRate(getCapacityPerSecond(), delayMillis, nowMillis - lastLateMillis))
+                getPolicy()
+                    .computeRate(getCapacityPerSecond(), delayMillis, nowMillis - lastLateMillis))
             : 0;
     assignLimits(rate, elapsedMillis);
     setGauges((long) rate, (long) delayMillis);
@@ -241,7 +244,7 @@ public final class AdmissionController {
               + context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS);
       // The factor of 2 allows for the block by which a batch can exceed its limit.
       ledgerLatency.addSample(
- Math.max(0, Math.min(stallMillis, waitMillis - workerMillis)),
+          Math.max(0, Math.min(stallMillis, waitMillis - workerMillis)),
           publishedCount <= 2 * getMinRate() * configuredDelayMillis / 1_000);
     }
   }

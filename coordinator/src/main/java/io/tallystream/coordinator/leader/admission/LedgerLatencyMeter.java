@@ -16,7 +16,10 @@ final class LedgerLatencyMeter {
   private int nextSampleIndex;
   private long fixedLatencyMillis;
 
-  /** Adds the time for which the oldest unpublished batch awaited only the ledger. {@code isSmall} says whether the minimum rate admits what was published. */
+  /**
+   * Adds the time for which the oldest unpublished batch awaited only the ledger. {@code isSmall}
+   * says whether the minimum rate admits what was published.
+   */
   void addSample(long waitMillis, boolean isSmall) {
     samplesMillis[nextSampleIndex] =
         isSmall ? waitMillis : Math.min(waitMillis, fixedLatencyMillis);

@@ -49,7 +49,10 @@ final class PublicationMeter {
     return lastBatch + 1 - unpublishedBatches.size();
   }
 
-  /** Accounts for {@code elapsedMillis}, at whose end {@code publishedBatch} was published. Returns the number of newly published records. */
+  /**
+   * Accounts for {@code elapsedMillis}, at whose end {@code publishedBatch} was published. Returns
+   * the number of newly published records.
+   */
   long recordProgress(long elapsedMillis, long publishedBatch) {
     nowMillis += elapsedMillis;
     if (!unpublishedBatches.isEmpty()) {

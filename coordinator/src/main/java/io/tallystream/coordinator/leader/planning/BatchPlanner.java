@@ -111,7 +111,8 @@ public final class BatchPlanner {
     long plannedBatch = context.metadata.getPlannedBatch();
     return plannedBatch - publishedBatch
             >= context.getSetting(CoordinatorSettings.MAX_UNPUBLISHED_BATCHES)
-        || (admission.isBehind() && plannedBatch - publishedBatch >= AdmissionController.LATE_WINDOW_BATCHES)
+        || (admission.isBehind()
+            && plannedBatch - publishedBatch >= AdmissionController.LATE_WINDOW_BATCHES)
         || context.metadata.countRecords(publishedBatch, plannedBatch)
             >= BatchLimits.computeLimits(state).windowRecordCount();
   }

@@ -22,10 +22,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /** Selects the durable, unplanned blocks of one batch and groups them into ranges. */
@@ -147,7 +147,8 @@ record BlockSelector(ClusterState state, Metadata metadata) {
    * for them, so each block that preceded them would add windows and close none.
    */
   private Queue<Candidates> prioritizeOldBlocks(List<Candidates> segments) {
-    if (!StateMemoryPolicy.hasLongBacklog(state, BatchLimits.computeLimits(state).windowRecordCount())
+    if (!StateMemoryPolicy.hasLongBacklog(
+            state, BatchLimits.computeLimits(state).windowRecordCount())
         || state.workers.getWorkers().stream()
             .noneMatch(worker -> worker.getReport().getJobHasWindows())) {
       return new ArrayDeque<>();
@@ -260,7 +261,10 @@ record BlockSelector(ClusterState state, Metadata metadata) {
 
   private void addRanges(Candidates candidates, long maxRecordCount, List<SelectedRange> ranges) {
     long maxByteCount = state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_BYTES);
-    candidates.blocks.subList(0, candidates.selectedCount).sort(Comparator.comparingLong(PendingBlock::index));
+    candidates
+        .blocks
+        .subList(0, candidates.selectedCount)
+        .sort(Comparator.comparingLong(PendingBlock::index));
     int position = 0;
     while (position < candidates.selectedCount) {
       AllocatedRange.Builder range = AllocatedRange.newBuilder();

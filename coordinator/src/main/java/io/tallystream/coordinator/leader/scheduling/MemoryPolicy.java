@@ -89,6 +89,18 @@ final class MemoryPolicy {
         .reduce(recoverableBytes > 0 ? (double) totalStateBytes / recoverableBytes : 0, Math::max);
   }
 
+  /** Returns the least total state that reaches a limit if each worker has an equal part. */
+  static long computeCapacityBytes(List<Worker> workers) {
+    List<Worker> reported = workers.stream().filter(worker -> worker.heapBytes() > 0).toList();
+    if (reported.isEmpty()) {
+      return 0;
+    }
+    long minHeapBytes = reported.stream().mapToLong(Worker::heapBytes).min().orElseThrow();
+    long capacityBytes = (long) (STATE_SHARE * minHeapBytes * workers.size());
+    long recoverableBytes = computeRecoverableBytes(workers, reported);
+    return recoverableBytes > 0 ? Math.min(capacityBytes, recoverableBytes) : capacityBytes;
+  }
+
   private static long computeRecoverableBytes(List<Worker> workers, List<Worker> reported) {
     // A worker that is down keeps counting: the reserve exists to cover its absence.
     long meanHeapBytes = reported.stream().mapToLong(Worker::heapBytes).sum() / reported.size();

@@ -77,6 +77,11 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
         : 0;
   }
 
+  /** Returns the size of an evenly divided state at which input is refused, or 0 if unknown. */
+  public static long computeCapacityBytes(ClusterState state) {
+    return MemoryPolicy.computeCapacityBytes(listMembers(state));
+  }
+
   private static List<Shortage> listHeapShortages(ClusterState state) {
     return MemoryPolicy.listShortages(listMembers(state), state.stateSizes.getTotalBytes());
   }

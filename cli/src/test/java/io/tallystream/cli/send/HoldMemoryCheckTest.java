@@ -1,0 +1,90 @@
+package io.tallystream.cli.send;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Aggregate;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.RecordStream;
+import io.tallystream.api.job.Window;
+import io.tallystream.cluster.job.TimeRoutes.ReportResponse;
+import io.tallystream.formats.RecordReader;
+import io.tallystream.formats.TextFormat;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** The file spans 100 windows. With a key for each row, their state takes 12.8 MB. */
+class HoldMemoryCheckTest {
+  private static final int ROW_COUNT = 400_000;
+  private static final long START_MILLIS = 1_700_000_000_000L;
+  private static final Field TIME = Field.ofTimestamp("time");
+  private static final Field KEY = Field.ofInteger("key");
+  private static final Schema SCHEMA = Schema.of(TIME, KEY);
+
+  private RecordStream source = Pipeline.readFrom(SCHEMA);
+
+  @Test
+  void refusesFileWhoseWindowsExceedHalfOfTheCapacity() {
+    assertThatThrownBy(() -> selectShare(this::computeUnorderedTime, ROW_COUNT, 8 << 20))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("allow a file 4 MiB; sort it by event time");
+  }
+
+  @Test
+  void extendsHoldIfTheWindowsFit() throws IOException {
+    assertThat(selectShare(this::computeUnorderedTime, 997, 8 << 20))
+        .isEqualTo(HoldMemoryCheck.ESTIMATED_MEMORY_SHARE);
+  }
+
+  @Test
+  void acceptsOrderedFileWithImplausibleTimes() throws IOException {
+    assertThat(selectShare(index -> index % 10 == 0 ? 1 : START_MILLIS + index, ROW_COUNT, 1 << 20))
+        .isEqualTo(WatermarkHold.FREE_MEMORY_SHARE);
+  }
+
+  @Test
+  void acceptsFileWhoseRowsTheJobMayFilter() throws IOException {
+    source = source.filter(row -> row.getLong(KEY) == 0);
+
+    assertThat(selectShare(this::computeUnorderedTime, ROW_COUNT, 8 << 20))
+        .isEqualTo(WatermarkHold.FREE_MEMORY_SHARE);
+  }
+
+  private long computeUnorderedTime(long index) {
+    return START_MILLIS + index * 611_953 % ROW_COUNT;
+  }
+
+  private double selectShare(LongUnaryOperator timeByIndex, int keyCount, long capacityBytes)
+      throws IOException {
+    StringBuilder file = new StringBuilder("site_id,stream_id,sequence,time,key\n");
+    for (int index = 0; index < ROW_COUNT; index++) {
+      file.append(
+          "1,1," + index + "," + timeByIndex.applyAsLong(index) + "," + index % keyCount + "\n");
+    }
+    RecordReader reader =
+        new RecordReader(
+            TextFormat.CSV,
+            new ByteArrayInputStream(file.toString().getBytes(StandardCharsets.UTF_8)),
+            SCHEMA);
+    Pipeline pipeline =
+        source
+            .keyBy(KEY)
+            .aggregate(
+                Window.ofTumbling(TIME, Duration.ofSeconds(4), Duration.ZERO),
+                Aggregate.count("record_count"));
+    try (ChunkSpool spool = new ChunkSpool(SCHEMA)) {
+      while (spool.getRecordCount() < ROW_COUNT) {
+        spool.writeChunk(reader.readChunk(50_000, SpoolWriter.MAX_RUN_LENGTH));
+      }
+      return HoldMemoryCheck.selectMemoryShare(
+          pipeline, spool, new ReportResponse(0, capacityBytes));
+    }
+  }
+}
