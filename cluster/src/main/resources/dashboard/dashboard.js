@@ -236,7 +236,8 @@ function renderReport(report) {
   if (leader === null) {
     const awaited = report.log.awaited_members;
     const cause = awaited.length > 0 ? `an answer from ${awaited.join(", ")}` : "a leader";
-    renderOutage("No leader", `${report.name} is waiting for ${cause}.`);
+    const state = report.log.read_failure ? "cannot read its log" : `is waiting for ${cause}`;
+    renderOutage("No leader", `${report.name} ${state}.`);
     return;
   }
   document.body.classList.remove("stale");

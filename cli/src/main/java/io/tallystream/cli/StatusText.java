@@ -33,17 +33,21 @@ final class StatusText {
   }
 
   private static String formatSummary(LocalClusterStatus status, JsonNode leader) {
-    if (status.nodes().stream().noneMatch(node -> node.running() || node.problem() != null)) {
+    if (status.nodes().stream().allMatch(Node::isStopped)) {
       return "The cluster is stopped.";
     }
     List<String> lines = new ArrayList<>();
     leader.path("alarms").forEach(alarm -> lines.add(formatLine("ALARM", alarm.asText())));
-    lines.add(
-        formatLine(
-            "Leader",
-            status.leader() == null ? "none" : status.leader() + ", epoch " + status.epoch()));
+    boolean leaderUnknown =
+        status.leader() == null
+            && status.nodes().stream()
+                .anyMatch(node -> node.isCoordinator() && node.problem() != null);
+    String leaderText =
+        status.leader() == null ? "none" : status.leader() + ", epoch " + status.epoch();
+    String replicationText = status.fullyReplicated() ? "yes" : "no";
+    lines.add(formatLine("Leader", leaderUnknown ? "unknown" : leaderText));
     lines.add(formatLine("Visible batch", Objects.toString(status.visibleBatch(), "unknown")));
-    lines.add(formatLine("Fully replicated", status.fullyReplicated() ? "yes" : "no"));
+    lines.add(formatLine("Fully replicated", leaderUnknown ? "unknown" : replicationText));
     status.notes().forEach(note -> lines.add(formatLine("Note", note)));
     leader.path("notes").forEach(note -> lines.add(formatLine("Note", note.asText())));
     status.nodes().stream()

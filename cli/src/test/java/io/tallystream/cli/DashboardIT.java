@@ -119,7 +119,8 @@ class DashboardIT {
       Optional<LeaderStatus> leader, List<String> unreachableLedgerNodes, int httpStatus) {
     Chromium.assumeInstalled();
     MetadataLog.Status log =
-        new MetadataLog.Status(Optional.empty(), 3, true, List.of("coordinator-2"), List.of());
+        new MetadataLog.Status(
+            Optional.empty(), 3, true, List.of("coordinator-2"), List.of(), Optional.empty());
     String report =
         Json.formatJson(
             new CoordinatorReport(

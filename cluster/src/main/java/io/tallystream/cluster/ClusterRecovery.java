@@ -1,6 +1,5 @@
 package io.tallystream.cluster;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.protocol.HistoryStatus;
@@ -28,30 +27,6 @@ public final class ClusterRecovery {
     coordinators = config.spec().getNodes(Role.COORDINATOR);
     client = new NodeHttpClient(config, Principal.Kind.ADMIN);
     history = new HistoryClient(config, Principal.Kind.ADMIN);
-  }
-
-  /**
-   * Says why there is no leader, if coordinators wait for one that is not among {@code statuses}.
-   */
-  static Optional<String> describeMissingCoordinators(
-      ClusterConfig config, List<JsonNode> statuses) {
-    List<String> missingNames =
-        new ArrayList<>(
-            config.spec().getNodes(Role.COORDINATOR).stream().map(NodeSpec::name).toList());
-    statuses.forEach(status -> missingNames.remove(status.path("name").asText()));
-    String names = String.join(",", missingNames);
-    if (missingNames.isEmpty() || statuses.isEmpty()) {
-      return Optional.empty();
-    }
-    if (statuses.size() <= missingNames.size()) {
-      return Optional.of(
-          "No leader without a majority of the coordinators. Start %s.".formatted(names));
-    }
-    return statuses.stream().allMatch(status -> status.at("/log/caught_up").asBoolean())
-        ? Optional.empty()
-        : Optional.of(
-            "No leader: the restarted coordinators wait for %s. Start it, or if it is gone: tally cluster resume --directory %s --without %1$s"
-                .formatted(names, config.file().getParent()));
   }
 
   /** Throws unless {@code absentNames} are coordinators that do not answer, and a minority. */

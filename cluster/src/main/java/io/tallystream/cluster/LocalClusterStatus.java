@@ -39,5 +39,15 @@ public record LocalClusterStatus(
       @Nullable String problem,
       String dataDirectory,
       String httpUrl,
-      @Nullable String siteAddress) {}
+      @Nullable String siteAddress) {
+    @JsonIgnore
+    public boolean isStopped() {
+      return !running && problem == null;
+    }
+
+    @JsonIgnore
+    public boolean isCoordinator() {
+      return role.equals("coordinator");
+    }
+  }
 }

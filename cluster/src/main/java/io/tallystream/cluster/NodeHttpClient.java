@@ -14,6 +14,7 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.CertificateExpiredException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -187,9 +188,19 @@ public final class NodeHttpClient {
       problemsByNode.remove(node.name());
       return Optional.empty();
     } catch (IOException unavailable) {
-      problemsByNode.put(node.name(), unavailable.toString());
+      problemsByNode.put(node.name(), describeFailure(node, unavailable));
       return Optional.empty();
     }
+  }
+
+  private static String describeFailure(NodeSpec node, IOException failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateExpiredException) {
+        return "its certificate has expired (%s). Run tally credentials issue --node %s, copy the file and restart the node."
+            .formatted(cause.getMessage(), node.name());
+      }
+    }
+    return failure.toString();
   }
 
   public static Optional<JsonNode> parseBody(String body) {

@@ -71,17 +71,21 @@ final class StatusCollector {
                 .filter(domains::isMember)
                 .allMatch(node -> pidsByName.containsKey(node.name()));
     List<String> notes = new ArrayList<>(domains.listNotes());
-    if (leader == null) {
-      ClusterRecovery.describeMissingCoordinators(config, coordinators).ifPresent(notes::add);
+    List<LocalClusterStatus.Node> nodes =
+        config.spec().nodes().stream()
+            .map(node -> describeNode(node, domains.getDomain(node), pidsByName.get(node.name())))
+            .toList();
+    if (leader == null && !nodes.stream().allMatch(LocalClusterStatus.Node::isStopped)) {
+      notes.add(
+          LeaderDiagnosis.describeCause(
+              nodes, coordinators, String.valueOf(config.file().getParent())));
     }
     return new LocalClusterStatus(
         leader == null ? null : leader.path("name").asText(),
         leader == null ? null : leader.at("/leader_status/epoch").asLong(),
         visibleBatch,
         fullyReplicated,
-        config.spec().nodes().stream()
-            .map(node -> describeNode(node, domains.getDomain(node), pidsByName.get(node.name())))
-            .toList(),
+        nodes,
         notes,
         leader == null ? null : Json.convertJson(leader.path("time"), TimeStatus.class),
         leader);

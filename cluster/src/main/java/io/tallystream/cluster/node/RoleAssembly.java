@@ -60,6 +60,9 @@ final class RoleAssembly {
   }
 
   private static Optional<String> findLogRefusalReason(MetadataLog.Status log) {
+    if (log.readFailure().isPresent()) {
+      return log.readFailure().map(failure -> "the metadata log is unreadable: " + failure);
+    }
     if (!log.caughtUp()) {
       return Optional.of(
           "the metadata log is catching up; awaited members: " + log.awaitedMembers());

@@ -28,6 +28,7 @@ final class LogRecovery implements RecordLog.Visitor {
   private final NavigableMap<Long, Long> maxIndexByFileId = new TreeMap<>();
   private RaftTermState termState = RaftTermState.getDefaultInstance();
   private long lastSequence;
+  private long endMarkerFileId = -1;
   private boolean tailDamaged;
   private @Nullable UnreadableDataException readFailure;
 
@@ -58,8 +59,14 @@ final class LogRecovery implements RecordLog.Visitor {
   }
 
   @Override
+  public void visitEndMarker(long fileId) {
+    endMarkerFileId = fileId;
+  }
+
+  @Override
   public void handleBadSector(long fileId, UnreadableDataException failure) {
-    tailDamaged = true;
+    // handleDamage has reported the records that were lost before a readable end marker.
+    tailDamaged |= fileId != endMarkerFileId;
     readFailure = failure;
   }
 
@@ -87,7 +94,9 @@ final class LogRecovery implements RecordLog.Visitor {
   boolean hasLostEntries(RaftPosition position) {
     return tailDamaged
         || (findEntriesAfter(position).isEmpty()
-            && maxIndexByFileId.values().stream().anyMatch(index -> index > position.getIndex()));
+            && (readFailure != null
+                || maxIndexByFileId.values().stream()
+                    .anyMatch(index -> index > position.getIndex())));
   }
 
   RaftTermState getTermState() {

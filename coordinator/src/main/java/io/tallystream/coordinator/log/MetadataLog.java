@@ -57,13 +57,15 @@ public interface MetadataLog {
    * @param caughtUp whether the restart gate is open and the log has reached its floor
    * @param awaitedMembers the members whose answer the restart gate still needs
    * @param laggingMembers on the leader, the members that are unreachable or have not caught up
+   * @param readFailure the read error, while unreadable entries keep the restart gate closed
    */
   record Status(
       Optional<String> leader,
       long term,
       boolean caughtUp,
       List<String> awaitedMembers,
-      List<String> laggingMembers) {}
+      List<String> laggingMembers,
+      Optional<String> readFailure) {}
 
   /** Recovers the local log and joins the group. */
   void start(StateMachine stateMachine);

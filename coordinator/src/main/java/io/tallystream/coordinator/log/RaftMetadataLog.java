@@ -57,6 +57,10 @@ public final class RaftMetadataLog implements MetadataLog {
   private final PeerMonitor peerMonitor;
   private final RepeatFilter repeats = new RepeatFilter();
   private final Set<String> peersAwaitingBarrier = new HashSet<>();
+
+  /** The latest probe responses, while the recovered log has unreadable entries. */
+  private final Map<String, RaftProbeResponse> responsesByPeer = new LinkedHashMap<>();
+
   private ReplicaView view = new ReplicaView(0, Optional.empty(), Positions.ZERO, 0, 0);
   private @Nullable StateMachineDriver driver;
   private @Nullable LogHistory history;
@@ -67,6 +71,9 @@ public final class RaftMetadataLog implements MetadataLog {
 
   /** Set once the gate is open. */
   private @Nullable RaftReplica replica;
+
+  /** Whether the start recovered entries and detected no loss of any. */
+  private boolean recoveredIntact;
 
   private long queuedBytes;
 
@@ -165,12 +172,20 @@ public final class RaftMetadataLog implements MetadataLog {
   @Override
   public Status getStatus() {
     boolean leading = driver != null && driver.getLeadingEpoch() > 0;
+    List<String> awaitedPeers = gate.listAwaitedPeers();
+    // An open gate awaits every peer between two rounds of probes.
+    boolean betweenRounds = gate.isOpen() && awaitedPeers.equals(group.listPeerNames());
     return new Status(
         view.leader().filter(name -> leading || !name.equals(group.localName())),
         view.term(),
         gate.isCaughtUp(),
-        gate.listAwaitedPeers(),
-        leading ? peerMonitor.listLaggingPeers(loop.getMonotonicMillis()) : List.of());
+        betweenRounds ? List.of() : awaitedPeers,
+        leading ? peerMonitor.listLaggingPeers(loop.getMonotonicMillis()) : List.of(),
+        findReadFailure().map(IOException::getMessage));
+  }
+
+  private Optional<IOException> findReadFailure() {
+    return Optional.ofNullable(recovered).flatMap(LogStore.Recovered::readFailure);
   }
 
   private StateMachineDriver getDriver() {
@@ -188,6 +203,7 @@ public final class RaftMetadataLog implements MetadataLog {
       LOGGER.warn("The metadata log is damaged; the leader will send the lost entries");
     }
     recovered = stored;
+    recoveredIntact = !stored.damaged() && stored.getLastEntry().getIndex() > 0;
     stored
         .readFailure()
         .ifPresent(
@@ -368,6 +384,7 @@ public final class RaftMetadataLog implements MetadataLog {
             .setLeading(getDriver().getLeadingEpoch() > 0)
             .setNonce(probe.getProbe().getNonce())
             .setBarrier(barrier)
+            .setLogIntact(recoveredIntact || gate.isCaughtUp())
             .setPosition(position);
     sendMessage(peerName, createMessage().setProbeResponse(response).build());
   }
@@ -382,11 +399,11 @@ public final class RaftMetadataLog implements MetadataLog {
       abandonLog(response.getHistoryNumber());
       return;
     }
-    // Unreadable entries are given up only once a quorum of the other members has replaced them.
-    if (recovered != null
-        && recovered.readFailure().isPresent()
-        && !message.getProbeResponse().getBarrier()) {
-      return;
+    if (findReadFailure().isPresent() && !response.getBarrier()) {
+      responsesByPeer.put(sender, response);
+      if (!canDiscardUnreadableEntries()) {
+        return;
+      }
     }
     boolean wasOpen = gate.isOpen();
     // A log that lacks this member's committed entries is behind it or of another history.
@@ -398,6 +415,17 @@ public final class RaftMetadataLog implements MetadataLog {
       metrics.barriers.increment();
     }
     startReplicaIfOpen();
+  }
+
+  /**
+   * Returns whether peers with intact logs are a majority, so that one of them has each committed
+   * entry. If none has this member's committed mark, their disks are stale.
+   */
+  private boolean canDiscardUnreadableEntries() {
+    List<RaftProbeResponse> intactPeers =
+        responsesByPeer.values().stream().filter(RaftProbeResponse::getLogIntact).toList();
+    return 2 * intactPeers.size() > group.memberNames().size()
+        && intactPeers.stream().anyMatch(RaftProbeResponse::getContainsMark);
   }
 
   private void handlePing(String sender, RaftMessage ping) {

@@ -160,7 +160,12 @@ class RaftMetadataLogTest {
     assertThat(group.getStatus(wiped))
         .isEqualTo(
             new MetadataLog.Status(
-                Optional.empty(), 0, false, List.of(leader.getName()), List.of()));
+                Optional.empty(),
+                0,
+                false,
+                List.of(leader.getName()),
+                List.of(),
+                Optional.empty()));
     group.simulator.getNetwork().healNetwork();
     leader.restartProcess();
     group.waitForConvergence();

@@ -68,6 +68,7 @@ final class LogFileScanner {
       if (header != null) {
         syncedOffset = Math.max(syncedOffset, header.syncedOffset());
         if (header.isEndMarker()) {
+          visitor.visitEndMarker(file.id());
           break;
         }
         if (visitRecord(offset, header.length())) {

@@ -65,6 +65,9 @@ public final class RecordLog implements Closeable {
       throw failure;
     }
 
+    /** Reports that the file's end marker is readable, so that no synced record follows. */
+    default void visitEndMarker(long fileId) {}
+
     /** Returns true to leave a file unread whose records the visitor knows. Not for the last. */
     default boolean skipFile(long fileId) throws IOException {
       return false;
