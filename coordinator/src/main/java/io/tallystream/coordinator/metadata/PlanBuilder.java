@@ -87,19 +87,9 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     return runs;
   }
 
-  /** Looks in growing ranges, because a lookup visits every interval in its range. */
   private boolean hasLaterId(int run) {
-    long nextSequence = excludedRuns.getFirstSequence(run) + excludedRuns.getCount(run);
-    return nextSequence >= 0
-        && LongStream.of(16, 1 << 10, 1 << 20, Long.MAX_VALUE)
-            .anyMatch(
-                count ->
-                    index.countIds(
-                            excludedRuns.getSiteId(run),
-                            excludedRuns.getStreamId(run),
-                            nextSequence,
-                            count)
-                        > 0);
+    return index.findLastSequence(excludedRuns.getSiteId(run), excludedRuns.getStreamId(run))
+        > excludedRuns.getFirstSequence(run) + excludedRuns.getCount(run) - 1;
   }
 
   void planRanges(BatchAllocation allocation) {

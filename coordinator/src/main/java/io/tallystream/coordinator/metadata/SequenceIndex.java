@@ -198,6 +198,13 @@ public final class SequenceIndex {
     }
   }
 
+  /** Returns the highest sequence of a stream, or a negative number. */
+  long findLastSequence(long siteId, long streamId) {
+    int row = streams.findRow(siteId, streamId);
+    long packedLast = findPackedLast(row, siteId, streamId);
+    return row == StreamTable.NO_ROW ? packedLast : Math.max(packedLast, streams.getCell(row, Column.LAST));
+  }
+
   /** Returns how many of {@code count} ids from {@code first} the index holds. */
   long countIds(long siteId, long streamId, long first, long count) {
     if (count < 1) {

@@ -1,5 +1,8 @@
 package io.tallystream.coordinator.metadata;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.protocol.CorrectionIds;
@@ -81,6 +84,17 @@ class PlanBuilderTest {
                     .mapToObj(
                         offset -> (record.getRecordIndex() + offset) + "=" + record.getReason()))
         .toList();
+  }
+
+  /** Allocated bytes measure the work without a clock. */
+  @Test
+  void rewindOfSparseSequencesTakesLinearWork() {
+    long[] sequences = LongStream.range(0, 4_000).map(ordinal -> ordinal << 30).toArray();
+    assertThat(countRewindRuns(sequences)).isZero();
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    assertThat(countRewindRuns(sequences)).isZero();
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(20_000L * sequences.length);
   }
 
   private int countRewindRuns(long... sequences) {

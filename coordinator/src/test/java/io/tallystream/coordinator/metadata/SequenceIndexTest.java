@@ -61,6 +61,8 @@ class SequenceIndexTest {
           .isEqualTo(unpacked.countIds(siteId, streamId, base + offset, count));
       assertThat(listParts(packed, runs)).isEqualTo(listParts(unpacked, runs));
       packed.packIdsIfDue();
+      long lastSequence = packed.findLastSequence(siteId, streamId);
+      assertThat(unpacked.countIds(siteId, streamId, lastSequence, Long.MAX_VALUE)).isOne();
       if (step % 97 == 0) {
         List<ByteSlice> chunks = new ArrayList<>();
         List<Integer> layerCounts = packed.getPackedIds().exportLayers(chunks);
