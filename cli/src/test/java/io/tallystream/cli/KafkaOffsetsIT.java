@@ -105,7 +105,6 @@ class KafkaOffsetsIT {
     kafka.assertRecordCount("2", 4);
   }
 
-  /** Expected to fail; see "Known issues" in README.md. */
   @Test
   void reportsARecreatedTopicWithoutTheStateDirectory(@TempDir Path emptyDirectory)
       throws Exception {
@@ -119,9 +118,9 @@ class KafkaOffsetsIT {
 
     Tally.Result result = readTopic("stateless", "--state-directory", emptyDirectory);
     kafka.assertRecordCount("902", 4);
-    assumeTrue(
-        result.errors().contains("ALARM topic=stateless"),
-        "failed as expected: no alarm for 5 deleted messages");
+    assertThat(result.errors()).contains("ALARM topic=stateless");
+    assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
+    readTopic("stateless", "--state-directory", emptyDirectory.resolve("next")).requireSuccess();
   }
 
   @Test

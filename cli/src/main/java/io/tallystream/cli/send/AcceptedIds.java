@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks the leader which record ids the cluster has accepted. */
 public final class AcceptedIds {
-  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
   private static final int BUCKET_ID_COUNT = 1 << 17;
 
   private final NodeHttpClient httpClient;
@@ -109,10 +108,10 @@ public final class AcceptedIds {
         timeout);
   }
 
-  /** As {@link #countAccepted}, for one range. Several threads may call this method. */
-  public synchronized OptionalLong countRange(
+  /** As {@link #countAccepted}, for one range and without a retry. */
+  public OptionalLong countRange(
       long siteId, long streamId, long firstSequence, long count) {
-    return countIds(List.of(new IdRange(siteId, streamId, firstSequence, count)), ELECTION_TIMEOUT);
+    return countIds(List.of(new IdRange(siteId, streamId, firstSequence, count)), Duration.ZERO);
   }
 
   /** As {@link #countAccepted}, for ranges of any length. */

@@ -43,6 +43,7 @@ final class ConsumerSession implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration TOPIC_CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final long MAX_HELD_BYTES = 16 << 20;
   private static final String REPAIR_ADVICE =
       "repair the broker's log or set the group's offset past the batch, as in docs/kafka.md";
 
@@ -153,6 +154,10 @@ final class ConsumerSession implements AutoCloseable {
 
   /** Returns false, having sent nothing, if the topics have changed. */
   private boolean pollOnce() throws InterruptedException {
+    if (encoder.getHeldBytes() > 0) {
+      List<Frame> frames = encoder.releaseHeldFrames();
+      pendingOffsets.sendHeldFrames(frames, encoder.getHeldBytes() == 0, committer.getKnownBatch());
+    }
     pendingOffsets.collectAcknowledged();
     applyDeferral();
     ConsumerRecords<byte[], byte[]> messages;
@@ -249,7 +254,7 @@ final class ConsumerSession implements AutoCloseable {
             seekToCursor(partition);
           }
           // A paused consumer keeps its partitions while the cluster is unavailable.
-          if (deferral.isFull() || state.getCursor().getOffset() >= state.getEndOffset()) {
+          if (deferral.isFull() || encoder.getHeldBytes() >= MAX_HELD_BYTES || state.getCursor().getOffset() >= state.getEndOffset()) {
             consumer.pause(List.of(partition));
             stalls.resetPartition(partition);
           } else {
@@ -267,7 +272,7 @@ final class ConsumerSession implements AutoCloseable {
       positions.put(partition, getState(partition).getCursor().copyCursor());
     }
     pendingOffsets.sendFrames(
-        encoder.takeFrames(), positions, messageCount, committer.getKnownBatch());
+        takeFrames(), positions, messageCount, committer.getKnownBatch());
   }
 
   private void sendSelectedSites(TopicPartition partition, ConsumerRecords<byte[], byte[]> messages)
@@ -276,7 +281,7 @@ final class ConsumerSession implements AutoCloseable {
     PartitionCursor start = state.getCursor().copyCursor();
     boolean catchingUp = state.isCatchingUp();
     int messageCount = encodeMessages(partition, messages);
-    List<Frame> frames = encoder.takeFrames();
+    List<Frame> frames = takeFrames();
     if (catchingUp) {
       frames.removeIf(frame -> !deferral.getSiteIds().contains(frame.siteId()));
     } else if (deferral.isDropping()
@@ -288,6 +293,13 @@ final class ConsumerSession implements AutoCloseable {
         Map.of(partition, state.getTrailingCursor().copyCursor()),
         catchingUp ? 0 : messageCount,
         committer.getKnownBatch());
+  }
+
+  private List<Frame> takeFrames() {
+    if (encoder.getHeldBytes() > 0 && pendingOffsets.addBarrier()) {
+      LOG.warn("Invalid messages, those with a registry prefix, and the commits wait until a leader answers POST /v1/accepted-ids");
+    }
+    return encoder.takeFrames();
   }
 
   /** Moves the partition's cursor past the messages that it encodes, and returns their number. */

@@ -1,5 +1,8 @@
 package io.tallystream.kafka;
 
+import java.util.Optional;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallystream.api.data.Columns;
@@ -27,6 +30,7 @@ final class FrameEncoder {
   private static final int MAX_REASON_LENGTH = Placeholder.MAX_REASON_BYTES / 3;
 
   private static final int ID_FIELD_COUNT = 3;
+  private static final long FRAME_OVERHEAD_BYTES = 256;
 
   private static final Pattern CONTROL_CHARACTERS = Pattern.compile("\\p{Cc}");
 
@@ -39,6 +43,13 @@ final class FrameEncoder {
   /** A schema registry's serializer writes a zero byte and a schema id before the JSON. */
   private static final int REGISTRY_PREFIX_BYTES = 5;
 
+  /** The frames with own ids of a message that a correction of version 1 may have billed. */
+  private record HeldMessage(long siteId, long streamId, long offset, List<Frame> frames) {
+    long estimateMemoryBytes() {
+      return frames.stream().mapToLong(frame -> FRAME_OVERHEAD_BYTES + frame.body().length()).sum();
+    }
+  }
+
   private final Schema inputSchema;
   private final KafkaOptions options;
   private final JsonMessageReader reader;
@@ -49,6 +60,9 @@ final class FrameEncoder {
   private final Columns ids;
   private final int siteField;
   private final List<Frame> placeholders = new ArrayList<>();
+  private final List<Frame> encodedFrames = new ArrayList<>();
+  private final Deque<HeldMessage> heldMessages = new ArrayDeque<>();
+  private long heldBytes;
 
   FrameEncoder(
       Schema inputSchema,
@@ -78,12 +92,25 @@ final class FrameEncoder {
     // Version 1 rejected an invalid message as a whole. Other ids would bill it beside its
     // correction.
     boolean version1 = cursor.wasReadByVersion1(message.offset());
+    boolean awaitsLeader = false;
+    if (!version1 && hasRegistryPrefix(message.value())) {
+      // For version 1, this message was invalid.
+      Optional<Boolean> corrected = checkCorrected(cursor, message);
+      version1 = corrected.orElse(false);
+      awaitsLeader = corrected.isEmpty();
+    }
+    if (awaitsLeader) {
+      encodedFrames.addAll(encodeAddedMessages());
+    }
     MissingIds missingIds = version1 ? MissingIds.OFFSET : options.missingIds();
     byte[] value = version1 ? message.value() : removeRegistryPrefix(message.value());
     int firstRow = rows.getRowCount();
     try {
       reader.readMessage(value, rows);
       if (hasOwnIds(rows, firstRow)) {
+        if (awaitsLeader) {
+          holdAddedMessage(cursor, message);
+        }
         return true;
       } else if (missingIds == MissingIds.STOP) {
         rows.truncateRows(firstRow);
@@ -96,9 +123,12 @@ final class FrameEncoder {
       rows.setLong(siteField + 2, firstRow, message.offset());
     } catch (MalformedDataException invalid) {
       rows.truncateRows(firstRow);
-      if (version1
-          || corrections.isCorrected(
-              cursor.getSiteId(), cursor.getStreamId(message.leaderEpoch()), message.offset())) {
+      Optional<Boolean> rejectsWhole = version1 ? Optional.of(true) : checkCorrected(cursor, message);
+      if (rejectsWhole.isEmpty()) {
+        encodedFrames.addAll(encodeAddedMessages());
+        addInvalidMessage(cursor, message, value, invalid);
+        holdAddedMessage(cursor, message);
+      } else if (rejectsWhole.get()) {
         rejectUnderOffsetId(cursor, message, describeError(message, value, invalid));
       } else {
         addInvalidMessage(cursor, message, value, invalid);
@@ -110,6 +140,51 @@ final class FrameEncoder {
 
   /** Returns the frames of the messages that were added since the last call. */
   List<Frame> takeFrames() {
+    List<Frame> frames = encodeAddedMessages();
+    frames.addAll(0, encodedFrames);
+    encodedFrames.clear();
+    frames.sort(ID_ORDER);
+    return frames;
+  }
+
+  /** Returns the size of the frames that await a leader; no offset is committable unless it is 0. */
+  long getHeldBytes() {
+    return heldBytes;
+  }
+
+  /** Asks the leader again, and returns the held frames that no correction has billed. */
+  List<Frame> releaseHeldFrames() {
+    List<Frame> frames = new ArrayList<>();
+    while (!heldMessages.isEmpty()) {
+      HeldMessage held = heldMessages.element();
+      Optional<Boolean> corrected = corrections.checkCorrected(held.siteId(), held.streamId(), held.offset());
+      if (corrected.isEmpty()) {
+        break;
+      } else if (!corrected.get()) {
+        frames.addAll(held.frames());
+      }
+      heldBytes -= heldMessages.remove().estimateMemoryBytes();
+    }
+    return frames;
+  }
+
+  private Optional<Boolean> checkCorrected(PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
+    return corrections.checkCorrected(cursor.getSiteId(), cursor.getStreamId(message.leaderEpoch()), message.offset());
+  }
+
+  /** {@code message} is the only one that was added since {@link #encodeAddedMessages}. */
+  private void holdAddedMessage(PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
+    List<Frame> heldFrames = new ArrayList<>();
+    for (Frame frame : encodeAddedMessages()) {
+      (frame.siteId() == cursor.getSiteId() ? encodedFrames : heldFrames).add(frame);
+    }
+    if (!heldFrames.isEmpty()) {
+      heldMessages.add(new HeldMessage(cursor.getSiteId(), cursor.getStreamId(message.leaderEpoch()), message.offset(), heldFrames));
+      heldBytes += heldMessages.getLast().estimateMemoryBytes();
+    }
+  }
+
+  private List<Frame> encodeAddedMessages() {
     List<Frame> frames = new ArrayList<>(placeholders);
     RecordReader.Chunk chunk =
         RunGrouper.groupRows(rows, inputSchema, SiteMessage.MAX_FRAME_RECORDS);
@@ -123,7 +198,6 @@ final class FrameEncoder {
               run.firstRow(),
               run.rowCount()));
     }
-    frames.sort(ID_ORDER);
     placeholders.clear();
     rows.clear();
     return frames;
@@ -205,10 +279,12 @@ final class FrameEncoder {
     placeholders.add(Frame.createReject(cursor.getSiteId(), streamId, message.offset(), reason));
   }
 
+  private static boolean hasRegistryPrefix(byte[] value) {
+    return value.length > REGISTRY_PREFIX_BYTES && value[0] == 0 && value[REGISTRY_PREFIX_BYTES] == '{';
+  }
+
   private static byte[] removeRegistryPrefix(byte[] value) {
-    return value.length > REGISTRY_PREFIX_BYTES
-            && value[0] == 0
-            && value[REGISTRY_PREFIX_BYTES] == '{'
+    return hasRegistryPrefix(value)
         ? Arrays.copyOfRange(value, REGISTRY_PREFIX_BYTES, value.length)
         : value;
   }

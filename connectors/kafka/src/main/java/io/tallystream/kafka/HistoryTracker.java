@@ -28,7 +28,7 @@ final class HistoryTracker {
   private final String clusterId;
   private final Supplier<Optional<HistoryProgress>> reader;
   private volatile @Nullable Snapshot snapshot;
-  private boolean available = true;
+  private volatile boolean available = true;
 
   HistoryTracker(String clusterId, Supplier<Optional<HistoryProgress>> reader) {
     this.clusterId = clusterId;
@@ -38,6 +38,10 @@ final class HistoryTracker {
   /** Returns null until a leader has answered. */
   @Nullable Snapshot getSnapshot() {
     return snapshot;
+  }
+
+  boolean isAvailable() {
+    return available;
   }
 
   /** Returns whether the cluster's leader answered. */

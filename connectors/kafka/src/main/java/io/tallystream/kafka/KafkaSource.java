@@ -1,5 +1,7 @@
 package io.tallystream.kafka;
 
+import io.tallystream.runtime.Principal;
+import java.security.GeneralSecurityException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallystream.api.data.Schema;
@@ -77,7 +79,7 @@ public final class KafkaSource implements AutoCloseable {
       BiFunction<UUID, OptionalLong, CompletableFuture<?>> backlogSender,
       IdCounter idCounter) {}
 
-  /** Asks the cluster's leader, from any thread. */
+  /** Asks the cluster's leader. Calls do not overlap. */
   public interface IdCounter {
     /** Returns how many of {@code count} sequences are accepted, or nothing without an answer. */
     OptionalLong countAcceptedIds(long siteId, long streamId, long firstSequence, long count);
@@ -93,6 +95,9 @@ public final class KafkaSource implements AutoCloseable {
   private final HistoryTracker history;
   private final OffsetAuditor auditor;
   private final BacklogReporter backlog;
+  private final IdCounter idCounter;
+  private final TopicMarkers markers;
+  private final boolean storesMarkers;
   private Map<String, Uuid> knownTopicIds;
   private boolean caughtUp;
 
@@ -119,6 +124,9 @@ public final class KafkaSource implements AutoCloseable {
             inspector::readLogStart,
             metrics);
     history = new HistoryTracker(target.clusterId(), target.historyReader());
+    idCounter = new GatedIdCounter(target.idCounter(), history);
+    markers = new TopicMarkers(options.group(), auditor, idCounter, target.clientOptions());
+    storesMarkers = !hasSiteCredential(target.clientOptions());
     boolean leaderAnswered = history.refreshSnapshot();
     if (auditor.mayReadMirror()) {
       HistoryTracker.Snapshot snapshot = history.getSnapshot();
@@ -179,6 +187,7 @@ public final class KafkaSource implements AutoCloseable {
       reportDeletedTopics();
       inspector.checkNotCompacted();
       measureLag();
+      caughtUp &= !storesMarkers || markers.checkTopics(knownTopicIds);
       auditor.savePositions();
     } catch (RetriableException unavailable) {
       metrics.lagOffsets.set(-1);
@@ -225,7 +234,16 @@ public final class KafkaSource implements AutoCloseable {
     if (caughtUp && firstFailure.get() == null) {
       backlog.reportFinished();
     }
+    markers.close();
     inspector.close();
+  }
+
+  private static boolean hasSiteCredential(ClientOptions options) {
+    try {
+      return options.credential() != null && options.credential().getPrincipal().kind() == Principal.Kind.SITE;
+    } catch (GeneralSecurityException invalid) {
+      throw new KafkaException("the credential is invalid", invalid);
+    }
   }
 
   /**
@@ -347,7 +365,7 @@ public final class KafkaSource implements AutoCloseable {
       metrics.sessions.increment();
       Schema schema = Objects.requireNonNull(clientOptions.schema(), "clientOptions.schema");
       FrameEncoder encoder =
-          new FrameEncoder(schema, options, metrics.undecodableMessages, target.idCounter());
+          new FrameEncoder(schema, options, metrics.undecodableMessages, idCounter);
       PollBudget budget = new PollBudget();
       // A session bounds its unacknowledged frames without blocking.
       try (TallyClient client =

@@ -47,6 +47,7 @@ final class OffsetAuditor {
   private final ToLongFunction<TopicPartition> logStarts;
   private final SourceMetrics metrics;
   private final Set<String> retiredTopicIds = new HashSet<>();
+  private final Set<String> reportedTopics = new HashSet<>();
   private final Map<TopicPartition, Long> reportedSkipEnds = new HashMap<>();
   private final Map<TopicPartition, Long> blockedOffsets = new HashMap<>();
 
@@ -193,6 +194,15 @@ final class OffsetAuditor {
   synchronized void reportDeletedTopic(String topic, String topicId) {
     if (retiredTopicIds.add(topicId)) {
       LOG.error("ALARM topic={} with id={} was deleted, with any unread messages", topic, topicId);
+      metrics.deletedTopics.increment();
+      reportedTopics.add(topic);
+    }
+  }
+
+  /** Reports a deletion for which no earlier id is known, unless one of that name is reported. */
+  synchronized void reportRecreatedTopic(String topic) {
+    if (reportedTopics.add(topic)) {
+      LOG.error("ALARM topic={} was deleted, with any unread messages, and created again", topic);
       metrics.deletedTopics.increment();
     }
   }

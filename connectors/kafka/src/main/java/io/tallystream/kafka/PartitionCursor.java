@@ -114,6 +114,10 @@ final class PartitionCursor {
   }
 
   long getSiteId() {
+    return deriveSiteId(topicId);
+  }
+
+  static long deriveSiteId(Uuid topicId) {
     return (topicId.getMostSignificantBits() ^ topicId.getLeastSignificantBits()) & Long.MAX_VALUE;
   }
 

@@ -1,5 +1,7 @@
 package io.tallystream.kafka;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.tallystream.client.Frame;
 import io.tallystream.runtime.Metrics.Metric;
 import java.util.ArrayDeque;
@@ -50,6 +52,10 @@ final class PendingOffsets {
   /** Acknowledged after it. */
   private Send acknowledged = new Send();
 
+  /** Stands for frames that are not sent yet, and so holds back every later position. */
+  private @Nullable Send barrier;
+
+  private CompletableFuture<?> releasedOutcome = CompletableFuture.completedFuture(null);
   private long awaitingSinceNanos;
 
   /** The batch of the first history requested after it, which may precede the acknowledgement. */
@@ -72,6 +78,29 @@ final class PendingOffsets {
     send.messageCount = messageCount;
     send.earlierBatch = frames.isEmpty() ? NO_BATCH : earlierBatch;
     sends.add(send);
+  }
+
+  /** Holds back later positions until the last {@link #sendHeldFrames}. Returns false if a barrier exists. */
+  boolean addBarrier() {
+    if (barrier != null) {
+      return false;
+    }
+    barrier = new Send();
+    barrier.outcome = new CompletableFuture<>();
+    sends.add(barrier);
+    return true;
+  }
+
+  void sendHeldFrames(List<Frame> frames, boolean isLast, long earlierBatch) throws InterruptedException {
+    Send send = Objects.requireNonNull(barrier);
+    if (!frames.isEmpty()) {
+      releasedOutcome = CompletableFuture.allOf(releasedOutcome, sender.sendFrames(frames));
+      send.earlierBatch = Math.max(send.earlierBatch, earlierBatch);
+    }
+    if (isLast) {
+      send.outcome = releasedOutcome;
+      barrier = null;
+    }
   }
 
   /** Adds a position that needs no frame. */

@@ -1,5 +1,6 @@
 package io.tallystream.kafka;
 
+import java.util.Optional;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.CorrectionIds.CorrectionId;
 import java.util.HashMap;
@@ -13,31 +14,40 @@ import org.apache.kafka.common.errors.TimeoutException;
 final class Version1Corrections {
   private record StreamKey(long siteId, long streamId) {}
 
+  private record OffsetRange(long start, long count) {}
+
   private final KafkaSource.IdCounter counter;
 
-  /** Saves a request for each message of the streams that have no such correction. */
-  private final Map<StreamKey, Boolean> hasCorrectionsByStream = new HashMap<>();
+  /** Saves a request for each message that is not close to such a correction. */
+  private final Map<StreamKey, OffsetRange> uncorrectedRangesByStream = new HashMap<>();
 
   Version1Corrections(KafkaSource.IdCounter counter) {
     this.counter = counter;
   }
 
-  /** Takes the id of the message's position. Throws a retriable exception without a leader. */
-  boolean isCorrected(long siteId, long streamId, long offset) {
+  /** Takes the id of the message's position. Returns nothing if no leader answers. */
+  Optional<Boolean> checkCorrected(long siteId, long streamId, long offset) {
     CorrectionId id = CorrectionIds.deriveId(streamId, offset, /* planVersion= */ 0);
-    return hasCorrectionsByStream.computeIfAbsent(
-            new StreamKey(siteId, streamId),
-            stream -> containsIds(siteId, id.streamId(), 0, Long.MAX_VALUE))
-        && containsIds(siteId, id.streamId(), id.sequence(), 1);
+    StreamKey stream = new StreamKey(siteId, streamId);
+    OffsetRange known = uncorrectedRangesByStream.get(stream);
+    if (known != null && offset >= known.start() && offset - known.start() < known.count()) {
+      return Optional.of(false);
+    }
+    Optional<Boolean> corrected = containsIds(siteId, id.streamId(), id.sequence(), 1);
+    if (!corrected.orElse(true)) {
+      for (long count : new long[] {1 << 6, 1 << 14, Long.MAX_VALUE - offset}) {
+        if (containsIds(siteId, id.streamId(), id.sequence(), count).orElse(true)) {
+          break;
+        }
+        uncorrectedRangesByStream.put(stream, new OffsetRange(offset, count));
+      }
+    }
+    return corrected;
   }
 
-  private boolean containsIds(long siteId, long streamId, long firstSequence, long count) {
-    return counter
-            .countAcceptedIds(siteId, streamId, firstSequence, count)
-            .orElseThrow(
-                () ->
-                    new TimeoutException(
-                        "no leader answered whether an invalid message has been corrected"))
-        > 0;
+  private Optional<Boolean> containsIds(long siteId, long streamId, long firstSequence, long count) {
+    return counter.countAcceptedIds(siteId, streamId, firstSequence, count).stream()
+        .mapToObj(acceptedCount -> acceptedCount > 0)
+        .findAny();
   }
 }

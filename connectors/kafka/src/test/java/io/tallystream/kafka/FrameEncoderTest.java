@@ -94,16 +94,42 @@ class FrameEncoderTest {
         .containsExactly("1/2 5+1 data", "9/20000000000 0+1 reject", "9/20000000000 1+1 reject");
   }
 
-  /** Expected to fail; see "Known issues" in README.md. */
   @Test
   void encodesAnInvalidMessageWithoutALeader() {
     hasLeader = false;
-    try {
-      addMessage(0, 0, "{");
-    } catch (TimeoutException failure) {
-      abort("failed as expected: " + failure.getMessage());
-    }
+    addMessage(0, 0, "{");
     assertThat(describeFrames()).containsExactly("9/20000000000 0+1 reject");
+    assertThat(encoder.getHeldBytes()).isZero();
+  }
+
+  @Test
+  void holdsOnlyTheRecordsOfInvalidMessagesUntilALeaderAnswers() {
+    hasLeader = false;
+    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 1, 0));
+    addMessage(0, 0, formatLine(0, "1"));
+    addMessage(0, 1, formatLine(1, "1") + "END");
+    addMessage(0, 2, formatLine(2, "1") + formatLine(3, "true"));
+    addMessage(0, 3, formatLine(4, "1"));
+    assertThat(describeFrames()).containsExactly("1/2 0+1 data", "1/2 4+1 data", "9/20000000000 1+1 reject");
+    assertThat(encoder.releaseHeldFrames()).isEmpty();
+
+    hasLeader = true;
+    assertThat(encoder.releaseHeldFrames()).map(FrameEncoderTest::describeFrame).containsExactlyInAnyOrder("1/2 2+1 data", "1/2 3+1 reject");
+    assertThat(encoder.getHeldBytes()).isZero();
+  }
+
+  @Test
+  void billsNoMessageWithARegistryPrefixWhoseRejectOfVersion1IsCorrected() {
+    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 100, 0));
+    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 101, 0));
+    addMessage(0, 0, "\0\0\0\0\7" + formatLine(0, "1"));
+    addMessage(0, 100, "\0\0\0\0\7" + formatLine(1, "1"));
+    hasLeader = false;
+    addMessage(0, 101, "\0\0\0\0\7" + formatLine(2, "1"));
+    addMessage(0, 102, "\0\0\0\0\7" + formatLine(3, "1"));
+    assertThat(describeFrames()).containsExactly("1/2 0+1 data", "9/20000000000 100+1 reject");
+    hasLeader = true;
+    assertThat(encoder.releaseHeldFrames()).map(FrameEncoderTest::describeFrame).containsExactly("1/2 3+1 data");
   }
 
   @Test
