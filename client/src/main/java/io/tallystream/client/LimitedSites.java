@@ -1,5 +1,7 @@
 package io.tallystream.client;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import io.tallystream.client.PendingFrames.Entry;
 import io.tallystream.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -11,11 +13,11 @@ import java.util.function.Consumer;
 
 /**
  * Holds back the frames of sites that are at a limit, so that other sites can use the connection.
- * After the receiver's delay one frame is released, and each that succeeds releases two more.
+ * After the receiver's delay the oldest frame is released, and each that succeeds releases two more.
  */
 final class LimitedSites {
   private static final class SiteQueue {
-    final ArrayDeque<Entry> entries = new ArrayDeque<>();
+    final PriorityQueue<Entry> entries = new PriorityQueue<>(Comparator.comparingLong(entry -> entry.requestId));
     long memoryBytes;
     boolean releaseScheduled;
   }
@@ -87,11 +89,7 @@ final class LimitedSites {
 
   private static void addEntry(SiteQueue queue, Entry entry) {
     queue.memoryBytes += entry.memoryBytes;
-    if (entry.released) {
-      queue.entries.addFirst(entry);
-    } else {
-      queue.entries.addLast(entry);
-    }
+    queue.entries.add(entry);
   }
 
   private void releaseEntry(long siteId) {

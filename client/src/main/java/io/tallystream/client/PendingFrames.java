@@ -20,6 +20,7 @@ final class PendingFrames {
 
   /** One frame. */
   static final class Entry {
+    final long requestId;
     final FrameListener listener;
     final long siteId;
     final int recordCount;
@@ -29,7 +30,6 @@ final class PendingFrames {
     /** Whether {@link LimitedSites} has held it back and released it. */
     boolean released;
 
-    private final long requestId;
     private final ByteSlice message;
     private final long createdMillis;
     private boolean sentOnFallback;

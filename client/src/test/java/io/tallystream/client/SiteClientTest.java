@@ -441,6 +441,27 @@ class SiteClientTest {
   }
 
   @Test
+  void resendsALimitedSitesOldestFrameFirst() {
+    long[] nextTokenMillis = {0};
+    List<Long> acknowledgedRequestIds = new ArrayList<>();
+    receivers.get(0).responder =
+        frame -> {
+          if (simulator.getNowMillis() < nextTokenMillis[0]) {
+            return new SiteLimited(frame.requestId(), 200, "site_id=7");
+          }
+          nextTokenMillis[0] = simulator.getNowMillis() + 200;
+          acknowledgedRequestIds.add(frame.requestId());
+          return FakeReceiver.acknowledgeFrame(frame);
+        };
+    SiteClient client = createClient(0, options -> options);
+    for (int index = 0; index < 20; index++) {
+      sendFrame(client, 7);
+    }
+    simulator.runFor(10_000);
+    assertThat(acknowledgedRequestIds).hasSize(20).isSorted();
+  }
+
+  @Test
   void needsAtMostTwoHandshakesPerSiteWhenAllReconnectAtOnce() {
     List<SiteClient> clients = new ArrayList<>();
     for (int affinity = 0; affinity < 40_000; affinity++) {
