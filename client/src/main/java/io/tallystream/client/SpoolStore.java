@@ -99,6 +99,8 @@ final class SpoolStore implements Closeable {
   private final SpoolLog refusedLog;
   private final List<Closeable> openFiles = new ArrayList<>();
   private final Deque<Write> waitingWrites = new ArrayDeque<>();
+  private final List<Write> waitingRefusals = new ArrayList<>();
+  private final List<ReadEntry> waitingCompletions = new ArrayList<>();
   private final Set<String> losses = new LinkedHashSet<>();
   private List<Endpoint> receivers;
   private List<Endpoint> configuredReceivers;
@@ -193,7 +195,8 @@ final class SpoolStore implements Closeable {
   /** Deletes, appends and reads whatever is due. */
   Result runCycle(Request request) throws IOException {
     waitingWrites.addAll(request.writes());
-    request.completions().forEach(SpoolLog::completeEntry);
+    request.refusals().forEach(refusal -> waitingRefusals.add(encodeWrite(refusal)));
+    waitingCompletions.addAll(request.completions());
     int storedCount = 0;
     try {
       storedCount = checkAttached() ? writeFiles(request) : 0;
@@ -202,8 +205,10 @@ final class SpoolStore implements Closeable {
     }
     if (detached) {
       waitingWrites.clear();
+      waitingRefusals.clear();
+      completeEntries();
     }
-    List<ReadEntry> reads = readEntries(request.readBytes());
+    List<ReadEntry> reads = readEntries(waitingRefusals.isEmpty() ? request.readBytes() : 0);
     if (losses.size() > savedLossCount && !detached) {
       saveState(true);
     }
@@ -290,12 +295,21 @@ final class SpoolStore implements Closeable {
 
   /** Returns the number of waiting writes that it stored. */
   private int writeFiles(Request request) throws IOException {
-    if (!request.refusals().isEmpty()) {
-      appendWrites(refusedLog, request.refusals().stream().map(this::encodeWrite).toList());
+    boolean hasRefusals = !waitingRefusals.isEmpty();
+    boolean hasCompletions = !waitingCompletions.isEmpty();
+    if (hasRefusals) {
+      // They may use half of the reserve, because storing them lets the other frames' files go.
+      if (waitingRefusals.stream().mapToLong(SpoolStore::getChargedBytes).sum() > disk.getUsableBytes() - RESERVED_DISK_BYTES / 2) {
+        diskFull = true;
+        return 0;
+      }
+      appendWrites(refusedLog, waitingRefusals);
+      waitingRefusals.clear();
     }
+    completeEntries();
     boolean retainsActiveFile =
         !request.flushing()
-            && request.refusals().isEmpty()
+            && !hasRefusals
             && (waitingWrites.isEmpty()
                 || getChargedBytes(waitingWrites.element()) <= measureFreeBytes());
     deleteFiles(
@@ -303,12 +317,17 @@ final class SpoolStore implements Closeable {
         refusedLog.takeCompleteFiles(0));
     int storedCount = storeWaitingWrites();
     if (storedCount > 0
-        || !request.completions().isEmpty()
+        || hasCompletions
         || !receivers.equals(request.receivers())) {
       receivers = request.receivers();
       saveState(storedCount > 0);
     }
     return storedCount;
+  }
+
+  private void completeEntries() {
+    waitingCompletions.forEach(SpoolLog::completeEntry);
+    waitingCompletions.clear();
   }
 
   private long measureFreeBytes() throws IOException {

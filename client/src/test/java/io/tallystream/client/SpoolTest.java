@@ -286,6 +286,25 @@ class SpoolTest {
   }
 
   @Test
+  void holdsRefusedFramesWhileDiskIsFull() {
+    startHosts(1);
+    worker.killProcess();
+    storeFrames(40);
+    simulator.runUntil("all frames are stored", 60_000, () -> storedSequences.size() == 40);
+    site.getDisk().setCapacityBytes(site.getDisk().getUsedBytes() + 128);
+    receiver.responder = frame -> new Refusal(frame.requestId(), RefusalCode.FORBIDDEN_SITE, "");
+    worker.restartProcess();
+    simulator.runFor(30_000);
+    assertThat(site.callOnEventLoop(spool::getStatus).lastProblem()).contains("disk is full");
+
+    site.getDisk().setCapacityBytes(1 << 20);
+    assertThat(drainSpool()).isCompletedExceptionally();
+    assertThat(site.callOnEventLoop(spool::getStatus))
+        .returns(40L, ClientStatus::refusedRecordCount)
+        .returns(0L, ClientStatus::pendingRecordCount);
+  }
+
+  @Test
   void drainAwaitsOnlyEarlierFrames() {
     startHosts(1);
     receiver.answerDelayMillis = 200;
