@@ -3,7 +3,6 @@ package io.tallystream.cli;
 import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static io.tallystream.cli.KafkaFixture.formatRecord;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.cluster.Json;
 import java.nio.file.Files;
@@ -121,6 +120,43 @@ class KafkaOffsetsIT {
     assertThat(result.errors()).contains("ALARM topic=stateless");
     assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
     readTopic("stateless", "--state-directory", emptyDirectory.resolve("next")).requireSuccess();
+  }
+
+  @Test
+  void outlastsABootstrapNameThatStopsResolving(@TempDir Path directory) throws Exception {
+    kafka.broker.createTopic("unresolved", 1, Map.of());
+    kafka.sendRecords("unresolved", "903", 1);
+    Path hosts = Files.writeString(directory.resolve("hosts"), "127.0.0.1 localhost broker.test\n");
+    Path log = directory.resolve("log");
+    ProcessBuilder command =
+        Tally.createProcess(
+            "kafka",
+            "-d",
+            kafka.cluster.directory,
+            "--topic=unresolved",
+            "--group=unresolved",
+            "--missing-ids=offset",
+            "--bootstrap-server=" + kafka.broker.address.replaceFirst(".*:", "broker.test:"));
+    command
+        .environment()
+        .put(
+            "JAVA_TOOL_OPTIONS",
+            "-Djdk.net.hosts.file="
+                + hosts
+                + " -Dsun.net.inetaddr.ttl=0 -Dsun.net.inetaddr.negative.ttl=0");
+    Process source = command.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    try {
+      kafka.assertRecordCount("903", 1);
+      Files.writeString(hosts, "127.0.0.1 localhost\n");
+      kafka.broker.admin.deleteTopics(List.of("unresolved")).all().get();
+      kafka.broker.createTopic("unresolved", 1, Map.of());
+      kafka.sendRecords("unresolved", "903", 1);
+      waitUpToTimeout().until(() -> Files.readString(log).contains("No resolvable bootstrap"));
+      Files.writeString(hosts, "127.0.0.1 localhost broker.test\n");
+      kafka.assertRecordCount("903", 2);
+    } finally {
+      source.destroyForcibly().onExit().join();
+    }
   }
 
   @Test

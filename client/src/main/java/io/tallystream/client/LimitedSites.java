@@ -1,23 +1,24 @@
 package io.tallystream.client;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
 import io.tallystream.client.PendingFrames.Entry;
 import io.tallystream.runtime.EventLoop;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
 
 /**
  * Holds back the frames of sites that are at a limit, so that other sites can use the connection.
- * After the receiver's delay the oldest frame is released, and each that succeeds releases two more.
+ * After the receiver's delay the oldest frame is released, and each that succeeds releases two
+ * more.
  */
 final class LimitedSites {
   private static final class SiteQueue {
-    final PriorityQueue<Entry> entries = new PriorityQueue<>(Comparator.comparingLong(entry -> entry.requestId));
+    final PriorityQueue<Entry> entries =
+        new PriorityQueue<>(Comparator.comparingLong(entry -> entry.requestId));
     long memoryBytes;
     boolean releaseScheduled;
   }

@@ -299,7 +299,8 @@ final class SpoolStore implements Closeable {
     boolean hasCompletions = !waitingCompletions.isEmpty();
     if (hasRefusals) {
       // They may use half of the reserve, because storing them lets the other frames' files go.
-      if (waitingRefusals.stream().mapToLong(SpoolStore::getChargedBytes).sum() > disk.getUsableBytes() - RESERVED_DISK_BYTES / 2) {
+      if (waitingRefusals.stream().mapToLong(SpoolStore::getChargedBytes).sum()
+          > disk.getUsableBytes() - RESERVED_DISK_BYTES / 2) {
         diskFull = true;
         return 0;
       }
@@ -316,9 +317,7 @@ final class SpoolStore implements Closeable {
         mainLog.takeCompleteFiles(retainsActiveFile ? MAX_ACKNOWLEDGED_BYTES : 0),
         refusedLog.takeCompleteFiles(0));
     int storedCount = storeWaitingWrites();
-    if (storedCount > 0
-        || hasCompletions
-        || !receivers.equals(request.receivers())) {
+    if (storedCount > 0 || hasCompletions || !receivers.equals(request.receivers())) {
       receivers = request.receivers();
       saveState(storedCount > 0);
     }

@@ -109,8 +109,7 @@ public final class AcceptedIds {
   }
 
   /** As {@link #countAccepted}, for one range and without a retry. */
-  public OptionalLong countRange(
-      long siteId, long streamId, long firstSequence, long count) {
+  public OptionalLong countRange(long siteId, long streamId, long firstSequence, long count) {
     return countIds(List.of(new IdRange(siteId, streamId, firstSequence, count)), Duration.ZERO);
   }
 

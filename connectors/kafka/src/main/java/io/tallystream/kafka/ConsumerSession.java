@@ -254,7 +254,9 @@ final class ConsumerSession implements AutoCloseable {
             seekToCursor(partition);
           }
           // A paused consumer keeps its partitions while the cluster is unavailable.
-          if (deferral.isFull() || encoder.getHeldBytes() >= MAX_HELD_BYTES || state.getCursor().getOffset() >= state.getEndOffset()) {
+          if (deferral.isFull()
+              || encoder.getHeldBytes() >= MAX_HELD_BYTES
+              || state.getCursor().getOffset() >= state.getEndOffset()) {
             consumer.pause(List.of(partition));
             stalls.resetPartition(partition);
           } else {
@@ -271,8 +273,7 @@ final class ConsumerSession implements AutoCloseable {
       messageCount += encodeMessages(partition, messages);
       positions.put(partition, getState(partition).getCursor().copyCursor());
     }
-    pendingOffsets.sendFrames(
-        takeFrames(), positions, messageCount, committer.getKnownBatch());
+    pendingOffsets.sendFrames(takeFrames(), positions, messageCount, committer.getKnownBatch());
   }
 
   private void sendSelectedSites(TopicPartition partition, ConsumerRecords<byte[], byte[]> messages)
@@ -297,7 +298,8 @@ final class ConsumerSession implements AutoCloseable {
 
   private List<Frame> takeFrames() {
     if (encoder.getHeldBytes() > 0 && pendingOffsets.addBarrier()) {
-      LOG.warn("Invalid messages, those with a registry prefix, and the commits wait until a leader answers POST /v1/accepted-ids");
+      LOG.warn(
+          "Invalid messages, those with a registry prefix, and the commits wait until a leader answers POST /v1/accepted-ids");
     }
     return encoder.takeFrames();
   }

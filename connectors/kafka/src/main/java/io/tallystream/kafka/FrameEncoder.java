@@ -1,8 +1,5 @@
 package io.tallystream.kafka;
 
-import java.util.Optional;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallystream.api.data.Columns;
@@ -17,10 +14,13 @@ import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.runtime.Metrics.Metric;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -123,7 +123,8 @@ final class FrameEncoder {
       rows.setLong(siteField + 2, firstRow, message.offset());
     } catch (MalformedDataException invalid) {
       rows.truncateRows(firstRow);
-      Optional<Boolean> rejectsWhole = version1 ? Optional.of(true) : checkCorrected(cursor, message);
+      Optional<Boolean> rejectsWhole =
+          version1 ? Optional.of(true) : checkCorrected(cursor, message);
       if (rejectsWhole.isEmpty()) {
         encodedFrames.addAll(encodeAddedMessages());
         addInvalidMessage(cursor, message, value, invalid);
@@ -147,7 +148,9 @@ final class FrameEncoder {
     return frames;
   }
 
-  /** Returns the size of the frames that await a leader; no offset is committable unless it is 0. */
+  /**
+   * Returns the size of the frames that await a leader; no offset is committable unless it is 0.
+   */
   long getHeldBytes() {
     return heldBytes;
   }
@@ -157,7 +160,8 @@ final class FrameEncoder {
     List<Frame> frames = new ArrayList<>();
     while (!heldMessages.isEmpty()) {
       HeldMessage held = heldMessages.element();
-      Optional<Boolean> corrected = corrections.checkCorrected(held.siteId(), held.streamId(), held.offset());
+      Optional<Boolean> corrected =
+          corrections.checkCorrected(held.siteId(), held.streamId(), held.offset());
       if (corrected.isEmpty()) {
         break;
       } else if (!corrected.get()) {
@@ -168,8 +172,10 @@ final class FrameEncoder {
     return frames;
   }
 
-  private Optional<Boolean> checkCorrected(PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
-    return corrections.checkCorrected(cursor.getSiteId(), cursor.getStreamId(message.leaderEpoch()), message.offset());
+  private Optional<Boolean> checkCorrected(
+      PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
+    return corrections.checkCorrected(
+        cursor.getSiteId(), cursor.getStreamId(message.leaderEpoch()), message.offset());
   }
 
   /** {@code message} is the only one that was added since {@link #encodeAddedMessages}. */
@@ -179,7 +185,12 @@ final class FrameEncoder {
       (frame.siteId() == cursor.getSiteId() ? encodedFrames : heldFrames).add(frame);
     }
     if (!heldFrames.isEmpty()) {
-      heldMessages.add(new HeldMessage(cursor.getSiteId(), cursor.getStreamId(message.leaderEpoch()), message.offset(), heldFrames));
+      heldMessages.add(
+          new HeldMessage(
+              cursor.getSiteId(),
+              cursor.getStreamId(message.leaderEpoch()),
+              message.offset(),
+              heldFrames));
       heldBytes += heldMessages.getLast().estimateMemoryBytes();
     }
   }
@@ -280,7 +291,9 @@ final class FrameEncoder {
   }
 
   private static boolean hasRegistryPrefix(byte[] value) {
-    return value.length > REGISTRY_PREFIX_BYTES && value[0] == 0 && value[REGISTRY_PREFIX_BYTES] == '{';
+    return value.length > REGISTRY_PREFIX_BYTES
+        && value[0] == 0
+        && value[REGISTRY_PREFIX_BYTES] == '{';
   }
 
   private static byte[] removeRegistryPrefix(byte[] value) {

@@ -14,9 +14,12 @@ final class GatedIdCounter implements KafkaSource.IdCounter {
   }
 
   @Override
-  public synchronized OptionalLong countAcceptedIds(long siteId, long streamId, long firstSequence, long count) {
+  public synchronized OptionalLong countAcceptedIds(
+      long siteId, long streamId, long firstSequence, long count) {
     HistoryTracker.Snapshot snapshot = history.getSnapshot();
-    if (snapshot == null || !history.isAvailable() || snapshot.requestNanos() - lastFailureNanos < 0) {
+    if (snapshot == null
+        || !history.isAvailable()
+        || snapshot.requestNanos() - lastFailureNanos < 0) {
       return OptionalLong.empty();
     }
     OptionalLong answer = counter.countAcceptedIds(siteId, streamId, firstSequence, count);

@@ -1,7 +1,5 @@
 package io.tallystream.kafka;
 
-import io.tallystream.runtime.Principal;
-import java.security.GeneralSecurityException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallystream.api.data.Schema;
@@ -9,8 +7,10 @@ import io.tallystream.client.ClientOptions;
 import io.tallystream.client.TallyClient;
 import io.tallystream.protocol.HistoryProgress;
 import io.tallystream.runtime.Metrics;
+import io.tallystream.runtime.Principal;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,10 +27,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.NetworkException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -240,7 +243,8 @@ public final class KafkaSource implements AutoCloseable {
 
   private static boolean hasSiteCredential(ClientOptions options) {
     try {
-      return options.credential() != null && options.credential().getPrincipal().kind() == Principal.Kind.SITE;
+      return options.credential() != null
+          && options.credential().getPrincipal().kind() == Principal.Kind.SITE;
     } catch (GeneralSecurityException invalid) {
       throw new KafkaException("the credential is invalid", invalid);
     }
@@ -353,6 +357,20 @@ public final class KafkaSource implements AutoCloseable {
     return thread;
   }
 
+  private KafkaConsumer<byte[], byte[]> createConsumer(int consumerIndex, PollBudget budget) {
+    try {
+      return new KafkaConsumer<>(
+          options.createConsumerProperties(consumerIndex), new ByteArrayDeserializer(), budget);
+    } catch (KafkaException failure) {
+      // The inspector has accepted these addresses, so only their resolution can have failed.
+      if (failure.getCause() instanceof ConfigException cause
+          && String.valueOf(cause.getMessage()).contains(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)) {
+        throw new NetworkException(cause.getMessage(), failure);
+      }
+      throw failure;
+    }
+  }
+
   /** Closing the client drops its unacknowledged frames, which the next session reads again. */
   private void runSession(Target target, int consumerIndex, SiteDeferral deferral)
       throws IOException, InterruptedException {
@@ -373,10 +391,7 @@ public final class KafkaSource implements AutoCloseable {
           ConsumerSession session =
               new ConsumerSession(
                   new ConsumerSession.Context(options, inspector, auditor, history, metrics),
-                  new KafkaConsumer<>(
-                      options.createConsumerProperties(consumerIndex),
-                      new ByteArrayDeserializer(),
-                      budget),
+                  createConsumer(consumerIndex, budget),
                   budget,
                   deferral,
                   topicIds,

@@ -1,7 +1,5 @@
 package io.tallystream.kafka;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.tallystream.client.Frame;
 import io.tallystream.runtime.Metrics.Metric;
 import java.util.ArrayDeque;
@@ -11,9 +9,11 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends frames, and holds back each position until everything that was sent before it is
@@ -80,7 +80,10 @@ final class PendingOffsets {
     sends.add(send);
   }
 
-  /** Holds back later positions until the last {@link #sendHeldFrames}. Returns false if a barrier exists. */
+  /**
+   * Holds back later positions until the last {@link #sendHeldFrames}. Returns false if a barrier
+   * exists.
+   */
   boolean addBarrier() {
     if (barrier != null) {
       return false;
@@ -91,7 +94,8 @@ final class PendingOffsets {
     return true;
   }
 
-  void sendHeldFrames(List<Frame> frames, boolean isLast, long earlierBatch) throws InterruptedException {
+  void sendHeldFrames(List<Frame> frames, boolean isLast, long earlierBatch)
+      throws InterruptedException {
     Send send = Objects.requireNonNull(barrier);
     if (!frames.isEmpty()) {
       releasedOutcome = CompletableFuture.allOf(releasedOutcome, sender.sendFrames(frames));

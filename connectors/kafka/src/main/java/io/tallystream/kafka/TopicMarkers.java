@@ -34,7 +34,11 @@ final class TopicMarkers implements AutoCloseable {
   private @Nullable TallyClient client;
   private long lastSendNanos;
 
-  TopicMarkers(String group, OffsetAuditor auditor, KafkaSource.IdCounter counter, ClientOptions clientOptions) {
+  TopicMarkers(
+      String group,
+      OffsetAuditor auditor,
+      KafkaSource.IdCounter counter,
+      ClientOptions clientOptions) {
     this.group = group;
     this.auditor = auditor;
     this.counter = counter;
@@ -47,7 +51,8 @@ final class TopicMarkers implements AutoCloseable {
    */
   boolean checkTopics(Map<String, Uuid> topicIds) {
     for (Map.Entry<String, Uuid> topic : topicIds.entrySet()) {
-      if (!storedTopicIds.contains(topic.getValue()) && !checkTopic(topic.getKey(), topic.getValue())) {
+      if (!storedTopicIds.contains(topic.getValue())
+          && !checkTopic(topic.getKey(), topic.getValue())) {
         return false;
       }
     }
@@ -68,7 +73,10 @@ final class TopicMarkers implements AutoCloseable {
 
   /** Returns false if no leader answers. */
   private boolean checkTopic(String topic, Uuid topicId) {
-    long siteId = ContentHash.deriveFromName(String.join("\0", auditor.getOwner().kafkaClusterId(), topic, group)).siteId();
+    long siteId =
+        ContentHash.deriveFromName(
+                String.join("\0", auditor.getOwner().kafkaClusterId(), topic, group))
+            .siteId();
     long sequence = PartitionCursor.deriveSiteId(topicId);
     // In this order, the same marker from another source does not count as an earlier topic's.
     OptionalLong totalCount = counter.countAcceptedIds(siteId, STREAM_ID, 0, Long.MAX_VALUE);
@@ -82,7 +90,8 @@ final class TopicMarkers implements AutoCloseable {
       if (totalCount.getAsLong() > 0) {
         auditor.reportRecreatedTopic(topic);
       }
-      sendsByTopicId.put(topicId, sendMarker(Frame.createEmptyRange(siteId, STREAM_ID, sequence, 1)));
+      sendsByTopicId.put(
+          topicId, sendMarker(Frame.createEmptyRange(siteId, STREAM_ID, sequence, 1)));
     }
     return true;
   }

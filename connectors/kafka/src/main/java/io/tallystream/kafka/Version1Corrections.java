@@ -1,11 +1,10 @@
 package io.tallystream.kafka;
 
-import java.util.Optional;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.CorrectionIds.CorrectionId;
 import java.util.HashMap;
 import java.util.Map;
-import org.apache.kafka.common.errors.TimeoutException;
+import java.util.Optional;
 
 /**
  * Asks the cluster whether a message was rejected as a whole under format version 1, and corrected.
@@ -45,7 +44,8 @@ final class Version1Corrections {
     return corrected;
   }
 
-  private Optional<Boolean> containsIds(long siteId, long streamId, long firstSequence, long count) {
+  private Optional<Boolean> containsIds(
+      long siteId, long streamId, long firstSequence, long count) {
     return counter.countAcceptedIds(siteId, streamId, firstSequence, count).stream()
         .mapToObj(acceptedCount -> acceptedCount > 0)
         .findAny();

@@ -2,7 +2,6 @@ package io.tallystream.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.Field;
@@ -22,7 +21,6 @@ import net.jqwik.api.Property;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
@@ -110,11 +108,14 @@ class FrameEncoderTest {
     addMessage(0, 1, formatLine(1, "1") + "END");
     addMessage(0, 2, formatLine(2, "1") + formatLine(3, "true"));
     addMessage(0, 3, formatLine(4, "1"));
-    assertThat(describeFrames()).containsExactly("1/2 0+1 data", "1/2 4+1 data", "9/20000000000 1+1 reject");
+    assertThat(describeFrames())
+        .containsExactly("1/2 0+1 data", "1/2 4+1 data", "9/20000000000 1+1 reject");
     assertThat(encoder.releaseHeldFrames()).isEmpty();
 
     hasLeader = true;
-    assertThat(encoder.releaseHeldFrames()).map(FrameEncoderTest::describeFrame).containsExactlyInAnyOrder("1/2 2+1 data", "1/2 3+1 reject");
+    assertThat(encoder.releaseHeldFrames())
+        .map(FrameEncoderTest::describeFrame)
+        .containsExactlyInAnyOrder("1/2 2+1 data", "1/2 3+1 reject");
     assertThat(encoder.getHeldBytes()).isZero();
   }
 
@@ -129,7 +130,9 @@ class FrameEncoderTest {
     addMessage(0, 102, "\0\0\0\0\7" + formatLine(3, "1"));
     assertThat(describeFrames()).containsExactly("1/2 0+1 data", "9/20000000000 100+1 reject");
     hasLeader = true;
-    assertThat(encoder.releaseHeldFrames()).map(FrameEncoderTest::describeFrame).containsExactly("1/2 3+1 data");
+    assertThat(encoder.releaseHeldFrames())
+        .map(FrameEncoderTest::describeFrame)
+        .containsExactly("1/2 3+1 data");
   }
 
   @Test

@@ -202,7 +202,9 @@ public final class SequenceIndex {
   long findLastSequence(long siteId, long streamId) {
     int row = streams.findRow(siteId, streamId);
     long packedLast = findPackedLast(row, siteId, streamId);
-    return row == StreamTable.NO_ROW ? packedLast : Math.max(packedLast, streams.getCell(row, Column.LAST));
+    return row == StreamTable.NO_ROW
+        ? packedLast
+        : Math.max(packedLast, streams.getCell(row, Column.LAST));
   }
 
   /** Returns how many of {@code count} ids from {@code first} the index holds. */

@@ -1,10 +1,8 @@
 package io.tallystream.coordinator.metadata;
 
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.PackedIdSet;
 import io.tallystream.protocol.RunList;
@@ -12,8 +10,10 @@ import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -94,7 +94,8 @@ class PlanBuilderTest {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
     assertThat(countRewindRuns(sequences)).isZero();
-    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(20_000L * sequences.length);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(20_000L * sequences.length);
   }
 
   private int countRewindRuns(long... sequences) {
