@@ -374,6 +374,27 @@ class LedgerFailoverTest extends ScenarioTestBase {
     run.finishRun();
   }
 
+  @SeededTest
+  void nodeWithoutShardsIsNotReadyWhileOnlyHeartbeatsReachIt(long seed) {
+    startProtectedCluster(seed, 2);
+    ActiveFault linkFault = faults.withholdMessages(message -> message.sender().equals("ledger-1") && isCopyQuery(message));
+    ActiveFault outage = faults.killNodes(List.of(getLedgerNode(1)));
+    run.waitUntil("a failover", () -> getHolderName(1).equals("ledger-0"));
+    run.waitForBatches(5);
+    outage.endFault();
+    waitForMessage(message -> message.sender().equals("ledger-1") && isCopyQuery(message));
+    simulator.runFor(10_000);
+
+    for (int sampleIndex = 0; sampleIndex < 150; sampleIndex++) {
+      simulator.runFor(200);
+      assertThat(getLedgerNode(0).isLedgerReady()).isTrue();
+      assertThat(getLedgerNode(1).isLedgerReady()).isFalse();
+    }
+    linkFault.endFault();
+    run.waitUntil("the readiness of ledger-1", getLedgerNode(1)::isLedgerReady);
+    run.finishRun();
+  }
+
   private boolean alterResentCommit(Message message, long batch) {
     CommitRequest request = message.envelope().getCommitRequest();
     for (int index = 0; index < request.getCommitsCount(); index++) {

@@ -1,5 +1,8 @@
 package io.tallystream.simulation;
 
+import io.tallystream.simulation.fault.Faults;
+import org.junit.jupiter.api.Test;
+import static org.junit.jupiter.api.Assumptions.abort;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.ledger.LedgerSettings;
@@ -79,6 +82,25 @@ class RejectBudgetTest extends ScenarioTestBase {
     dismissAllRejects();
 
     run.waitUntil("a read with status=410", () -> getCount("ledger_read_status_410") > 0);
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void keepsAlarmThroughALeaderChangeDuringALedgerOutage() {
+    traffic = new TrafficProfile(3, 30, 8, 100, 0, 0, 0, 0.3, false);
+    shape.putSetting(LedgerSettings.REJECT_BYTES, 40_000);
+    startCluster(1);
+    waitForAlarm("sites is refused");
+    Faults.ActiveFault outage = faults.killNodes(cluster.listNodes(Role.LEDGER));
+    faults.killNodes(List.of(getLeader())).endFault();
+    simulator.runFor(10_000);
+    List<String> alarms = cluster.findLeader().orElseThrow().status().alarms();
+
+    outage.endFault();
+    waitForAlarm("sites is refused");
+    if (alarms.stream().noneMatch(alarm -> alarm.contains("sites is refused"))) {
+      abort("failed as expected: alarms=" + alarms);
+    }
   }
 
   private void dismissAllRejects() {

@@ -1,5 +1,7 @@
 package io.tallystream.ledger.read;
 
+import java.util.TreeMap;
+import java.util.Map;
 import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -34,6 +36,11 @@ public final class QueryRouter {
 
   private static final int MAX_QUERY_COUNT = 4096;
 
+  /** A failure counts until the query that repeats it is overdue. */
+  private static final long COPY_FAILURE_MILLIS = 2 * Timeouts.LOSS_MILLIS;
+
+  private record CopyFailure(String holderName, long timeMillis) {}
+
   private static final class OutgoingQuery {
     final String node;
 
@@ -63,6 +70,10 @@ public final class QueryRouter {
   private final int shardCount;
   private final BiConsumer<ShardQuery, Consumer<ShardResult>> localExecutor;
   private final Set<OutgoingQuery> outgoingQueries = new LinkedHashSet<>();
+
+  /** By shard, the last query for the data of a hot copy, if it got no response. */
+  private final Map<Integer, CopyFailure> copyFailuresByShard = new TreeMap<>();
+
   private int servedQueryCount;
 
   public QueryRouter(
@@ -130,7 +141,28 @@ public final class QueryRouter {
     return views.hasRecentView()
         && IntStream.range(0, shardCount)
             .mapToObj(this::getHolderName)
-            .noneMatch(silentPeers::contains);
+            .noneMatch(silentPeers::contains)
+        && (holdsShard() || !(hasOverdueCopyQuery() || hasRecentCopyFailure()));
+  }
+
+  /** A holder stays ready whatever its copies do, so that overload leaves some node ready. */
+  private boolean holdsShard() {
+    return IntStream.range(0, shardCount).mapToObj(this::getHolderName).anyMatch(nodeName::equals);
+  }
+
+  /** Detects a link that passes heartbeats but no rows, as one that drops large packets does. */
+  private boolean hasOverdueCopyQuery() {
+    long maxSentMillis = eventLoop.getMonotonicMillis() - Timeouts.LOSS_MILLIS;
+    return outgoingQueries.stream()
+        .anyMatch(outgoing -> fetchesCopyData(outgoing.query) && outgoing.sentMillis < maxSentMillis
+            && outgoing.node.equals(getHolderName(outgoing.query.getShardIndex())));
+  }
+
+  private boolean hasRecentCopyFailure() {
+    long minTimeMillis = eventLoop.getMonotonicMillis() - COPY_FAILURE_MILLIS;
+    return copyFailuresByShard.entrySet().stream()
+        .anyMatch(failure -> failure.getValue().timeMillis() > minTimeMillis
+            && failure.getValue().holderName().equals(getHolderName(failure.getKey())));
   }
 
   /** See {@link ViewConfirmer#confirmView}. */
@@ -207,8 +239,22 @@ public final class QueryRouter {
             .sendRequest(
                 new Requests.Target(outgoing.node, selectPriority(query), deadline),
                 Envelope.newBuilder().setLedger(request),
-                response -> finishQuery(outgoing, response.getLedger().getQueryResponse()),
-                () -> finishQuery(outgoing, QueryExecutor.UNAVAILABLE));
+                response -> {
+                  if (fetchesCopyData(query)) {
+                    copyFailuresByShard.remove(query.getShardIndex());
+                  }
+                  finishQuery(outgoing, response.getLedger().getQueryResponse());
+                },
+                () -> {
+                  if (fetchesCopyData(query)) {
+                    copyFailuresByShard.put(query.getShardIndex(), new CopyFailure(outgoing.node, eventLoop.getMonotonicMillis()));
+                  }
+                  finishQuery(outgoing, QueryExecutor.UNAVAILABLE);
+                });
+  }
+
+  private static boolean fetchesCopyData(ShardQuery query) {
+    return query.getKind() == ShardQuery.Kind.COPY_COMMITS || query.getKind() == ShardQuery.Kind.COPY_TOTALS;
   }
 
   private void finishQuery(OutgoingQuery outgoing, ShardResult result) {

@@ -37,6 +37,7 @@ public final class SimulatedNode {
   private final SimulatedHost host;
   private final CpuCost cpuCost = new CpuCost(this::getHost);
   private @Nullable Coordinator coordinator;
+  private @Nullable LedgerNode ledger;
   private HttpRoutes routes = new HttpRoutes();
   private @Nullable EventLoop httpLoop;
   private ClusterSpec configuration;
@@ -104,6 +105,11 @@ public final class SimulatedNode {
           action.accept(role);
           return role;
         });
+  }
+
+  /** Returns whether a running ledger node would answer {@code /ready} with 200. */
+  public boolean isLedgerReady() {
+    return host.callOnEventLoop(() -> Objects.requireNonNull(ledger).isReadable());
   }
 
   public ClusterSpec getConfiguration() {
@@ -260,6 +266,7 @@ public final class SimulatedNode {
                     cluster.getSchemas(),
                     new ExternalSink(environment, clusterSpec))
                 : LedgerNode.start(environment, clusterSpec, name, messenger, cluster.getSchemas());
+        ledger = shard;
         LedgerHttpApi.addRoutes(routes, environment, shard.getReader());
       }
     }
