@@ -7,7 +7,7 @@ A shard now stores the latest conflict of a published batch in a file and report
 to the copies and to an emptied node. A restart no longer ends the alarm, so it takes a `job upgrade`, if only to the same code, even if the cause was a faulty worker.
 `AlteredOutputTest.conflictAlarmOutlastsRestartOfEveryNode` shows it.
 
-A conflict was still forgotten if the holder restarted or discarded its commits before the batch was published. It is now stored at once with its plan's hash, and counts when that plan is published, so an upgrade that replaces the plan ends it. The `conflictOutlasts*` tests of `ContractTest` show it.
+A conflict was still forgotten if the holder restarted or discarded its commits before the batch was published. It is now stored at once with its plan's hash, and counts when that plan is published, so an upgrade that replaces the plan ends it. The `conflictOutlasts*` tests of `ContractTest` show it. By reading, it is lost if that node never returns with its disk.
 
 **`ledger_rejected_records_total` omitted reused ids**, and the records that a `flatMap` had split. It now takes both counts from the published manifest.
 `ContractTest.rejectMetricIncludesReusedIds` shows it.

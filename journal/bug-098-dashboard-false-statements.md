@@ -17,6 +17,6 @@ Found by an independent, model-run test in Chromium, which compared the page wit
 | An alarm that ended during a ledger outage; old alarms that looked current | Only a status renewed it. | The leader renews a holder's last alarms. Without a leader, the page marks them as outdated. |
 | "live" for a draining worker; "does not answer" for HTTP 401 | | "draining"; "Not authorized" |
 
-A leader that was elected during a ledger outage cannot know the shards' alarms until they answer, and its gauge `published_batch` may be one too low meanwhile.
+A leader that was elected during a ledger outage cannot know the shards' alarms until they answer, and its gauge `published_batch` may be one too low meanwhile. Logging the alarms was not attempted; `RejectBudgetTest.keepsAlarmThroughALeaderChangeDuringALedgerOutage` is expected to fail.
 
 `StatusReporterTest`, `SampleHistoryTest`, `LedgerNodeMetricsTest` and `DashboardIT` show it. No test reads the charts' pixels.

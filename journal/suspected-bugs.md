@@ -5,10 +5,10 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | Source | Suspicion | Verdict | Evidence |
 |---|---|---|---|
 | docs 11, journal 23 | The id index grows for ever | open | By reading: exact deduplication of any later resend must remember every stream. Alarms at 32% and 40% of the heap; the limit there lowers the rate and is no hard bound. |
-| docs 12 | Final rows are never deleted, and fill the coordinators' disks | not tried | By reading, a limit: there is no archive or erasure, docs/ledger.md says "Never deleted", and `disk_space_low` names the node |
+| docs 12 | Final rows are never deleted, and fill the coordinators' disks | limit | With 200 MB disks, `disk_space_low` was raised throughout, and all three coordinators exited; in a second run, the ledger raised `ledger_storage_failing`. Reads stopped and input continued. After larger disks and a start, all 1.5 million rows were exported, with the right sum. There is no archive or erasure |
 | docs 13 | Expired keys with output stay, so key churn fills the heap | not tried | By reading, a limit: dropping them would restart totals. Input is refused under `state_memory_full`; docs/job-api.md says how to bound the state |
 | docs 14 | A partition's output for one batch can exceed the heap | open | Computed strings: 100,000 records that jump from 2 to 30,000 bytes stalled their batch under `job_error` for the 45 s observed, with no exit (known-bugs/sudden_expansion.py). No fix attempted: a planned batch cannot be divided. Not reproduced for rejects: 513 million records of one key with invalid times, on 512 MiB heaps |
-| docs 15 | `manifest_invalid` stops publication for good | not tried | By reading, a guard against a defect, with no known trigger; `export-records` is the way out |
+| docs 15 | `manifest_invalid` stops publication for good | not reproduced | Runs and resends that end at sequence 2^63-1 were billed exactly, and ids out of range got 400. By reading, frames and `max_batch_records` keep each run within the check's bounds, so it takes a defect; `export-records` is the way out |
 | docs 16 | Batches of a nondeterministic job are published before a sample differs | open | known-bugs/hidden_counter_publishes.py. The gate's three timeouts: by reading, unchanged |
 | docs 18 | A resend whose original is gone cannot be verified | open | The causes within the retention are fixed ([bug 88](bug-088-equal-resends-unverified.md)). Beyond it, by reading: nothing is left to compare with on a finite disk; the record stays an open reject. |
 | docs 20, docs 49, journal 4 | Reject counter, conflict alarm, damage in a log's last group | fixed | [bug 96](bug-096-alarms-and-counters.md) |
@@ -39,8 +39,8 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | docs 44 | A remote PostgreSQL is not authenticated by default | fixed for TLS clusters | By reading, with a unit test. [entry](bug-postgresql-unauthenticated-server.md) |
 | docs 46 to 48 | False statements of the dashboard | fixed | Chromium on real clusters, also with TLS. No links to other coordinators were added. [bug 98](bug-098-dashboard-false-statements.md) |
 | docs 50 | No start without `sun.misc.Unsafe`; no `TCP_USER_TIMEOUT` without epoll | limit | A limit: Java 25 runs by default, and fails at once only with `--sun-misc-unsafe-memory-access=deny`; docs/operations.md now says so. With native transport off, billing resumed 0.4 s after the ledger's route had been blackholed for 60 s |
-| docs 51 | Rows damaged in a worker's memory after hashing are published | open | By reading only: the ledger does not recompute output_hash. Faulty memory is outside the fault model, and damage before hashing would pass such a check too. No fix tried |
-| journal 12 | A wrong changelog difference is served until the next digest | open, not reproduced | Two model checks on processes with faults, 118 batches: 0 differences. By reading, it needs faulty memory or an unknown defect; digests are still rare |
+| docs 51 | Rows damaged in a worker's memory after hashing are published | open | By reading only: the ledger does not recompute output_hash. Faulty memory is outside the fault model, and damage before hashing would pass such a check too. No cheap check closes it: the hash covers input that the ledger never sees, and large commits omit their rows |
+| journal 12 | A wrong changelog difference is served until the next digest | open, not reproduced | Two model checks on processes with faults, 118 batches: 0 differences. By reading, it needs faulty memory or an unknown defect; a digest for each batch would read the whole state on the worker and on the shard, so none was added |
 | journal 13, bug-042 | PostgreSQL resumed from a VM snapshot, or an unknown copy, shows old totals | open, not tried | By reading. Everything that a query can see, the clock included, equals a moment at which the answer was right. README. |
 | journal 14 | restartAfter restarts a key early in a ledger outage | refuted | One run: 15 s restartAfter, gaps of 11 to 14 s, ledger down for 40 s: all 50 counts exact |
 | journal 15 | Correction ids of two streams collide in batches of 0.1 | fixed | Reproduced by a real upgrade: one correction closed both rejects. Both now stay open; the ids still collide. [entry](bug-shared-correction-ids.md) |
@@ -76,7 +76,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | journal 49 | Checks changed after failing seeds | fixed | Two tightened, one right. [entry](loosened-checks.md) |
 | journal 50 | Narrowed faults hide bugs | refuted | By reading; [entry](loosened-checks.md) |
 | journal 51 | The long soak and 300 machines ran only on 0.1 | not tried |  |
-| journal 52 | Kafka with several brokers, SASL or TLS, and three large cases were never run | refuted for Kafka | Three brokers with SASL_SSL and transactions were exact under kills and pauses. Huge messages, a recount over a full reject budget and a scan of 90 million keys were not tried. |
+| journal 52 | Kafka with several brokers, SASL or TLS, and three large cases were never run | refuted for Kafka | Three brokers with SASL_SSL and transactions were exact under kills and pauses. A recount of 3.8 million rejects (78 MB, `reject_budget_full`) was exact within a second of the dismissal (3 runs). The default budget, huge messages and a scan of 90 million keys were not tried. |
 | a2cd9c77 | The 5 s stall of deposesLeaderThatLosesLargePackets[2] | open | 150 seeds passed before the fix; the sibling scenario had the same stall from journal 42, so probably fixed; a2cd9c77 was not rerun |
 | audit index | Its heap limit shortens the archive with no alarm | fixed | `audit_heap_low` seen after 3,815 batches; [entry](bug-heap-shortens-audit-trail.md) |
 | billing lead | Very many final rows in a partition crash the ledger | fixed | [entry](bug-final-rows-exhaust-ledger.md). With 400 MiB, the export ended the node at 10 million rows and it exited again at 12 million; now 24 million are exported. Not covered: the PostgreSQL sink, and a hot copy's seed still holds a partition's stored rows |
@@ -86,7 +86,9 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | bug 52 | A relocated copy's blocks are billed by the original | refuted | 0 connections, exact totals |
 | bug 54 | A revocation is lost if all data is restored and hosts/ is not installed again | open | by reading: no node then has it; both scripts of 54 pass |
 | bug 81 | Restart or stop acts on the wrong cluster, or hangs | refuted | its three scripts pass; the journal leaves nothing open; systemd not tried |
-| bug 91, remainder | A returning copy whose later rejects differ may hold a carried reject twice | not tried |  |
+| bug 88, remainder | A lost worker's originals are not repaired at the retention limit; the capacity is 0 before the first maintenance | fixed | [bug 88](bug-088-equal-resends-unverified.md), in a unit test. The second is refuted by reading: the capacity starts at `retained_block_bytes` |
+| bugs 89, 93, 97 and 99, remainders | A power loss resends acknowledged frames; imitated corrections; a first connection waits for its lookup; U+FFFD in CSV | limit | By reading: each is a resend, a delay or a refusal that names its cause |
+| bug 91, remainder | A returning copy whose later rejects differ may hold a carried reject twice | partly fixed | Reproduced on the simulated ledger. It is counted once, but still listed twice; [bug 91](bug-091-returning-copy-doubles-rejects.md) |
 | bug 92, remainder | A hot copy that starts late loses its row history to an emptied holder | fixed | Reproduced, then 200 on real processes; three narrower cases remain, by reading. [bug 92](bug-092-cold-start-discards-row-history.md) |
 | bug-009 | HTTP uploads without an answer or length | refuted | The journal leaves nothing open; a JSON POST without a length got 411. |
 | bug-014 | A running client accepts another cluster at a learned address | fixed | Java and Python each sent a record there. [bug 14](bug-014-spool-sends-to-former-cluster.md). A restarted spool is unprotected until a configured receiver answers (by reading). |
@@ -108,7 +110,8 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | core leads | A million small unplanned blocks cause elections; repair fills disks with the default reserve | not tried | Stops, not losses. RunCollector.getKnownBlocks still visits every fetched block. |
 | core lead | Audit reads as of a batch answer 410 within 2 s of its successor if the audit trail is tiny | fixed | Reproduced on the simulated ledger, not on real processes; [entry](bug-audit-read-floor.md) |
 | history 1, cluster-leads | An abandoned ledger disk changes a manifest's attempt; a discarded execution becomes a checkpoint; the other leads | not tried |  |
-| history and cluster-leads, leads | Refused upgrade's zone; reject export across a failover; early expiry | not tried | [bug 24](bug-024-upgrade-time-options.md), 041 and 034 describe fixes; not rerun |
+| history and cluster-leads, leads | A refused upgrade sets its zone; a reject export skips rows across a failover | refuted | Records after the refusal counted in the old zone. Three exports of 600,000 rejects ended without their final chunk at a kill, and each repeat was whole. One `ledger dismiss` failed with "run the command again" about when a shard was due to move back |
+| history lead | Early expiry | not tried | [bug 34](bug-034-refused-input-expires-state.md) describes a fix; not rerun |
 | jobs and known, Elsewhere | Abandoned version in screening; apostrophes in records.csv; replan's time limits; keys named batch; concurrent loads; replan refused after a load | fixed earlier | By reading [bug 48](bug-048-abandoned-version-and-releases.md), 010, 024, 039, 021, 069 |
 | jobs lead | `restartWhen` replaced by `finalizeWhen` | refuted | `FinalTotalsTest`, no real processes: a key that has left is rejected if the new predicate matches its key fields, and otherwise restarts, as `restartWhen` had declared |
 | jobs and known, Elsewhere and Leads | send beside a paused peer; restore of all nodes with long logs; Kafka half of docs 22 | not tried |  |
@@ -117,7 +120,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | jobs leads | Pending watermark passes a new stream; clock jump reopens a final key; stopped call poisons others; upgrade changes a window's field | fixed earlier | Their scripts of bugs 33, 28, 31 and 32 pass |
 | ledger Elsewhere 9, 10 | The count of `ledger dismiss`; `last_stream_id` and `next_sequence` with frames at different workers | refuted | Real processes: 7 of 7 dismissed (no concurrent correction); next_sequence 20 after a late 0..9 at another worker |
 | ledger lead | A failover prefers no copy with row history | fixed | By reading, no test: `findSuccessor` now prefers a current copy that was not seeded |
-| ledger, other leads and Elsewhere | Slow rebuilds, a failover during a table load, failing syncs, CSV escapes, key names, HTTP/1.0 | not tried | Earlier journal files cover several of them |
+| ledger, other leads and Elsewhere | Slow rebuilds, a failover during a table load, failing syncs, CSV escapes, key names, HTTP/1.0 | refuted | Two emptied nodes with 400 partitions and syncs of 150 ms were rebuilt in 140 s, with every row. Eight loads of 300,000 rows met a killed ledger node or 5 s of failing syncs: tables and totals were exact. The scripts that had shown the other three, and the endless seed, pass |
 | operator | A resend of a corrected original is billed beside its correction | fixed | reproduced over HTTP in ForkIT; Kafka not run; [bug 49](bug-049-billing-before-repeated-commands.md) names a remainder |
 | operator | Expiry depends on when the export arrives | fixed | real processes: count 1 instead of 2, then 2; max_record_age and finalizeWhen not tried |
 | operator | One coordinator on a later backup reverts the history | refuted | --later-backup, with resolve-fork added on its alarm: 31,300 of 31,300 billed |

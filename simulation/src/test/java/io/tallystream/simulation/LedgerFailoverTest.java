@@ -377,7 +377,9 @@ class LedgerFailoverTest extends ScenarioTestBase {
   @SeededTest
   void nodeWithoutShardsIsNotReadyWhileOnlyHeartbeatsReachIt(long seed) {
     startProtectedCluster(seed, 2);
-    ActiveFault linkFault = faults.withholdMessages(message -> message.sender().equals("ledger-1") && isCopyQuery(message));
+    ActiveFault linkFault =
+        faults.withholdMessages(
+            message -> message.sender().equals("ledger-1") && isCopyQuery(message));
     ActiveFault outage = faults.killNodes(List.of(getLedgerNode(1)));
     run.waitUntil("a failover", () -> getHolderName(1).equals("ledger-0"));
     run.waitForBatches(5);

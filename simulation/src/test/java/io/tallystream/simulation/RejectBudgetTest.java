@@ -1,18 +1,18 @@
 package io.tallystream.simulation;
 
-import io.tallystream.simulation.fault.Faults;
-import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assumptions.abort;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.RejectFilter;
+import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.workload.TrafficProfile;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
 
 /** Sites whose records are often rejected, and a reject budget that they soon fill. */
 class RejectBudgetTest extends ScenarioTestBase {

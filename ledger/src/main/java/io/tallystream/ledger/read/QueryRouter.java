@@ -1,7 +1,5 @@
 package io.tallystream.ledger.read;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -23,8 +21,10 @@ import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -154,15 +154,20 @@ public final class QueryRouter {
   private boolean hasOverdueCopyQuery() {
     long maxSentMillis = eventLoop.getMonotonicMillis() - Timeouts.LOSS_MILLIS;
     return outgoingQueries.stream()
-        .anyMatch(outgoing -> fetchesCopyData(outgoing.query) && outgoing.sentMillis < maxSentMillis
-            && outgoing.node.equals(getHolderName(outgoing.query.getShardIndex())));
+        .anyMatch(
+            outgoing ->
+                fetchesCopyData(outgoing.query)
+                    && outgoing.sentMillis < maxSentMillis
+                    && outgoing.node.equals(getHolderName(outgoing.query.getShardIndex())));
   }
 
   private boolean hasRecentCopyFailure() {
     long minTimeMillis = eventLoop.getMonotonicMillis() - COPY_FAILURE_MILLIS;
     return copyFailuresByShard.entrySet().stream()
-        .anyMatch(failure -> failure.getValue().timeMillis() > minTimeMillis
-            && failure.getValue().holderName().equals(getHolderName(failure.getKey())));
+        .anyMatch(
+            failure ->
+                failure.getValue().timeMillis() > minTimeMillis
+                    && failure.getValue().holderName().equals(getHolderName(failure.getKey())));
   }
 
   /** See {@link ViewConfirmer#confirmView}. */
@@ -247,14 +252,17 @@ public final class QueryRouter {
                 },
                 () -> {
                   if (fetchesCopyData(query)) {
-                    copyFailuresByShard.put(query.getShardIndex(), new CopyFailure(outgoing.node, eventLoop.getMonotonicMillis()));
+                    copyFailuresByShard.put(
+                        query.getShardIndex(),
+                        new CopyFailure(outgoing.node, eventLoop.getMonotonicMillis()));
                   }
                   finishQuery(outgoing, QueryExecutor.UNAVAILABLE);
                 });
   }
 
   private static boolean fetchesCopyData(ShardQuery query) {
-    return query.getKind() == ShardQuery.Kind.COPY_COMMITS || query.getKind() == ShardQuery.Kind.COPY_TOTALS;
+    return query.getKind() == ShardQuery.Kind.COPY_COMMITS
+        || query.getKind() == ShardQuery.Kind.COPY_TOTALS;
   }
 
   private void finishQuery(OutgoingQuery outgoing, ShardResult result) {
