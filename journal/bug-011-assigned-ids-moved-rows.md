@@ -16,6 +16,8 @@ An independent, model-run test of the clients sent two files and then their conc
 
 An independent, model-run check appended 100 sent rows to 2 million, and they were billed again: the sample of the whole file had none of them. The appended rows now get their own sample, from another pass over the temporary file. That file lacks partial ids, which the hash covers, so such rows have only the first sample. See `IdAssignerTest.refusesASmallSentFileAppendedToALargeOne`.
 
-A file of format version 2 has no markers, so an insertion billed its last row again. Where no hash covers used positions and the file has unused ones, `send` now resends the old rows first, the last one alone before the others, and asks the leader whether any became a reject. Refusing all such files would have stopped each growing file at the upgrade.
-That costs about four batch intervals per chunk, once per file. It needs `--allow-changed-rows` once if the originals are gone or [had padding](bug-008-csv-dropped-rows-and-spaces.md); every old row of such a file became a reject before, too. The leader tracks 4,093 buckets of sites, so another site's simultaneous conflict can refuse a file in error.
+A file of format version 2 has no markers, so an insertion billed its last row again. Where no hash covers used positions and the file has unused ones, `send` now resends the old rows first, the last one alone before the others, and asks the leader whether any became a conflict. Refusing all such files would have stopped each growing file at the upgrade.
+That costs about four batch intervals per chunk, once per file. The first version also refused a file whose originals were gone or [had padding](bug-008-csv-dropped-rows-and-spaces.md). An independent, model-run check showed that this stopped files that only grow, so `send` now warns, and an insertion into such a file remains open. The leader tracks 4,093 buckets of sites, so another site's simultaneous conflict can refuse a file in error.
 See `IdAssignerTest.refusesMovedRowsThatVersionTwoHasSent` and `AssignedIdsIT`.
+
+The same check sent a file with an insertion cut to its old length, and then whole; the old last row was billed twice, because the cut version's hash counted as sent. A twelfth marker now holds 28 bits of the last billed row's hash, and a file in which that row has moved to an unused position is refused. Another row that moves there in two such steps is not noticed. See `IdAssignerTest.refusesAnInsertionThatWasFirstSentAtTheOldLength`.

@@ -1,6 +1,7 @@
 package io.tallystream.formats;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -43,6 +44,7 @@ public final class ContentHash {
   private final LongSet knownSiteIds;
   private final RowReader reader;
   private long rowCount;
+  private boolean hasPadding;
   private @Nullable Prefix knownPrefix;
   private @Nullable StreamIdentity firstRowIdentity;
   private @Nullable StreamIdentity paddedFirstRowIdentity;
@@ -70,6 +72,14 @@ public final class ContentHash {
     StreamIdentity rowIdentity = parseIdentity(rowDigest.finishHash());
     sampleRow(rowIdentity.siteId());
     rowCount++;
+    for (int fieldIndex = 0;
+        !hasPadding && fieldIndex < rows.getSchema().getFieldCount();
+        fieldIndex++) {
+      if (rows.getSchema().getField(fieldIndex).type() == FieldType.STRING) {
+        String padded = reader.findPaddedString(fieldIndex);
+        hasPadding = padded != null && !padded.equals(rows.getString(fieldIndex, rowIndex));
+      }
+    }
     if (rowCount > 1 && knownSiteIds.isEmpty()) {
       reader.stopTrackingPadding();
       return;
@@ -87,6 +97,11 @@ public final class ContentHash {
 
   public long getRowCount() {
     return rowCount;
+  }
+
+  /** Returns whether format version 2 read a CSV string of some row with its padding. */
+  public boolean hasPadding() {
+    return hasPadding;
   }
 
   /** Returns the identity of the first row alone, which a file keeps as it grows. */

@@ -15,9 +15,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +31,15 @@ import org.jspecify.annotations.Nullable;
 final class IdAssigner {
   private static final int MARKED_ROW_COUNT = 8;
 
+  enum Comparison {
+    EQUAL,
+    UNVERIFIED,
+    DIFFERENT
+  }
+
   interface RecordComparer {
-    /**
-     * Returns whether the runs of one site are proven equal to the accepted records of their ids.
-     */
-    boolean matchesOriginals(Chunk chunk) throws InterruptedException;
+    /** Compares the runs of one site with the accepted records of their ids. */
+    Comparison compareRecords(Chunk chunk) throws InterruptedException;
   }
 
   private final IdStore store;
@@ -40,6 +47,7 @@ final class IdAssigner {
   private final SourceMarkers markers;
   private final ContentHash hash;
   private final ChunkSpool spool;
+  private boolean hasUnverifiedRows;
 
   IdAssigner(IdStore store, RecordComparer comparer, ContentHash hash, ChunkSpool spool) {
     this.comparer = comparer;
@@ -117,13 +125,57 @@ final class IdAssigner {
       }
     }
 
+    if (!allowsChangedRows
+        && sentCount > 0
+        && sentCount < hash.getRowCount()
+        && acceptedCount < hash.getRowCount()) {
+      checkLastSentRow(stream, sentCount);
+    }
+
     // In this order, a send that is interrupted between two steps can be repeated.
     if (!stream.equals(source)) {
       markers.addAlias(source, stream);
     }
+    if (acceptedCount < hash.getRowCount()) {
+      markers.addLastRow(stream, hash.getRowCount(), hashRow(hash.getRowCount() - 1));
+    }
     markers.addContent(stream, hash.getRowCount(), hashRows(hash.getRowCount()));
     markers.addRows(sample);
     return new AssignedIds(stream, skippedCount);
+  }
+
+  /** Returns whether {@link #assignIds} could not check earlier rows of a file that has grown. */
+  boolean hasUnverifiedRows() {
+    return hasUnverifiedRows;
+  }
+
+  /**
+   * A changed file that billed nothing has a content marker too, though its rows may have moved.
+   */
+  private void checkLastSentRow(StreamIdentity stream, long sentCount) throws IOException {
+    LongPredicate isLastSentRow = markers.readLastRowMatcher(stream, sentCount);
+    LongSummaryStatistics positions = new LongSummaryStatistics();
+    AtomicLong position = new AtomicLong(sentCount - 1);
+    visitRows(
+        sentCount - 1,
+        hash.getRowCount(),
+        (rows, index) -> {
+          if (isLastSentRow.test(hash.hashRecord(rows, index))) {
+            positions.accept(position.get());
+          }
+          position.incrementAndGet();
+        });
+    if (positions.getCount() > 0 && positions.getMin() >= sentCount) {
+      throw new MalformedDataException(
+          "the record that was billed as number %d is now number %d, and would be billed again; put new rows at the end, or give --allow-changed-rows if it is new usage"
+              .formatted(sentCount, positions.getMin() + 1));
+    }
+  }
+
+  private long hashRow(long position) throws IOException {
+    AtomicLong rowHash = new AtomicLong();
+    visitRows(position, position + 1, (rows, index) -> rowHash.set(hash.hashRecord(rows, index)));
+    return rowHash.get();
   }
 
   /**
@@ -140,7 +192,10 @@ final class IdAssigner {
                     stream.streamId(),
                     startPosition,
                     hash.getRowCount() - startPosition)));
-    if (!usedRanges.isEmpty()) {
+    if (!usedRanges.isEmpty() && hash.hasPadding()) {
+      hasUnverifiedRows = true; // Unchanged rows would differ too.
+      return 0;
+    } else if (!usedRanges.isEmpty()) {
       // The last row reveals an insertion at the cost of one reject.
       IdRange last = usedRanges.get(usedRanges.size() - 1);
       compareRows(
@@ -171,10 +226,14 @@ final class IdAssigner {
           }
         }
       }
-      if (!selectedRuns.isEmpty()
-          && !comparer.matchesOriginals(new Chunk(chunk.records(), selectedRuns))) {
+      Comparison comparison =
+          selectedRuns.isEmpty()
+              ? Comparison.EQUAL
+              : comparer.compareRecords(new Chunk(chunk.records(), selectedRuns));
+      hasUnverifiedRows |= comparison == Comparison.UNVERIFIED;
+      if (comparison == Comparison.DIFFERENT) {
         throw new MalformedDataException(
-            "its earlier rows were sent without a hash, and differ from their originals, if only by the spaces around a CSV string, or these are no longer retained, so those at unused positions may be billed already; put new rows at the end, or give --allow-changed-rows if no row has moved. 'tally ledger rejects --site %d' lists the compared rows"
+            "its earlier rows were sent without a hash, and differ from their originals, so those at unused positions may be billed already; put new rows at the end, or give --allow-changed-rows if no row has moved. 'tally ledger rejects --site %d' lists the differing rows"
                 .formatted(stream.siteId()));
       }
     }

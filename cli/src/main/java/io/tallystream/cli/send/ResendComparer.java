@@ -1,5 +1,6 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.cli.send.IdAssigner.Comparison;
 import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.EarlierInput;
 import io.tallystream.cluster.Polling;
@@ -13,9 +14,9 @@ record ResendComparer(
     ClusterConfig config, AcceptedIds acceptedIds, SpoolSender sender, Duration timeout)
     implements IdAssigner.RecordComparer {
   @Override
-  public boolean matchesOriginals(Chunk chunk) throws InterruptedException {
+  public Comparison compareRecords(Chunk chunk) throws InterruptedException {
     long siteId = chunk.runs().get(0).siteId();
-    long earlierRejectCount = readStatus(siteId).rejectCount();
+    ResendStatus before = readStatus(siteId);
     sender.resendRecords(chunk);
     if (!EarlierInput.waitUntilPlanned(config, timeout, acceptedIds::readPlanningDelayMillis)
         || !Polling.waitUntil(
@@ -23,7 +24,13 @@ record ResendComparer(
             () -> !readStatus(siteId).pending())) {
       throw createTimeoutError();
     }
-    return readStatus(siteId).lastRejectNumber() <= earlierRejectCount;
+    ResendStatus after = readStatus(siteId);
+    if (after.lastConflictNumber() > before.conflictCount()) {
+      return Comparison.DIFFERENT;
+    }
+    return after.unverifiedCount() > before.unverifiedCount()
+        ? Comparison.UNVERIFIED
+        : Comparison.EQUAL;
   }
 
   private ResendStatus readStatus(long siteId) {

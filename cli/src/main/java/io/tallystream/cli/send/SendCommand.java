@@ -327,7 +327,15 @@ public final class SendCommand implements Callable<Integer> {
 
   private AssignedIds selectIds(IdAssigner assigner) throws IOException, InterruptedException {
     try {
-      return assigner.assignIds(sourceName, allowChangedRows);
+      AssignedIds ids = assigner.assignIds(sourceName, allowChangedRows);
+      if (assigner.hasUnverifiedRows()) {
+        command
+            .commandLine()
+            .getErr()
+            .println(
+                "warning: rows that were sent without a hash cannot be compared with their originals; one that has moved to an unused position is billed again");
+      }
+      return ids;
     } catch (MalformedDataException refusal) {
       throw new MalformedDataException(
           "%s: %s (nothing was billed)".formatted(file, refusal.getMessage()), refusal);

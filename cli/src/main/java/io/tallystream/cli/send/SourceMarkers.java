@@ -3,9 +3,11 @@ package io.tallystream.cli.send;
 import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.formats.ContentHash.StreamIdentity;
 import io.tallystream.protocol.CorrectionIds;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -19,6 +21,8 @@ final class SourceMarkers {
   private static final long CONTENT_STREAM_ID = CorrectionIds.toStreamId(1);
   private static final long ALIAS_SITE_STREAM_ID = CorrectionIds.toStreamId(2);
   private static final long ALIAS_STREAM_STREAM_ID = CorrectionIds.toStreamId(3);
+  private static final long LAST_ROW_STREAM_ID = CorrectionIds.toStreamId(5);
+  private static final long HASH_MASK = (1L << CONTENT_HASH_BITS) - 1;
 
   private final IdStore store;
 
@@ -38,6 +42,27 @@ final class SourceMarkers {
   /** Returns the greatest row count of {@link #addContent}, or 0. */
   long findMaxRowCount(StreamIdentity stream) {
     return findLastSequence(stream.siteId(), CONTENT_STREAM_ID).orElse(0) >>> CONTENT_HASH_BITS;
+  }
+
+  /** Records the hash of the last row of a send that bills rows. */
+  void addLastRow(StreamIdentity stream, long rowCount, long rowHash) throws InterruptedException {
+    addMarkers(
+        List.of(
+            new IdRange(
+                stream.siteId(),
+                LAST_ROW_STREAM_ID,
+                (rowCount << CONTENT_HASH_BITS) | (rowHash & HASH_MASK),
+                1)));
+  }
+
+  /** Returns a test for the hashes of {@link #addLastRow} with {@code rowCount}. */
+  LongPredicate readLastRowMatcher(StreamIdentity stream, long rowCount) {
+    long firstSequence = rowCount << CONTENT_HASH_BITS;
+    LongSet sequences =
+        LongSet.of(
+            listSequences(
+                new IdRange(stream.siteId(), LAST_ROW_STREAM_ID, firstSequence, HASH_MASK + 1)));
+    return rowHash -> sequences.contains(firstSequence | (rowHash & HASH_MASK));
   }
 
   void addRows(List<Long> rowHashes) throws InterruptedException {
@@ -70,7 +95,11 @@ final class SourceMarkers {
   }
 
   private long[] listSequences(long siteId, long streamId) {
-    return store.listAcceptedIds(List.of(new IdRange(siteId, streamId, 0, Long.MAX_VALUE))).stream()
+    return listSequences(new IdRange(siteId, streamId, 0, Long.MAX_VALUE));
+  }
+
+  private long[] listSequences(IdRange searched) {
+    return store.listAcceptedIds(List.of(searched)).stream()
         .flatMapToLong(
             range -> LongStream.range(range.firstSequence(), range.firstSequence() + range.count()))
         .toArray();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.cli.send.ChunkSpool.AssignedIds;
+import io.tallystream.cli.send.IdAssigner.Comparison;
 import io.tallystream.formats.ContentHash;
 import io.tallystream.formats.ContentHash.StreamIdentity;
 import io.tallystream.formats.RecordReader;
@@ -135,8 +136,7 @@ class IdAssignerTest {
   @Test
   void keepsTheStreamThatVersionTwoDerivedFromAPaddedString() throws Exception {
     addRecord(new StreamIdentity(6775470660950056985L, 3766504767L), 0, " a");
-    assertThatThrownBy(() -> sendFile(" a/b", null, false)).hasMessageContaining("spaces");
-    sendFile(" a/b", null, true);
+    sendFile(" a/b", null, false);
     sendFile("a/b/c", null, false);
     assertThat(billedValues).containsExactly(" a", "b", "c");
   }
@@ -144,8 +144,7 @@ class IdAssignerTest {
   @Test
   void keepsTheStreamThatVersionTwoDerivedFromAQuoteAfterPadding() throws Exception {
     addRecord(new StreamIdentity(7892104119827298824L, 2050794082L), 0, " \"a\"");
-    assertThatThrownBy(() -> sendFile(" \"a\"/b", null, false)).hasMessageContaining("spaces");
-    sendFile(" \"a\"/b", null, true);
+    sendFile(" \"a\"/b", null, false);
     assertThat(billedValues).containsExactly(" \"a\"", "b");
   }
 
@@ -182,17 +181,27 @@ class IdAssignerTest {
   }
 
   @Test
-  void needsTheOverrideOnceIfTheOriginalsOfVersionTwoAreGone() throws Exception {
+  void billsAppendedRowsIfTheOriginalsOfVersionTwoAreGone() throws Exception {
     addRecords(ContentHash.deriveFromName("name"), "a", "b");
     originals.clear();
-    assertThatThrownBy(() -> sendFile("a/b/c", "name", false))
-        .hasMessageContaining("--allow-changed-rows");
-    sendFile("a/b/c", "name", true);
-    sendFile("a/b/c/d", "name", false);
-    assertThat(billedValues).containsExactly("a", "b", "c", "d");
+    sendFile("a/b/c", "name", false);
+    assertThat(billedValues).containsExactly("a", "b", "c");
   }
 
-  private boolean matchesOriginals(Chunk chunk) {
+  @Test
+  void refusesAnInsertionThatWasFirstSentAtTheOldLength() throws Exception {
+    sendFile("a/b/c", "name", false);
+    sendFile("a/x/b", "name", false);
+    assertThatThrownBy(() -> sendFile("a/x/b/c", "name", false))
+        .hasMessageContaining("number 3 is now number 4");
+    sendFile("a/b/c/x/c", "name", false);
+    assertThat(billedValues).containsExactly("a", "b", "c", "x", "c");
+  }
+
+  private Comparison compareRecords(Chunk chunk) {
+    if (originals.isEmpty()) {
+      return Comparison.UNVERIFIED;
+    }
     int earlierRejectCount = rejectCount;
     for (Run run : chunk.runs()) {
       for (int index = 0; index < run.rowCount(); index++) {
@@ -203,7 +212,7 @@ class IdAssignerTest {
             chunk.records().getString(0, run.firstRow() + index).equals(original) ? 0 : 1;
       }
     }
-    return rejectCount == earlierRejectCount;
+    return rejectCount == earlierRejectCount ? Comparison.EQUAL : Comparison.DIFFERENT;
   }
 
   private void sendFile(String file, @Nullable String name, boolean allowsChangedRows)
@@ -224,7 +233,7 @@ class IdAssignerTest {
         spool.writeChunk(chunk);
       }
       AssignedIds ids =
-          new IdAssigner(store, this::matchesOriginals, hash, spool)
+          new IdAssigner(store, this::compareRecords, hash, spool)
               .assignIds(name, allowsChangedRows);
       spool.startReading(ids);
       while (spool.hasNextChunk()) {

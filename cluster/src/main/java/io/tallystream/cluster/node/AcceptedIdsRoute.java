@@ -41,8 +41,9 @@ public final class AcceptedIdsRoute {
   /** The response. */
   public record Body(long acceptedCount) {}
 
-  /** The comparison of one site's resends; see {@link ExcludedRecords#getLastRejectNumber}. */
-  public record ResendStatus(boolean pending, long rejectCount, long lastRejectNumber) {}
+  /** The comparison of one site's resends; see {@link ExcludedRecords#getLastConflictNumber}. */
+  public record ResendStatus(
+      boolean pending, long conflictCount, long unverifiedCount, long lastConflictNumber) {}
 
   private AcceptedIdsRoute() {}
 
@@ -107,8 +108,9 @@ public final class AcceptedIdsRoute {
         Json.formatJson(
             new ResendStatus(
                 excluded.getPending().getCostsBySite().containsKey(siteId),
-                excluded.getRejectCount(),
-                excluded.getLastRejectNumber(siteId))));
+                excluded.getConflictCount(),
+                excluded.getUnverifiedCount(),
+                excluded.getLastConflictNumber(siteId))));
   }
 
   private static HttpResponse createSiteRefusal(long siteId) {

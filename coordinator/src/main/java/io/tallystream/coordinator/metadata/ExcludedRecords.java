@@ -32,7 +32,7 @@ public final class ExcludedRecords {
   private final FrameRangeSet pending = new FrameRangeSet();
   private final SegmentBlocks untrustedBlocks = new SegmentBlocks();
   private final UnequalCopies unequalCopies = new UnequalCopies(untrustedBlocks);
-  private final long[] lastRejectNumbers = new long[SITE_BUCKET_COUNT];
+  private final long[] lastConflictNumbers = new long[SITE_BUCKET_COUNT];
   private SegmentBlocks heldBlocks = new SegmentBlocks();
   private long duplicateCount;
   private long conflictCount;
@@ -59,16 +59,12 @@ public final class ExcludedRecords {
     return unverifiedCount;
   }
 
-  public long getRejectCount() {
-    return conflictCount + unverifiedCount;
-  }
-
   /**
-   * Returns an upper bound of {@link #getRejectCount} at the last rejected resend of {@code
-   * siteId}. It is not part of the replicated state.
+   * Returns an upper bound of {@link #getConflictCount} at the last conflict of {@code siteId}. It
+   * is not part of the replicated state.
    */
-  public long getLastRejectNumber(long siteId) {
-    return lastRejectNumbers[Math.floorMod(siteId, SITE_BUCKET_COUNT)];
+  public long getLastConflictNumber(long siteId) {
+    return lastConflictNumbers[Math.floorMod(siteId, SITE_BUCKET_COUNT)];
   }
 
   /**
@@ -116,8 +112,8 @@ public final class ExcludedRecords {
       case UNVERIFIED_DUPLICATE -> unverifiedCount += records.count();
       default -> duplicateCount += records.count();
     }
-    if (isReject(outcome)) {
-      lastRejectNumbers[Math.floorMod(records.siteId(), SITE_BUCKET_COUNT)] = getRejectCount();
+    if (outcome == Outcome.SEQUENCE_CONFLICT) {
+      lastConflictNumbers[Math.floorMod(records.siteId(), SITE_BUCKET_COUNT)] = getConflictCount();
     }
     return true;
   }
@@ -207,7 +203,7 @@ public final class ExcludedRecords {
     duplicateCount = snapshot.getDuplicateCount();
     conflictCount = snapshot.getConflictCount();
     unverifiedCount = snapshot.getUnverifiedCount();
-    Arrays.fill(lastRejectNumbers, getRejectCount());
+    Arrays.fill(lastConflictNumbers, getConflictCount());
     return chunks.subList(0, otherCount);
   }
 
