@@ -6,7 +6,7 @@
 
 **Cause.** A command enters the next batch, while input waits for its turn.
 
-**Fix.** The command first waits until the leader's planning delay is shorter than the time since the command began, as `send --assign-ids` does (`EarlierInput`). If that takes longer than `--timeout`, it closes nothing. It does not wait during the hold after `resolve-fork`, where input must follow the repeated commands.
+**Fix.** The command first waits until the leader's planning delay is shorter than the time since the command began, as `send --assign-ids` does (`EarlierInput`). If that takes longer than `--timeout`, it closes nothing. The hold after `resolve-fork` is [a case of its own](bug-close-during-hold.md).
 
 An independent, model-run test of this fix showed that the wait never ends if the backlog needs the memory that the close would free. The error therefore names `--skip-pending`.
 

@@ -122,9 +122,10 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | ledger lead | A failover prefers no copy with row history | fixed | By reading, no test: `findSuccessor` now prefers a current copy that was not seeded |
 | ledger, other leads and Elsewhere | Slow rebuilds, a failover during a table load, failing syncs, CSV escapes, key names, HTTP/1.0 | refuted | Two emptied nodes with 400 partitions and syncs of 150 ms were rebuilt in 140 s, with every row. Eight loads of 300,000 rows met a killed ledger node or 5 s of failing syncs: tables and totals were exact. The scripts that had shown the other three, and the endless seed, pass |
 | operator | A resend of a corrected original is billed beside its correction | fixed | reproduced over HTTP in ForkIT; Kafka not run; [bug 49](bug-049-billing-before-repeated-commands.md) names a remainder |
-| operator | Expiry depends on when the export arrives | fixed | real processes: count 1 instead of 2, then 2; max_record_age and finalizeWhen not tried |
+| operator | Expiry depends on when the export arrives | fixed | real processes: count 1 instead of 2, then 2; an export 30 s late lost nothing to a max_record_age of 20 s (one run; a delay of over a day not tried); by reading, finalizeWhen reads only state |
 | operator | One coordinator on a later backup reverts the history | refuted | --later-backup, with resolve-fork added on its alarm: 31,300 of 31,300 billed |
-| operator | Dismissed rejects are billed after a resolution | not tried | by reading: dismissals are abandoned, as documented |
+| operator | Dismissed rejects are billed after a resolution; a corrected `partial_record` loses its counted part | fixed | Both reproduced. [entry](bug-resolution-changes-closed-rejects.md) |
+| operator | A second fork during a hold moves usage behind a close | fixed | [entry](bug-close-during-hold.md) |
 | other leads | Spool with a copied TLS cluster; unresolvable bootstrap name; refused frames on a full disk; one unreachable broker stalls other partitions | not tried | Nor was a wrapped `StackOverflowError`. |
 | README, bug 37 | A former ledger node serves old totals | refuted | No stale read when it returns to its replacement, nor when it returns to two restarted, leaderless coordinators (one run each); coordinators on old disks and a rebooted former machine not tried |
 | README, bug 44 | A restore of all but one stopped domain serves old totals | open | reproduced: known-bugs/restore_beside_stopped_domain.py; proof in [bug 44](bug-044-reads-after-restore.md) |

@@ -63,6 +63,10 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
           "The audit trail lists these abandoned commands, to be repeated in this order: %s.%n",
           String.join("; ", summary.abandonedCommands()));
     }
+    if (!summary.hasDismissedIds()) {
+      progress.println(
+          "The dismissed rejects are too many to be remembered, so those that are valid by now are billed.");
+    }
     if (resolution.getHold().getPlansAllInput()) {
       progress.println(
           "No window closes and no key expires for now. Have the senders resend, and send any earlier export with --keep-hold. Sending records.csv then ends the hold.");

@@ -64,7 +64,7 @@ final class PeriodCommand {
           checkEnded(period, PeriodTotalsJob.getTimeZone(parameters), client.getTimeStatus());
         }
         if (!skipPending) {
-          client.waitForEarlierInput();
+          client.waitForEarlierInput(period);
         }
         lastClosedDay = period.toEpochDay();
         batch = client.closePeriods(status, period);

@@ -180,6 +180,8 @@ class ForkIT {
           .requireSuccess();
       runTally("job", "load", "cycle_days", cycleDays, "-d", cluster.directory).requireSuccess();
       assertThat(cluster.runClusterCommand("status").output()).contains("stored but not billed");
+      assertThat(runTally("period", "close", "2024-03-15", "-d", cluster.directory).errors())
+          .contains("nothing was closed");
       cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
 
       assertThat(waitForRow(cluster)).contains("2024-03-15");
@@ -264,6 +266,8 @@ class ForkIT {
 
       assertThat(instructions).contains("Do not repeat a period close");
       assertThat(refusal).contains("original records");
+      assertThat(runTally("period", "close", "2024-03-01", "-d", cluster.directory).errors())
+          .contains("nothing was closed");
     }
   }
 

@@ -3,6 +3,7 @@ package io.tallystream.cluster;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.KeyHash;
+import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.data.Schema;
 import io.tallystream.cluster.RecordIdSet.StreamKey;
 import io.tallystream.coordinator.metadata.Metadata;
@@ -11,17 +12,22 @@ import io.tallystream.ledger.audit.StoredAudit;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.proto.BatchSummary;
 import io.tallystream.protocol.proto.BillingHold;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.JobChanges;
 import io.tallystream.protocol.proto.PartitionRows;
+import io.tallystream.protocol.proto.RejectFilter;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -30,9 +36,16 @@ import java.util.function.BiPredicate;
 
 /** Collects what the audit trails say about the batches that the metadata log lacks. */
 final class AbandonedBatches {
+  /** Bounds the resolution's log entry, and what the log keeps for good, to a few MB. */
+  private static final int MAX_DISMISSED_RUN_COUNT = 100_000;
+
+  private record RejectGroup(long batch, String reason) {}
+
   private final Schema rejectSchema;
   private final RecordIdSet ids = new RecordIdSet();
-  private final RecordIdSet rejectedIds = new RecordIdSet();
+  private final Map<RejectGroup, RecordIdSet> rejectedIdsByGroup = new LinkedHashMap<>();
+  private final RecordIdSet partlyCountedIds = new RecordIdSet();
+  private final Set<RejectFilter> dismissals = new LinkedHashSet<>();
   private final LongSet conflictHashes = new LongOpenHashSet();
   private final IntervalSet listedBatches = new IntervalSet();
   private final Set<Optional<JobChanges>> jobChanges = new HashSet<>();
@@ -66,6 +79,7 @@ final class AbandonedBatches {
     return (mark, summary, runs, entries) -> {
       if (summary.isPresent()) {
         ids.addRuns(runs);
+        dismissals.addAll(summary.get().getDismissalsList());
         if (summary.get().hasJobChanges()) {
           classifyRuns(mark.getBatch(), summary.get().getJobChanges(), runs);
         }
@@ -78,7 +92,7 @@ final class AbandonedBatches {
         for (PartitionRows entry : entries) {
           Columns rejects = EncodedRowsCodec.decodeRows(entry.getRows(), rejectSchema);
           rejectWriter.writeRows(rejects);
-          addRejects(rejects);
+          addRejects(entry, rejects);
         }
       }
     };
@@ -157,6 +171,32 @@ final class AbandonedBatches {
     return !conflictHashes.isEmpty() && conflictHashes.contains(hashRecord(rows, row));
   }
 
+  boolean isPartlyCounted(StreamKey stream, long sequence) {
+    return partlyCountedIds.containsId(stream, sequence);
+  }
+
+  /** Returns the ids of the dismissed rejects that are in no total, unless they are too many. */
+  Optional<RecordIdSet> findDismissedIds() {
+    RecordIdSet dismissedIds = new RecordIdSet();
+    for (RejectFilter dismissal : dismissals) {
+      rejectedIdsByGroup.forEach(
+          (group, rejectedIds) -> {
+            if (RejectFilters.coversBatch(dismissal, group.batch)
+                && RejectFilters.matchesReason(dismissal, group.reason)) {
+              rejectedIds.visitIds(
+                  (stream, sequence) -> {
+                    if (RejectFilters.matchesId(
+                        dismissal, stream.siteId(), stream.streamId(), sequence)) {
+                      dismissedIds.addIds(stream, sequence, 1);
+                    }
+                  });
+            }
+          });
+    }
+    return Optional.of(dismissedIds)
+        .filter(found -> found.listRuns().getRowCount() <= MAX_DISMISSED_RUN_COUNT);
+  }
+
   /** Returns the batches after {@code loggedBatch} whose ids are unknown. */
   List<IntervalSet.Interval> listUnlistedBatches(long loggedBatch) {
     return listedBatches.listAbsent(loggedBatch + 1, Math.max(loggedBatch, lastBatch) + 1);
@@ -169,12 +209,14 @@ final class AbandonedBatches {
   RecordIdSet removeCorrectedIds(BiPredicate<StreamKey, Long> isCorrected) {
     // A correction may be corrected in turn, so no id is removed until all are tested.
     RecordIdSet correctedIds = new RecordIdSet();
-    rejectedIds.visitIds(
-        (stream, sequence) -> {
-          if (isCorrected.test(stream, sequence)) {
-            correctedIds.addIds(stream, sequence, 1);
-          }
-        });
+    for (RecordIdSet rejectedIds : rejectedIdsByGroup.values()) {
+      rejectedIds.visitIds(
+          (stream, sequence) -> {
+            if (isCorrected.test(stream, sequence)) {
+              correctedIds.addIds(stream, sequence, 1);
+            }
+          });
+    }
     correctedIds.visitIds(ids::removeId);
     idsByJobVersion.values().forEach(versionIds -> correctedIds.visitIds(versionIds::removeId));
     return correctedIds;
@@ -187,14 +229,21 @@ final class AbandonedBatches {
     stages.addBatch(batch, changes, runs);
   }
 
-  private void addRejects(Columns rejects) {
+  private void addRejects(PartitionRows entry, Columns rejects) {
+    RecordIdSet uncountedIds = RecordIdSet.decodeRuns(entry.getUncountedRuns());
     rejectCount += rejects.getRowCount();
     for (int row = 0; row < rejects.getRowCount(); row++) {
-      if (CorrectionIds.getReason(rejects, row).equals(JobSchemas.CONFLICT_REASON)) {
+      String reason = CorrectionIds.getReason(rejects, row);
+      StreamKey stream = StreamKey.fromRow(rejects, row);
+      long sequence = rejects.getLong(RecordIdSet.SEQUENCE_FIELD, row);
+      if (reason.equals(JobSchemas.CONFLICT_REASON)) {
         addConflict(rejects, row);
-      } else {
-        rejectedIds.addIds(
-            StreamKey.fromRow(rejects, row), rejects.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1);
+      } else if (PartialRejects.isPartial(reason) && !uncountedIds.containsId(stream, sequence)) {
+        partlyCountedIds.addIds(stream, sequence, 1);
+      } else if (!CorrectionIds.isReusedId(reason)) {
+        rejectedIdsByGroup
+            .computeIfAbsent(new RejectGroup(entry.getBatch(), reason), absent -> new RecordIdSet())
+            .addIds(stream, sequence, 1);
       }
     }
   }

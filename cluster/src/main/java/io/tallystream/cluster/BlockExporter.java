@@ -123,10 +123,12 @@ final class BlockExporter {
     }
   }
 
-  /** Returns whether the record with this id was sent again as a correction. */
+  /** Returns whether a correction replaces the whole record with this id. */
   boolean isCorrected(StreamKey stream, long sequence) {
-    return CorrectionIds.listPossibleIds(stream.streamId(), sequence).stream()
-        .anyMatch(id -> isKnownId(new StreamKey(stream.siteId(), id.streamId()), id.sequence()));
+    return !abandoned.isPartlyCounted(stream, sequence)
+        && CorrectionIds.listPossibleIds(stream.streamId(), sequence).stream()
+            .anyMatch(
+                id -> isKnownId(new StreamKey(stream.siteId(), id.streamId()), id.sequence()));
   }
 
   private boolean isKnownId(StreamKey stream, long sequence) {

@@ -53,8 +53,7 @@ final class PublishedInput {
 
   /** Returns the ids of the conflicts for which an earlier resolution has deferred a block. */
   RecordIdSet getAwaitedIds(BlockInterval block) {
-    ByteString runs = awaitedRunsByBlock.get(block);
-    return runs == null ? new RecordIdSet() : RecordIdSet.decodeRuns(runs);
+    return RecordIdSet.decodeRuns(awaitedRunsByBlock.getOrDefault(block, ByteString.EMPTY));
   }
 
   boolean containsId(StreamKey stream, long sequence) {

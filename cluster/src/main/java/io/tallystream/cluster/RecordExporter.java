@@ -69,6 +69,7 @@ public final class RecordExporter {
    * @param runsBeforeLastUpgrade the ids that preceded the last abandoned upgrade or period close,
    *     and that the hold cannot plan before it, if they are known
    * @param abandonedCommands describes the commands that the audit trails list, oldest first
+   * @param hasDismissedIds false if the dismissed rejects are too many for the resolution
    */
   public record Summary(
       long publishedBatch,
@@ -82,7 +83,8 @@ public final class RecordExporter {
       ForkResolution resolution,
       Columns exemptRuns,
       Optional<Columns> runsBeforeLastUpgrade,
-      List<String> abandonedCommands) {}
+      List<String> abandonedCommands,
+      boolean hasDismissedIds) {}
 
   private final ClusterConfig config;
   private final JobSchemas schemas;
@@ -172,6 +174,10 @@ public final class RecordExporter {
     if (!correctedIds.isEmpty()) {
       resolution.addCorrectedRuns(correctedIds.encodeRuns());
     }
+    Optional<RecordIdSet> dismissedIds = abandoned.findDismissedIds();
+    dismissedIds
+        .filter(ids -> !ids.isEmpty())
+        .ifPresent(ids -> resolution.addCorrectedRuns(ids.encodeRuns()));
     return new Summary(
         publishedBatch,
         Optional.of(publishedBatch)
@@ -186,7 +192,8 @@ public final class RecordExporter {
         resolution.build(),
         abandoned.getStages().listFirstStageRuns(),
         abandoned.findRunsBeforeLastUpgrade(),
-        abandoned.getStages().listCommands());
+        abandoned.getStages().listCommands(),
+        dismissedIds.isPresent());
   }
 
   private Optional<BillingHold.Builder> findHold() {

@@ -26,7 +26,7 @@ final class RecordIdSet {
 
   /** Returns the ids of an encoded {@link RunList}. */
   static RecordIdSet decodeRuns(ByteString encodedRuns) {
-    RunList runs = RunList.decodeRuns(encodedRuns);
+    RunList runs = encodedRuns.isEmpty() ? new RunList() : RunList.decodeRuns(encodedRuns);
     RecordIdSet ids = new RecordIdSet();
     for (int index = 0; index < runs.getRunCount(); index++) {
       ids.addIds(

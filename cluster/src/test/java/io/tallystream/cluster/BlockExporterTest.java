@@ -16,6 +16,7 @@ import io.tallystream.engine.BlockRecords;
 import io.tallystream.formats.RowWriter;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.ledger.audit.AuditSchemas;
+import io.tallystream.ledger.audit.StoredAudit;
 import io.tallystream.protocol.Block;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.CorrectionIds;
@@ -25,11 +26,13 @@ import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
+import io.tallystream.protocol.proto.BatchSummary;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.QuarantinedRecord;
+import io.tallystream.protocol.proto.RejectFilter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -213,6 +216,45 @@ class BlockExporterTest {
     assertThat(exporter.getConflictCount()).isEqualTo(2);
   }
 
+  @Test
+  void keepsPartlyCountedRecordBesideItsCorrection() throws IOException {
+    Columns reject = rejectBlock(addBlock(1, 0, 10), "partial_record 1/2: unknown_tariff");
+    CorrectionIds.CorrectionId id = CorrectionIds.deriveId(reject, 0, 3);
+    addBlock(id.streamId(), id.sequence(), 4);
+
+    assertExport(
+        0, List.of("1,1,0,10,", "1,%d,%d,4,".formatted(id.streamId(), id.sequence())), List.of());
+  }
+
+  @Test
+  void findsOnlyDismissedRejectsThatAreInNoTotal() throws IOException {
+    rejectBlock(addBlock(1, 0, 10), "late");
+    rejectBlock(addBlock(1, 1, 10), "partial_record 1/2: late");
+    rejectBlock(addBlock(1, 2, 10), JobSchemas.UNVERIFIED_REASON);
+    rejectBlock(addBlock(1, 3, 10), JobSchemas.CONFLICT_REASON);
+    rejectBlock(addBlock(2, 0, 10), "late");
+
+    createVisitor()
+        .visitBatch(
+            HistoryMark.newBuilder().setBatch(1).build(),
+            Optional.of(
+                BatchSummary.newBuilder()
+                    .addDismissals(RejectFilter.newBuilder().setStreamId(1))
+                    .addDismissals(RejectFilter.newBuilder().setFirstBatch(1).setLastBatch(1))
+                    .build()),
+            new Columns(AuditSchemas.RUNS, 0),
+            List.of());
+
+    RecordIdSet ids = abandoned.findDismissedIds().orElseThrow();
+    assertThat(ids.countIds()).isOne();
+    assertThat(ids.containsId(new RecordIdSet.StreamKey(1, 1), 0)).isTrue();
+  }
+
+  private StoredAudit.Visitor createVisitor() throws IOException {
+    return abandoned.createVisitor(
+        TextFormat.CSV.openWriter(OutputStream.nullOutputStream(), SCHEMAS.getRejectSchema()));
+  }
+
   private int addBlock(long streamId, long firstSequence, long... amounts) {
     Columns rows = new Columns(SCHEMAS.inputSchema(), amounts.length);
     for (long amount : amounts) {
@@ -244,9 +286,7 @@ class BlockExporterTest {
   private Columns rejectBlock(int index, String reason) throws IOException {
     Columns rejects = BlockRecords.decodeRecords(blocks.get(index), SCHEMAS).rows();
     rejects.setString(rejects.getSchema().getFieldCount() - 1, 0, reason);
-    abandoned
-        .createVisitor(
-            TextFormat.CSV.openWriter(OutputStream.nullOutputStream(), SCHEMAS.getRejectSchema()))
+    createVisitor()
         .visitBatch(
             HistoryMark.getDefaultInstance(),
             Optional.empty(),

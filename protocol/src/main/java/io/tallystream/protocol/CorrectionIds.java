@@ -12,7 +12,7 @@ import java.util.List;
  * it is exported or sent. These functions must never change.
  */
 public final class CorrectionIds {
-  /** The reason of a reject whose record a correction replaced in an abandoned history. */
+  /** The reason of a reject that was corrected or dismissed in an abandoned history. */
   public static final String CORRECTED_REASON = "corrected_before_fork";
 
   /** The reason of a correction whose reject has an earlier one under its other correction id. */

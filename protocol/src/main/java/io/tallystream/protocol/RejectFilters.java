@@ -48,15 +48,21 @@ public final class RejectFilters {
 
   /** Returns whether a row of the reject output matches {@code filter}, its batch aside. */
   public static boolean matchesRow(RejectFilter filter, Columns rejects, int row) {
-    if ((filter.hasSiteId() && filter.getSiteId() != rejects.getLong(0, row))
-        || (filter.hasStreamId() && filter.getStreamId() != rejects.getLong(1, row))
-        || (filter.hasSequence() && filter.getSequence() != rejects.getLong(2, row))) {
-      return false;
-    }
+    return matchesId(
+            filter, rejects.getLong(0, row), rejects.getLong(1, row), rejects.getLong(2, row))
+        && (!filter.hasReason() || matchesReason(filter, CorrectionIds.getReason(rejects, row)));
+  }
+
+  public static boolean matchesId(RejectFilter filter, long siteId, long streamId, long sequence) {
+    return (!filter.hasSiteId() || filter.getSiteId() == siteId)
+        && (!filter.hasStreamId() || filter.getStreamId() == streamId)
+        && (!filter.hasSequence() || filter.getSequence() == sequence);
+  }
+
+  public static boolean matchesReason(RejectFilter filter, String reason) {
     if (!filter.hasReason()) {
       return true;
     }
-    String reason = CorrectionIds.getReason(rejects, row);
     int length = filter.getReason().length();
     return reason.startsWith(filter.getReason())
         && (reason.length() == length || ": ".indexOf(reason.charAt(length)) >= 0);

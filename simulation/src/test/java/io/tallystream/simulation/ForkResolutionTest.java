@@ -10,6 +10,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BillingHold;
 import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.HoldStage;
 import io.tallystream.simulation.cluster.ClusterShape;
 import io.tallystream.simulation.cluster.LedgerRead;
 import io.tallystream.simulation.cluster.LedgerReader;
@@ -202,6 +203,40 @@ class ForkResolutionTest {
     SimulatedNode leader = cluster.findLeader().orElseThrow().node();
     assertThat(leader.<Long>callCoordinator(role -> role.getMetadata().getPlannedBatch()))
         .isEqualTo(plannedBatch);
+    leader.runOnCoordinator(Coordinator::endHold);
+    assertBilled(acknowledgedCount);
+  }
+
+  @SeededTest
+  void keepsTheStagesOfAHoldAtASecondFork(long seed) {
+    startCluster(seed, 3_600_000);
+    produceRecords();
+    var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
+    produceRecords();
+    restoreDisks(backup);
+    BillingHold hold =
+        BillingHold.newBuilder()
+            .addStages(HoldStage.getDefaultInstance())
+            .addStages(HoldStage.newBuilder().setClosedThrough("2024-03-01"))
+            .setAwaitsCloses(true)
+            .build();
+    waitForFork()
+        .runOnCoordinator(
+            role -> role.resolveFork(0, ForkResolution.newBuilder().setHold(hold).build()));
+    produceRecords();
+    var backupDuringHold = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
+    faults.killNodes(cluster.listNodes()).endFault();
+    int acknowledgedCount = produceRecords();
+    restoreDisks(backupDuringHold);
+
+    waitForFork().runOnCoordinator(role -> role.resolveFork(1));
+    simulator.runFor(8_000);
+
+    SimulatedNode leader = cluster.findLeader().orElseThrow().node();
+    ForkResolution resolution =
+        leader.callCoordinator(role -> role.getMetadata().getHistory().getResolution());
+    assertThat(resolution.getHistoryNumber()).isEqualTo(2);
+    assertThat(resolution.getHold().getStagesList()).isEqualTo(hold.getStagesList());
     leader.runOnCoordinator(Coordinator::endHold);
     assertBilled(acknowledgedCount);
   }

@@ -102,9 +102,22 @@ public final class JobClient {
     return submitCommand(JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade.build()));
   }
 
-  /** Returns once all input that is acknowledged by now is planned. */
-  public void waitForEarlierInput() {
-    if (!EarlierInput.waitUntilPlanned(config, timeout, this::readPlanningDelayMillis)) {
+  /**
+   * Returns once all input that is acknowledged by now is planned, or at once if the close of
+   * {@code lastStart} repeats an abandoned one, which the leader orders among the held input.
+   */
+  public void waitForEarlierInput(LocalDate lastStart) {
+    if (getTimeStatus().billingHeld()) {
+      String repeatableDate =
+          callLeader("/v1/history/hold", null).path("last_repeatable_close").asText();
+      if (lastStart.toString().compareTo(repeatableDate) > 0) {
+        throw new ClusterException(
+            "billing is held since a fork was resolved, and the final totals could lack held or resent records; first send the export of resolve-fork, or make them adjustments with --skip-pending (nothing was closed)");
+      }
+      return;
+    }
+    if (!EarlierInput.waitUntilPlanned(
+        config, timeout, () -> Optional.ofNullable(getTimeStatus().planningDelayMillis()))) {
       throw new ClusterException(
           "acknowledged records may still be without a batch after %d s, and the final totals would lack them; see 'tally cluster status', raise --timeout, or make them adjustments with --skip-pending (nothing was closed)"
               .formatted(timeout.toSeconds()));
@@ -123,14 +136,6 @@ public final class JobClient {
             .setClosesPeriod(true)
             .build();
     return submitCommand(JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade));
-  }
-
-  /**
-   * Input that a fork's resolution holds belongs after the repeated commands, so it is not awaited.
-   */
-  private Optional<Long> readPlanningDelayMillis() {
-    TimeStatus time = getTimeStatus();
-    return time.billingHeld() ? Optional.of(0L) : Optional.ofNullable(time.planningDelayMillis());
   }
 
   public TimeStatus getTimeStatus() {

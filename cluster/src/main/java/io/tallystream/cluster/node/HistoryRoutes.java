@@ -69,7 +69,11 @@ final class HistoryRoutes {
                     ? createResponse(
                         Map.of(
                             "awaited_close",
-                            new HoldView(coordinator.getMetadata()).findAwaitedClose().orElse("")))
+                            new HoldView(coordinator.getMetadata()).findAwaitedClose().orElse(""),
+                            "last_repeatable_close",
+                            new HoldView(coordinator.getMetadata())
+                                .findLastRepeatableClose()
+                                .orElse("")))
                     : HttpResponse.createUnavailable("this coordinator does not lead")));
     addHoldRoute(context, "/v1/history/hold-end", coordinator::endHold);
     addHoldRoute(context, "/v1/history/billing-resumption", coordinator::resumeBilling);

@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The immutable set of the ids whose records a correction replaced in an abandoned history. */
+/**
+ * The immutable set of the ids whose rejects were corrected or dismissed in an abandoned history.
+ */
 final class CorrectedIds {
   private record StreamKey(long siteId, long streamId) {}
 

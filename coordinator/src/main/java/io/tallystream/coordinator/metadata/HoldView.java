@@ -10,6 +10,7 @@ import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.DeferredBlock;
 import io.tallystream.protocol.proto.HoldStage;
 import io.tallystream.protocol.proto.JobVersion;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -87,6 +88,21 @@ public record HoldView(Metadata metadata) {
         .findFirst();
   }
 
+  /**
+   * Returns the date of the last abandoned close, if the stages have all usage that preceded it.
+   */
+  public Optional<String> findLastRepeatableClose() {
+    return getHold().getStagesList().stream()
+        .filter(stage -> getHold().getAwaitsCloses())
+        .map(HoldStage::getClosedThrough)
+        .max(Comparator.naturalOrder());
+  }
+
+  /** Returns the number of abandoned commands that have yet to be repeated. */
+  public long countRemainingStages() {
+    return getHold().getStagesList().stream().dropWhile(this::isReached).count();
+  }
+
   private boolean isReached(HoldStage stage) {
     CommandCounts counts = getCounts();
     return (counts.getEffectiveVersionNumber() >= stage.getJobVersionNumber()
@@ -104,7 +120,7 @@ public record HoldView(Metadata metadata) {
     return CommandCounter.addVersion(getHold().getCommandCounts(), getVersion());
   }
 
-  private BillingHold getHold() {
+  public BillingHold getHold() {
     return metadata.getHistory().getResolution().getHold();
   }
 

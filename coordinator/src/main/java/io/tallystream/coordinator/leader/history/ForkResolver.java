@@ -8,6 +8,7 @@ import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.proto.AuditCopy;
+import io.tallystream.protocol.proto.BillingHold;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.ForkResolution;
@@ -92,8 +93,12 @@ public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetecto
     ForkResolution.Builder resolution = request.toBuilder();
     HoldView earlierHold = new HoldView(context.metadata);
     if (earlierHold.isEventTimeHeld()) {
-      resolution.setHold(
-          request.getHold().toBuilder().clearUntilJobVersionNumber().clearPlansAllInput());
+      // The abandoned batches list only the commands that had been repeated.
+      BillingHold hold =
+          earlierHold.countRemainingStages() >= Math.max(1, request.getHold().getStagesCount())
+              ? earlierHold.getHold()
+              : request.getHold();
+      resolution.setHold(hold.toBuilder().clearUntilJobVersionNumber().clearPlansAllInput());
     }
     // Applying the entry ends this epoch.
     context.appendEntryAtFork(
