@@ -5,7 +5,7 @@ On a full disk, a worker halted at a membership change and then failed every sta
 
 Recovery passed on every read error, and it had to write before anything could be deleted.
 
-`DiskReads` calls a read error a bad sector only if it occurs three times while a probe file can be written and read back in between. Taking every repeated error for damage would erase whole stores during an outage of the device.
+`DiskReads` calls a read error a bad sector only if it occurs [six times](bug-intermittent-reads-erase-archives.md) while a probe file can be written and read back in between. Taking every repeated error for damage would erase whole stores during an outage of the device.
 The ledger, the archives and the small files treat a bad sector as damage. A worker's log skips the page, but neither ends nor deletes the file, so a later start finds the records if the page returns.
 A coordinator gives up unreadable entries only when a leader with a quorum answers it; otherwise it stops after 60 s with its log unchanged.
 

@@ -114,6 +114,28 @@ class ScrubTest {
         .isEqualTo(allReadsFail);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0.05, 0.25, 0.5, 0.75})
+  void erasesNoArchiveWhileReadsFailIntermittently(double failureProbability) {
+    LedgerFixture ledger = publishAndScrub();
+    ledger.getHost("ledger-0").killProcess();
+    ledger.getHost("ledger-0").getDisk().wipeDisk();
+    for (String name : HOLDERS.subList(1, HOLDERS.size())) {
+      SimulatedHost host = ledger.getHost(name);
+      host.killProcess();
+      host.getDisk().setUnreadablePages((fileName, pageIndex) -> ledger.simulator.drawChance(failureProbability));
+      host.restartProcess();
+    }
+    ledger.getHost("ledger-0").restartProcess();
+    ledger.fenceShards();
+    ledger.simulator.runFor(120_000);
+    HOLDERS.forEach(name -> ledger.getHost(name).getDisk().setUnreadablePages((fileName, pageIndex) -> false));
+    ledger.simulator.runFor(5_000);
+    assertThat(HOLDERS.subList(1, HOLDERS.size()))
+        .allMatch(name -> ledger.getMetric(name, "ledger_audit_damage_total") == 0);
+    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 60);
+  }
+
   @Test
   void recordsAgainADamagedBatchThatNoArchiveHas() {
     LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());

@@ -11,7 +11,12 @@ import java.nio.channels.ClosedChannelException;
 public final class DiskReads {
   static final int PAGE_BYTES = 4096;
 
-  private static final int ATTEMPT_COUNT = 3;
+  // At any rate of independent errors, 6 failures around 2 * 64 successes have a probability below
+  // 1e-10.
+  private static final int ATTEMPT_COUNT = 6;
+  private static final int PROBE_COUNT = 2;
+  private static final int READS_PER_PROBE = 64;
+
   private static final String PROBE_FILE_NAME = "read-probe";
 
   /** A read that may be repeated. */
@@ -34,6 +39,9 @@ public final class DiskReads {
       } catch (UnreadableDataException failure) {
         if (attempt == ATTEMPT_COUNT) {
           throw new CorruptDataException("bad sector: " + failure.getMessage());
+        }
+        if (attempt < ATTEMPT_COUNT - PROBE_COUNT) {
+          continue;
         }
         try {
           probeDisk(disk);
@@ -59,14 +67,16 @@ public final class DiskReads {
     return ByteSlice.wrap(bytes);
   }
 
-  /** Writes a page and reads it back, bypassing the page cache. */
+  /** Writes a page and reads it back repeatedly, bypassing the page cache. */
   private static void probeDisk(Disk disk) throws IOException {
     synchronized (disk) {
       try (DiskFile probe = disk.openUncached(PROBE_FILE_NAME)) {
         byte[] page = new byte[PAGE_BYTES];
         probe.writeBytes(0, ByteSlice.wrap(page));
         probe.sync();
-        probe.readBytes(0, page, 0, PAGE_BYTES);
+        for (int readCount = 0; readCount < READS_PER_PROBE; readCount++) {
+ probe.readBytes(0, page, 0, PAGE_BYTES);
+}
       } finally {
         disk.deleteFile(PROBE_FILE_NAME);
       }
