@@ -11,7 +11,7 @@ A model that had written none of them compared each loosened check of the simula
 | One attempt wins each output (`OutputsAreVisibleOnce`, seed 66300719). | A second winner after any delivered request to drop the copy, also a stale or replayed one that the node ignored. | The node must confirm the drop. That excuse is right: the copy's commits are deleted, and `LedgerReader` requires that the winners which readers saw never change. |
 | Each stored copy has one outcome (`ExclusionModel`, seed 60601390). | A copy that was first a duplicate and then a reject, if an equal copy arrived in between and got no outcome. | The reassignment is right, since a manifest names only ids. `ExcludedCopies` adds that each duplicate needs a copy of its own from an earlier batch, and that no stored copy is rejected twice. |
 | An alarm has a cause (`AlarmsAreJustified`). | Eight alarms are new since 0.2, and no older rule was changed. But any earlier kill justifies `history_unverified` and `input_unreported`, and nearly every seed has one. | Twelve alarms about faults must also end once the faults have. An `input_unreported` that never ends passed every other check in 3 of 3 seeds. A false alarm that ends by itself can still pass. |
-| An unverified duplicate has lost its original (`RetainedOriginals`). | Every such reject after two disk losses however far apart, one removal, or any limit on a disk or the retention. | Repaired losses no longer add up, and a removal counts as one loss. A limited disk or heap counts as the loss of its own domain only. Whatever the limits, no worker may have listed the original's block from the resend's exclusion until after its reject. **Still excused:** a worker whose frame index has overflowed, and a block that a limited worker deleted too early; `FrameIndexTest` and `BlockStorageTest` check those. |
+| An unverified duplicate has lost its original (`RetainedOriginals`). | Every such reject after two disk losses however far apart, one removal, or any limit on a disk or the retention. | Repaired losses no longer add up, and a removal counts as one loss. A limited disk or heap counts as the loss of its own domain only. Whatever the limits, no worker may have listed the original's block from the resend's exclusion until after its reject. A search that ignores replicas fails that rule in 23 of 60 seeds, and the rule on losses in 28 others. **Still excused:** a worker whose frame index has overflowed, and a block that a limited worker deleted too early; `FrameIndexTest` and `BlockStorageTest` check those. |
 
 ## Right as they are
 

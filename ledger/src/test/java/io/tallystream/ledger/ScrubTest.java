@@ -123,13 +123,16 @@ class ScrubTest {
     for (String name : HOLDERS.subList(1, HOLDERS.size())) {
       SimulatedHost host = ledger.getHost(name);
       host.killProcess();
-      host.getDisk().setUnreadablePages((fileName, pageIndex) -> ledger.simulator.drawChance(failureProbability));
+      host.getDisk()
+          .setUnreadablePages(
+              (fileName, pageIndex) -> ledger.simulator.drawChance(failureProbability));
       host.restartProcess();
     }
     ledger.getHost("ledger-0").restartProcess();
     ledger.fenceShards();
     ledger.simulator.runFor(120_000);
-    HOLDERS.forEach(name -> ledger.getHost(name).getDisk().setUnreadablePages((fileName, pageIndex) -> false));
+    HOLDERS.forEach(
+        name -> ledger.getHost(name).getDisk().setUnreadablePages((fileName, pageIndex) -> false));
     ledger.simulator.runFor(5_000);
     assertThat(HOLDERS.subList(1, HOLDERS.size()))
         .allMatch(name -> ledger.getMetric(name, "ledger_audit_damage_total") == 0);

@@ -75,8 +75,8 @@ public final class DiskReads {
         probe.writeBytes(0, ByteSlice.wrap(page));
         probe.sync();
         for (int readCount = 0; readCount < READS_PER_PROBE; readCount++) {
- probe.readBytes(0, page, 0, PAGE_BYTES);
-}
+          probe.readBytes(0, page, 0, PAGE_BYTES);
+        }
       } finally {
         disk.deleteFile(PROBE_FILE_NAME);
       }
