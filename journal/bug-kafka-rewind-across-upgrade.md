@@ -21,3 +21,9 @@ See `FrameEncoderTest.holdsOnlyTheRecordsOfInvalidMessagesUntilALeaderAnswers`, 
 
 An independent, model-run test of the clients billed 1,000 bytes for 500 with a schema registry's prefix: 0.1 rejected that message, and it is valid now, so the source did not ask. It now asks for these too, and remembers the range of offsets without corrections.
 See `FrameEncoderTest.billsNoMessageWithARegistryPrefixWhoseRejectOfVersion1IsCorrected`.
+
+A group whose offsets had expired also forgot where 0.1 stopped. It now takes that from its state directory (`OffsetAuditorTest.remembersWhatVersion1HasReadAfterTheOffsetsAreDeleted`).
+
+The correction after a new group's read remains open: with real processes it billed 1,000 bytes for 500. The id index cannot decide it. A message whose position has an id, and whose lines have none, is also what a later source leaves
+if it stops between two frames, and then rejecting it as a whole would lose the lines. Only the ledger knows the reject's plan version, and a source may not read it; no such route was attempted.
+`FrameEncoderTest.billsNoLineOfAMessageWhoseRejectOfVersion1IsOpen` is expected to fail, and is reported as skipped.

@@ -6,6 +6,8 @@ A batch that was sent again after a `flush` timeout, or after `close`, was bille
 (`known-bugs/repeated_call_bills_twice.py`). A fix kept the ids of an unchanged `RecordBatch` after a timeout. An independent, model-run check then
 refilled one batch with equal records, and 9 of 10 were dropped as duplicates. The client cannot tell a repetition from equal new usage, and refusing both would stop
 a program that sends one constant batch for each event. The fix was therefore reverted: the manual forbids the repetition, and explicit ids make it safe.
+Two other designs fail, by reading. A call cannot withdraw a frame that it has written, as in that test, so one that fails only after a withdrawal would ignore interrupts for a whole outage.
+An error that carries the pending result does nothing for a program that repeats the call.
 
 Of three pipelined sends with the cursors 1, 2 and 3, the second failed, and the next start continued at 3. Sends with a cursor now fail after such a
 failure, until the application calls `findCursor`. That call throws while earlier sends are pending, because their records would be sent again.

@@ -13,7 +13,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | docs 18 | A resend whose original is gone cannot be verified | open | The causes within the retention are fixed ([bug 88](bug-088-equal-resends-unverified.md)). Beyond it, by reading: nothing is left to compare with on a finite disk; the record stays an open reject. |
 | docs 20, docs 49, journal 4 | Reject counter, conflict alarm, damage in a log's last group | fixed | [bug 96](bug-096-alarms-and-counters.md) |
 | docs 21 | `audit reconcile` keeps 0.1's wrong counts for a `flatMap` record that several partitions rejected | open | By reading the changelog only: 0.1.0 stored only sums and deleted the rejects, so they cannot be recounted. Totals are right. The command now explains a negative count; a low positive one cannot be recognized. `EarlierPlanVersionsTest` shows the sums |
-| docs 22 | A Kafka rewind over a message that 0.1 rejected and the user corrected | fixed, with a remainder | A new group billed 1,000 for 500; now 500. [entry](bug-kafka-rewind-across-upgrade.md). By reading, a correction sent only after the reread still counts twice (README). A group taken over by cb435ba5 uses the same code; not run. |
+| docs 22 | A Kafka rewind over a message that 0.1 rejected and the user corrected | fixed, with a remainder | A new group billed 1,000 for 500; now 500, also with a registry prefix. [entry](bug-kafka-rewind-across-upgrade.md). Ran it: a correction sent only after the reread still counts twice (README). A group taken over by cb435ba5 uses the same code; not run. |
 | docs 23 | A 0.1 JAR joins an absent key as 0, and keys that 0.1 expired restart | the first refuted, the second open | Both seen on a cluster upgraded from 0.1 (rate 0; count 1, not 2). The first is specified. For the second, [no fix was built](bug-keys-removed-by-earlier-releases.md) |
 | docs 24, journal 5 | An unclean election is missed at a transaction marker | refuted | Three brokers; committed and aborted last transaction, stopped and running source: reread from 0, totals exact (3 runs). |
 | docs 24, journal 5 | A topic recreated behind a broker with stale metadata bills twice | not reproduced | One of two brokers cut from the controller; 10 sources, running or started during the cut: exact, each with the alarm. By reading it needs the admin client on the stale broker and the consumer on the other, which was not forced. |

@@ -166,6 +166,7 @@ final class OffsetAuditor {
       cursor.resetTo(last.startOffset(), last);
       return new Start(cursor, HistoryCheckpoints.EMPTY, true, "");
     } else if (commit == null || (stored != null && last == null)) {
+      cursor.resetTo(0, last);
       return new Start(cursor, HistoryCheckpoints.EMPTY, commit != null, "");
     } else if (last != null && !reset) {
       file.putPosition(partition, last.withOwner(owner));

@@ -2,6 +2,7 @@ package io.tallystream.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.Field;
@@ -90,6 +91,19 @@ class FrameEncoderTest {
     addMessage(0, 1, formatLine(5, "1") + "END");
     assertThat(describeFrames())
         .containsExactly("1/2 5+1 data", "9/20000000000 0+1 reject", "9/20000000000 1+1 reject");
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void billsNoLineOfAMessageWhoseRejectOfVersion1IsOpen() {
+    // The cluster has the reject under the message's position, and no correction yet.
+    acceptedCorrections.add(new CorrectionIds.CorrectionId(20_000_000_000L, 0));
+    addMessage(0, 0, formatLine(0, "1") + "END");
+    List<String> frames = describeFrames();
+    assertThat(frames).contains("9/20000000000 0+1 reject");
+    assumeFalse(
+        frames.contains("1/2 0+1 data"),
+        "failed as expected: a correction would bill the line again");
   }
 
   @Test

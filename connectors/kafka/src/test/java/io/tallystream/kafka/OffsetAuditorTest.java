@@ -38,6 +38,17 @@ class OffsetAuditorTest {
   }
 
   @Test
+  void remembersWhatVersion1HasReadAfterTheOffsetsAreDeleted() {
+    OffsetAuditor auditor = createAuditor(MissingIds.STOP);
+    auditor.findStart(
+        PARTITION, TOPIC_ID, new OffsetAndMetadata(9, "tallystream-1 " + TOPIC_ID + " -1 0"));
+    PartitionCursor cursor = auditor.findStart(PARTITION, TOPIC_ID, null).cursor();
+    assertThat(cursor.getOffset()).isZero();
+    assertThat(cursor.wasReadByVersion1(8)).isTrue();
+    assertThat(cursor.wasReadByVersion1(9)).isFalse();
+  }
+
+  @Test
   void refusesAnotherClustersCommit() {
     OffsetAndMetadata commit = createCommit(new Owner("other", "kafka"), TOPIC_ID, 9);
     assertThatThrownBy(() -> createAuditor(MissingIds.STOP).findStart(PARTITION, TOPIC_ID, commit))
