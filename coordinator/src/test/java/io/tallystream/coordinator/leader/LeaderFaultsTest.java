@@ -249,6 +249,50 @@ class LeaderFaultsTest {
   }
 
   @Test
+  void plansOneBatchPerIntervalWhileABacklogWaitsForStateMemory() {
+    FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MAX_BATCH_RECORDS, 10));
+    cluster.publishBatches(1);
+    reportState(cluster, 500 << 20);
+    cluster.waitForAlarm("state_memory_full");
+    cluster.writeBlock(100);
+    long firstBatch = cluster.getMetadata().getPlannedBatch();
+
+    cluster.simulator.runFor(10L * cluster.spec.batchIntervalMillis());
+
+    assertThat(cluster.getMetadata().getPlannedBatch() - firstBatch).isBetween(9L, 11L);
+  }
+
+  @Test
+  void limitsUnpublishedRecordsToTheKeysThatStillFit() {
+    FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MAX_BACKLOG_MILLIS, 60_000));
+    cluster.publishBatches(1);
+    reportState(cluster, 300 << 20); // 329 MiB are free, for 3.4 million keys.
+    cluster.simulator.runFor(3_000);
+    long firstBatch = cluster.getMetadata().getPlannedBatch();
+    cluster.setStalled(true);
+
+    for (int count = 0; count < 100; count++) {
+      cluster.writeBlock(60_000);
+    }
+    cluster.simulator.runFor(5_000);
+
+    assertThat(cluster.getMetadata().countRecords(firstBatch, cluster.getMetadata().getPlannedBatch()))
+        .isBetween(3_400_000L, 3_600_000L);
+  }
+
+  private static void reportState(FakeCluster cluster, long partitionBytes) {
+    for (FakeWorker worker : cluster.workers) {
+      worker.reportChange =
+          report -> {
+            report.setMaxHeapBytes(1 << 30);
+            for (int index = 0; index < report.getAttemptsCount(); index++) {
+              report.setAttempts(index, report.getAttempts(index).toBuilder().setStateBytes(partitionBytes));
+            }
+          };
+    }
+  }
+
+  @Test
   void plansBatchesWithoutInputWhileStateMemoryIsFull() {
     FakeCluster fullCluster = new FakeCluster(3, 1, 3, Map.of());
     fullCluster.publishBatches(1);

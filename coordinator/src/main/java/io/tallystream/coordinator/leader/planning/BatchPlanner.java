@@ -11,6 +11,7 @@ import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import java.util.List;
 
 /**
@@ -107,14 +108,15 @@ public final class BatchPlanner {
   }
 
   private boolean isWindowFull() {
+    long windowRecordCount = BatchLimits.computeLimits(state).windowRecordCount();
     long publishedBatch = state.publication.getPublishedBatch();
     long plannedBatch = context.metadata.getPlannedBatch();
     return plannedBatch - publishedBatch
             >= context.getSetting(CoordinatorSettings.MAX_UNPUBLISHED_BATCHES)
         || (admission.isBehind()
             && plannedBatch - publishedBatch >= AdmissionController.LATE_WINDOW_BATCHES)
-        || context.metadata.countRecords(publishedBatch, plannedBatch)
-            >= BatchLimits.computeLimits(state).windowRecordCount();
+        || context.metadata.countRecords(publishedBatch, plannedBatch) >= windowRecordCount
+        || StateMemoryPolicy.countFittingRecords(state, context.metadata, windowRecordCount) == 0;
   }
 
   /** The next leader continues from the logged expiry time. */
@@ -171,7 +173,7 @@ public final class BatchPlanner {
       return;
     }
     allocation.getCommandsList().forEach(commands::markProposed);
-    batchDue |= selection.capped() || verdicts.capped();
+    batchDue |= (selection.capped() && !selection.ranges().isEmpty()) || verdicts.capped();
     long batch = context.metadata.getPlannedBatch() + 1;
     context.appendEntry(
         MetadataEntry.newBuilder().setAllocation(allocation),

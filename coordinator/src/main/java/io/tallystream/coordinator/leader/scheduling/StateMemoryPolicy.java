@@ -24,6 +24,9 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
     implements Policy {
   private static final int BATCHES_PER_WINDOW = 8;
 
+  /** A row of a few integers, with its share of the index and of the table's unused capacity. */
+  private static final int ESTIMATED_KEY_BYTES = 100;
+
   @Override
   public List<Command> planCommands() {
     List<Command> commands = new ArrayList<>();
@@ -44,12 +47,26 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
       ClusterState state, Metadata metadata, long windowRecordCount) {
     List<Shortage> shortages = listBacklogShortages(state, windowRecordCount);
     if (shortages.isEmpty()) {
-      return Long.MAX_VALUE;
+      return countFittingRecords(state, metadata, windowRecordCount);
     }
     return shortages.stream().anyMatch(Shortage::refusesInput)
             || state.publication.getPublishedBatch() < metadata.getPlannedBatch()
         ? 0
         : getStepRecordCount(windowRecordCount);
+  }
+
+  /**
+   * Returns how many more records may be unpublished. The reported sizes lack them, and each may
+   * add a key. One small step always fits, because most records add none.
+   */
+  public static long countFittingRecords(ClusterState state, Metadata metadata, long windowRecordCount) {
+    long capacityBytes = computeCapacityBytes(state);
+    if (capacityBytes == 0) {
+      return Long.MAX_VALUE;
+    }
+    long keyCount = (long) (capacityBytes * (1 - computeUsage(state)) / ESTIMATED_KEY_BYTES);
+    long unpublishedCount = metadata.countRecords(state.publication.getPublishedBatch(), metadata.getPlannedBatch());
+    return Math.max(0, Math.max(keyCount, getStepRecordCount(windowRecordCount)) - unpublishedCount);
   }
 
   /** Returns the records of one small step of {@link #getMaxBatchRecords}. */
