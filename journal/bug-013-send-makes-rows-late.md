@@ -23,3 +23,5 @@ An independent, model-run test showed that a restart of the cluster ended the ho
 Before it sends anything, `send` now estimates the state of the windows that the hold must keep, from a sample of the file's keys and windows (`HeldWindowEstimator`). Above half of the state memory the file is refused. Up to half of the free memory, the hold lasts until three quarters are taken. The cost is one more sort of a file that is large enough to matter. See `HoldMemoryCheckTest`.
 
 Still open: a filter or a computed key would require running the job in `send`, and an upper bound would refuse files that are billed correctly today. The refusal ignores the state that exists, because that includes the windows of an interrupted send of the same file. Both cases keep the warning.
+
+An independent, model-run test of the clients stopped two of three workers during a send. The survivor's usage doubled, the hold ended, and 5.4 of 6 million rows were late. Only the growth of the total state counts now (`WatermarkHoldTest.continuesWhenTheSameStateMovesToFewerWorkers`).

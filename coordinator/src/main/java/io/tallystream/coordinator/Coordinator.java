@@ -205,6 +205,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
     return getLeader().map(Leader::computeStateCapacityBytes).orElse(0L);
   }
 
+  /** Returns the leader's size of the job's state, or 0. */
+  public long getStateBytes() {
+    return getLeader().map(Leader::getStateBytes).orElse(0L);
+  }
+
   /** Returns the applied metadata, which the caller must not modify. */
   public Metadata getMetadata() {
     return metadata;

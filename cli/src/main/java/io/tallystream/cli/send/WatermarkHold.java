@@ -44,6 +44,7 @@ final class WatermarkHold implements AutoCloseable {
   private volatile boolean finished;
   private boolean mayHaveLateRows;
   private double minMemoryUsage = 1;
+  private long minStateBytes = Long.MAX_VALUE;
 
   /** {@code sender} takes the age of the backlog, or nothing once the file is acknowledged. */
   WatermarkHold(
@@ -102,7 +103,10 @@ final class WatermarkHold implements AutoCloseable {
       return; // The leader does not know every size yet.
     }
     minMemoryUsage = Math.min(minMemoryUsage, response.stateMemoryUsage());
-    if (response.stateMemoryUsage() - minMemoryUsage >= freeMemoryShare * (1 - minMemoryUsage)) {
+    minStateBytes = Math.min(minStateBytes, response.stateBytes());
+    // The usage also rises when partitions move to fewer workers, which no watermark undoes.
+    double addedUsage = response.stateMemoryUsage() * (1 - (double) minStateBytes / response.stateBytes());
+    if (addedUsage >= freeMemoryShare * (1 - minMemoryUsage)) {
       reportFinished();
     }
   }

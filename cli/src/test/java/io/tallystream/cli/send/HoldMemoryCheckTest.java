@@ -84,7 +84,7 @@ class HoldMemoryCheckTest {
         spool.writeChunk(reader.readChunk(50_000, SpoolWriter.MAX_RUN_LENGTH));
       }
       return HoldMemoryCheck.selectMemoryShare(
-          pipeline, spool, new ReportResponse(0, capacityBytes));
+          pipeline, spool, new ReportResponse(0, 0, capacityBytes));
     }
   }
 }

@@ -14,16 +14,27 @@ class WatermarkHoldTest {
   private final AtomicLong clockMillis = new AtomicLong();
   private final AtomicReference<OptionalLong> lastReport = new AtomicReference<>();
   private volatile double stateMemoryUsage = 0.5;
+  private volatile int placementFactor = 1;
 
   private WatermarkHold createHold() {
     return new WatermarkHold(
         age -> {
           lastReport.set(age);
           return CompletableFuture.completedFuture(
-              Optional.of(new ReportResponse(stateMemoryUsage, 1 << 30)));
+              Optional.of(new ReportResponse(stateMemoryUsage * placementFactor, (long) (stateMemoryUsage * (1 << 30)), 1 << 30)));
         },
         clockMillis::get,
         WatermarkHold.FREE_MEMORY_SHARE);
+  }
+
+  @Test
+  void continuesWhenTheSameStateMovesToFewerWorkers() {
+    try (WatermarkHold hold = createHold()) {
+      hold.startChunk(0, 50, false);
+      placementFactor = 2;
+      hold.reportBacklog();
+      assertThat(lastReport.get()).isPresent();
+    }
   }
 
   @Test

@@ -25,7 +25,7 @@ import java.util.OptionalLong;
  */
 public final class TimeRoutes {
   /** The leader's response to a source's report. Input is refused at a usage of 1. */
-  public record ReportResponse(double stateMemoryUsage, long stateCapacityBytes) {}
+  public record ReportResponse(double stateMemoryUsage, long stateBytes, long stateCapacityBytes) {}
 
   static final String TIME_PATH = "/v1/time";
   static final String ACCEPT_PATH = "/v1/time/accept";
@@ -88,7 +88,7 @@ public final class TimeRoutes {
                 Json.formatJson(
                     new ReportResponse(
                         coordinator.computeStateMemoryUsage(),
-                        coordinator.computeStateCapacityBytes())))
+                        coordinator.getStateBytes(), coordinator.computeStateCapacityBytes())))
             : HttpResponse.createUnavailable(UNAVAILABLE));
   }
 

@@ -186,6 +186,10 @@ public final class Leader {
     return timePlanner.recordSourceBacklog(sourceId, backlogAgeMillis);
   }
 
+  public long getStateBytes() {
+    return state.stateSizes.getTotalBytes();
+  }
+
   public long computeStateCapacityBytes() {
     return StateMemoryPolicy.computeCapacityBytes(state);
   }
