@@ -6,6 +6,7 @@ import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.proto.StateImageHeader;
 import java.time.Duration;
 import java.util.OptionalLong;
+import io.tallystream.protocol.proto.BatchHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,21 @@ record Expiry(
             computeHorizon(plannedUntilMillis, previous.getTimeToLiveMillis()));
     return previous.getRestart().toBuilder()
         .setHorizonMillis(Math.max(horizonMillis, previousHorizonMillis));
+  }
+
+  /** Returns whether the expiry that a record sees in this batch depends on its site. */
+  static boolean dependsOnSite(Program program, BatchHeader header) {
+    return program.layout.hasStatus && header.getTimes().getWaitingSitesCount() > 0;
+  }
+
+  /** Returns this expiry as of the earlier expiry time {@code timeMillis}. */
+  Expiry rewindTime(long timeMillis) {
+    long delayMillis = Math.max(0, nowMillis - timeMillis);
+    return new Expiry(
+        nowMillis - delayMillis,
+        isActive() ? horizonMillis - delayMillis : horizonMillis,
+        restartHorizonMillis == Long.MIN_VALUE ? restartHorizonMillis : restartHorizonMillis - delayMillis,
+        defaultStampMillis);
   }
 
   boolean isActive() {

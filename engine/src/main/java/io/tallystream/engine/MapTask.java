@@ -134,7 +134,7 @@ final class MapTask implements OperatorContext {
     if (ranks != null) {
       ranks.startRange();
     }
-    shuffleBlockWriter.startRange(getPlanRules(), range.getRecordCount(), ranks);
+    shuffleBlockWriter.startRange(this, range.getRecordCount(), ranks);
     reader.openRange(blocks);
     while (reader.readRecords(input.getColumns())) {
       input.resetOrigins();

@@ -26,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Comparator;
 import java.util.Map;
 
 /** The reduce stage, with buffers that are reused by all partitions. Not thread-safe. */
@@ -82,7 +83,7 @@ final class ReduceTask {
     }
     recorder.recordLookupChanges(state.updateLookups(program, header));
     Reduction reduction = new Reduction(state, header);
-    changes.startBatch(state, reduction, reduction.expiry);
+    changes.startBatch(state, reduction, reduction.getEvictionExpiry());
     for (int rangeIndex = 0; rangeIndex < shuffleBlocks.size(); rangeIndex++) {
       ByteSlice shuffleBlock = shuffleBlocks.get(rangeIndex);
       if (shuffleBlock.length() > 0) {
@@ -134,6 +135,7 @@ final class ReduceTask {
     final BatchHeader header;
     final BatchContext context;
     final Expiry expiry;
+    final Map<Long, Expiry> expiriesByWaitingSite = new HashMap<>();
     final boolean hasSiteIds;
     final boolean hasSplits;
     final boolean mayHaveRanks;
@@ -150,7 +152,10 @@ final class ReduceTask {
       this.header = header;
       context = contexts.createContext(header);
       expiry = Expiry.advanceExpiry(state, program, this);
-      hasSiteIds = program.shufflesSiteIds(getPlanRules());
+      if (Expiry.dependsOnSite(program, header)) {
+        header.getTimes().getWaitingSitesList().forEach(site -> expiriesByWaitingSite.put(site.getSiteId(), expiry.rewindTime(site.getSinceMillis())));
+      }
+      hasSiteIds = program.shufflesSiteIds(getPlanRules()) || !expiriesByWaitingSite.isEmpty();
       hasSplits = program.shufflesSplits(getPlanRules());
       mayHaveRanks = program.shufflesRanks(getPlanRules());
     }
@@ -173,6 +178,15 @@ final class ReduceTask {
     @Override
     public boolean hasWindowLeft(long startMillis) {
       return state.closedWindows.containsWindow(startMillis);
+    }
+
+    /** Returns the expiry under which a key has expired for the records of every site. */
+    Expiry getEvictionExpiry() {
+      return expiriesByWaitingSite.values().stream().min(Comparator.comparingLong(Expiry::nowMillis)).orElse(expiry);
+    }
+
+    private Expiry getRecordExpiry(int origin) {
+      return expiriesByWaitingSite.isEmpty() ? expiry : expiriesByWaitingSite.getOrDefault(siteIds[origin], expiry);
     }
 
     /** Appends a shuffle block, in the layout of {@link ShuffleBlockWriter}, to the chunk. */
@@ -250,7 +264,7 @@ final class ReduceTask {
     private void reduceChainInput() {
       rejections.clear();
       chain.run(this, rejections, this::countFiltered);
-      updater.updateState(state, this, expiry, rejections);
+      updater.updateState(state, this, expiry, this::getRecordExpiry, rejections);
       rejections.addPartialReasons();
       rejections.visitRejections(this::rejectRecord);
     }

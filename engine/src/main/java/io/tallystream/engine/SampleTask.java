@@ -81,7 +81,7 @@ final class SampleTask implements OperatorContext {
     BatchChanges changes = new BatchChanges(program);
     changes.startBatch(state, this, expiry);
     new StateUpdater(program, reduceChain.getOutput(), changes)
-        .updateState(state, this, expiry, rejections);
+        .updateState(state, this, expiry, origin -> expiry, rejections);
     changes.finishBatch(state, this);
     Columns stateRows = new Columns(program.layout.tableSchema, 0);
     state.table.getRows().exportRows(0, state.table.getRowCount(), stateRows);

@@ -9,6 +9,7 @@ import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.runtime.Checksums;
 import java.util.Arrays;
 import java.util.BitSet;
+import io.tallystream.engine.operator.OperatorContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,13 +74,14 @@ final class ShuffleBlockWriter {
   }
 
   /** {@code inputRanks} is present if the program partitions by input fields. */
-  void startRange(PlanRules rules, long recordCount, @Nullable RecordRanks inputRanks) {
+  void startRange(OperatorContext context, long recordCount, @Nullable RecordRanks inputRanks) {
+    PlanRules rules = context.getPlanRules();
     mayWriteRanks = program.shufflesRanks(rules);
     ranks =
         mayWriteRanks && RecordRanks.hasReferences(recordCount, program.partitionCount)
             ? inputRanks
             : null;
-    writesSiteIds = program.shufflesSiteIds(rules);
+    writesSiteIds = program.shufflesSiteIds(rules) || Expiry.dependsOnSite(program, context.getHeader());
     planRules = rules;
     compact = rules != PlanRules.VERSION_1;
     writesSplits = program.shufflesSplits(rules);

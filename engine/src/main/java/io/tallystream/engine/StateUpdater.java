@@ -20,6 +20,7 @@ import io.tallystream.table.RowStore;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.BiConsumer;
 
 /**
@@ -77,7 +78,7 @@ final class StateUpdater {
   }
 
   void updateState(
-      StateTables state, OperatorContext context, Expiry expiry, Rejections rejections) {
+      StateTables state, OperatorContext context, Expiry expiry, IntFunction<Expiry> expiryByOrigin, Rejections rejections) {
     RowHashTable table = state.table;
     int rowCount = input.getRowCount();
     int firstNewRow = table.getRowCount();
@@ -102,14 +103,14 @@ final class StateUpdater {
       CallMonitor monitor = CallMonitor.getCurrent();
       monitor.startStep(STEP_NAME, inputRow, input, context);
       try {
-        updateRowByRow(context, expiry, rejections);
+        updateRowByRow(context, expiry, expiryByOrigin, rejections);
       } finally {
         monitor.finishStep();
       }
     }
   }
 
-  private void updateRowByRow(OperatorContext context, Expiry expiry, Rejections rejections) {
+  private void updateRowByRow(OperatorContext context, Expiry expiry, IntFunction<Expiry> expiryByOrigin, Rejections rejections) {
     inputRow.setContext(context);
     stateRow.setContext(context);
     stateRow.setRows(rows);
@@ -118,7 +119,7 @@ final class StateUpdater {
     rules = context.getPlanRules();
     updatedStatus = expiry.nowMillis() << StateLayout.FLAG_BIT_COUNT | StateLayout.HAS_STATE;
     if (expiry.isActive()) {
-      resetExpiredRows(expiry);
+      resetExpiredRows(expiryByOrigin);
     }
     int rowCount = input.getRowCount();
     int[] origins = input.getOrigins();
@@ -275,8 +276,9 @@ final class StateUpdater {
     }
   }
 
-  private void resetExpiredRows(Expiry expiry) {
+  private void resetExpiredRows(IntFunction<Expiry> expiryByOrigin) {
     for (int index = 0; index < input.getRowCount(); index++) {
+      Expiry expiry = expiryByOrigin.apply(input.getOrigins()[index]);
       long status = rows.getLong(layout.statusField, rowIndexes[index]);
       if (expiry.isExpired(status)
           && !(isFinalRow(rowIndexes[index]) && rules.isAtLeast(PlanRules.VERSION_3))) {

@@ -12,12 +12,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Admits frames, and commits them to the block log in the groups that {@link CommitTimer} ends. */
 public final class Receiver {
   /** Expiry time stops until a limited site's retry is due, so a site must renew a longer wait. */
   private static final int MAX_SITE_DELAY_MILLIS = 10_000;
+
+  private static final int MAX_REPORTED_SITE_COUNT = 1_024;
 
   private final WorkerContext context;
   private final BlockLog log;
@@ -38,8 +42,8 @@ public final class Receiver {
   private long openBytes;
   private long pendingBytes;
 
-  /** The time by which every site that a limit has deferred should have sent again. */
-  private long siteRetryDeadlineMillis = Long.MIN_VALUE;
+  /** The time by which each site that a limit has deferred should have sent again. */
+  private final Map<Long, Long> retryDeadlinesBySite = new TreeMap<>();
 
   public Receiver(WorkerContext context, BlockLog log, BooleanSupplier expandsRecords) {
     this.context = context;
@@ -94,11 +98,12 @@ public final class Receiver {
   }
 
   private void reportRefusals(WorkerReport.Builder report) {
+    retryDeadlinesBySite.values().removeIf(deadlineMillis -> deadlineMillis <= context.getMonotonicMillis());
     report
         .setRefusesInput(refusesInput())
         .setStateMemoryFull(context.admission().isStateMemoryFull())
         .setDeferredForStateMemory(context.admission().mayHaveDeferredForStateMemory())
-        .setLimitsSite(context.getMonotonicMillis() < siteRetryDeadlineMillis);
+        .addAllLimitedSiteIds(retryDeadlinesBySite.keySet());
   }
 
   private boolean refusesInput() {
@@ -170,7 +175,7 @@ public final class Receiver {
     if (deferral == null) {
       addFrame(frame, listener);
     } else {
-      recordSiteLimit(deferral);
+      recordSiteLimit(deferral, List.of(frame));
     }
     return deferral;
   }
@@ -190,17 +195,21 @@ public final class Receiver {
       commitTimer.recordSynchronousSender();
       frames.forEach(frame -> addFrame(frame, listener));
     } else {
-      recordSiteLimit(deferral);
+      recordSiteLimit(deferral, frames);
     }
     return deferral;
   }
 
-  private void recordSiteLimit(Deferral deferral) {
-    if (deferral.limitsOneSite()) {
-      siteRetryDeadlineMillis =
-          Math.max(
-              siteRetryDeadlineMillis,
-              context.getMonotonicMillis() + deferral.delayMillis() + Timeouts.RESTART_MILLIS);
+  /** All {@code frames} of a request wait for the limit of one of their sites. */
+  private void recordSiteLimit(Deferral deferral, List<ValidFrame> frames) {
+    if (!deferral.limitsOneSite()) {
+      return;
+    }
+    long deadlineMillis = context.getMonotonicMillis() + deferral.delayMillis() + Timeouts.RESTART_MILLIS;
+    for (ValidFrame frame : frames) {
+      if (retryDeadlinesBySite.size() < MAX_REPORTED_SITE_COUNT || retryDeadlinesBySite.containsKey(frame.siteId())) {
+        retryDeadlinesBySite.merge(frame.siteId(), deadlineMillis, Math::max);
+      }
     }
   }
 

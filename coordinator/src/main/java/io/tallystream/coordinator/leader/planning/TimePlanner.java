@@ -164,6 +164,8 @@ public final class TimePlanner {
         allocation.getTimes().toBuilder()
             .clearZoneRules()
             .setHasSources(sources.hasSources(nowMillis))
+            .clearWaitingSites()
+            .addAllWaitingSites(waitingSenders.updateSites(state.workers.getWorkers(), firstExpiryTimeMillis.getAsLong() + previousRunningMillis, nowMillis))
             .clearBacklogSourceIds()
             .addAllBacklogSourceIds(sources.listBacklogSourceIds())
             .setExpiryDelayMillis(progress.getExpiryDelayMillis(nowMillis));
@@ -207,6 +209,11 @@ public final class TimePlanner {
         .getTimes()
         .getBacklogSourceIdsList()
         .containsAll(context.metadata.getLastHeader().getTimes().getBacklogSourceIdsList());
+  }
+
+  /** Returns whether {@code allocation} is needed so that a later leader knows the waiting sites. */
+  boolean changesWaitingSites(BatchAllocation allocation) {
+    return !allocation.getTimes().getWaitingSitesList().equals(context.metadata.getLastHeader().getTimes().getWaitingSitesList());
   }
 
   /** Returns the {@code upgrade_times} of a replan with {@code version}. */

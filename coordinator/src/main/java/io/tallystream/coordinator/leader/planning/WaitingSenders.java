@@ -5,11 +5,14 @@ import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.Collection;
+import io.tallystream.coordinator.time.WaitingSites;
+import io.tallystream.protocol.proto.WaitingSite;
 import java.util.List;
 
 /** Decides whether expiry time must wait for records that a worker has deferred. */
 final class WaitingSenders {
   private final LeaderContext context;
+  private final WaitingSites sites;
 
   /** When no worker last limited a site. */
   private long unlimitedMillis;
@@ -21,6 +24,7 @@ final class WaitingSenders {
 
   WaitingSenders(LeaderContext context) {
     this.context = context;
+    sites = new WaitingSites(context.metadata.getLastHeader().getTimes().getWaitingSitesList(), context.metadata.getExpiryTimeMillis());
     unlimitedMillis = context.getMonotonicMillis();
   }
 
@@ -28,7 +32,7 @@ final class WaitingSenders {
   boolean holdsExpiryTime(Collection<WorkerView> workers, long nowMillis) {
     List<WorkerReport> reports =
         workers.stream().filter(WorkerView::isLive).map(WorkerView::getReport).toList();
-    boolean limitsSite = reports.stream().anyMatch(WorkerReport::getLimitsSite);
+    boolean limitsSite = reports.stream().anyMatch(report -> report.getLimitedSiteIdsCount() > 0);
     if (!limitsSite) {
       unlimitedMillis = nowMillis;
     }
@@ -40,11 +44,34 @@ final class WaitingSenders {
     } else if (!reports.isEmpty()) {
       mayWaitForStateMemory = false;
     }
-    return mayWaitForStateMemory
-        || (limitsSite
-            && nowMillis - unlimitedMillis
-                < context.metadata.getLastHeader().getTimes().getMaxLagMillis()
-            && !context.alarms.isRaised(MemoryGuard.MEMORY_LOW)
-            && !context.alarms.isRaised(MemoryGuard.MEMORY_FULL));
+    return mayWaitForStateMemory || (limitsSite && !hasHoldEnded(nowMillis) && !lacksMemory());
+  }
+
+  /** Returns the sites whose keys are kept, although they no longer hold expiry time. */
+  List<WaitingSite> updateSites(Collection<WorkerView> workers, long expiryTimeMillis, long nowMillis) {
+    if (lacksMemory()) {
+      sites.clearSites();
+    } else if (hasHoldEnded(nowMillis) || !sites.listSites().isEmpty()) {
+      sites.updateSites(
+          workers.stream()
+              .filter(WorkerView::isLive)
+              .flatMap(worker -> worker.getReport().getLimitedSiteIdsList().stream())
+              .toList(),
+          expiryTimeMillis,
+          getMaxLagMillis());
+    }
+    return sites.listSites();
+  }
+
+  private boolean hasHoldEnded(long nowMillis) {
+    return nowMillis - unlimitedMillis >= getMaxLagMillis();
+  }
+
+  private long getMaxLagMillis() {
+    return context.metadata.getLastHeader().getTimes().getMaxLagMillis();
+  }
+
+  private boolean lacksMemory() {
+    return context.alarms.isRaised(MemoryGuard.MEMORY_LOW) || context.alarms.isRaised(MemoryGuard.MEMORY_FULL);
   }
 }

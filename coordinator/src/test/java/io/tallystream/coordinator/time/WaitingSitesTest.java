@@ -1,0 +1,35 @@
+package io.tallystream.coordinator.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.protocol.proto.WaitingSite;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WaitingSitesTest {
+  private final WaitingSites sites = new WaitingSites(List.of(), 0);
+
+  @ParameterizedTest
+  @CsvSource({"1000, 500", "50, 350"})
+  void keepsSiteThroughALeaderChangeUntilItCanHaveDelivered(long maxLagMillis, long endMillis) {
+    sites.updateSites(List.of(9L), 100, maxLagMillis);
+    WaitingSites inherited = new WaitingSites(sites.listSites(), 200);
+    inherited.updateSites(List.of(9L), 300, maxLagMillis);
+
+    inherited.updateSites(List.of(), endMillis, maxLagMillis);
+    assertThat(inherited.listSites())
+        .containsExactly(WaitingSite.newBuilder().setSiteId(9).setSinceMillis(100).build());
+    inherited.updateSites(List.of(), endMillis + 1, maxLagMillis);
+    assertThat(inherited.listSites()).isEmpty();
+  }
+
+  @Test
+  void boundsSiteCount() {
+    sites.updateSites(LongStream.range(0, 2_000).boxed().toList(), 0, 1);
+
+    assertThat(sites.listSites()).hasSize(WaitingSites.MAX_SITE_COUNT);
+  }
+}

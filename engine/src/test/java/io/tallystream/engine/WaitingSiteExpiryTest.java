@@ -1,0 +1,91 @@
+package io.tallystream.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.engine.testkit.LocalRunner;
+import io.tallystream.engine.testkit.TestRange;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchTimes;
+import io.tallystream.protocol.proto.WaitingSite;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tallystream.api.data.Columns;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A batch takes 1 s of expiry time, and a key lives for 3 s. */
+class WaitingSiteExpiryTest {
+  private static final Field KEY = Field.ofInteger("key");
+  private static final Field LENGTH = Field.ofInteger("length");
+  private static final Field PRIVATE_COUNT = Field.ofInteger("private_count");
+  private static final long WAITING_SITE_ID = 9;
+
+  private final Map<Long, Long> lengthsByKey = new HashMap<>();
+  private final BatchTimes.Builder times = BatchTimes.newBuilder();
+  private long batch;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyAWaitingSiteFindsKeysThatExpiredDuringItsWait(boolean restartsOutput) {
+    LocalRunner runner = createRunner(restartsOutput);
+    runBatch(runner, WAITING_SITE_ID, 0);
+    runIdleBatches(runner);
+    runBatch(runner, WAITING_SITE_ID, 1, 2, 3);
+    times.addWaitingSites(
+        WaitingSite.newBuilder().setSiteId(WAITING_SITE_ID).setSinceMillis(times.getExpiryTimeMillis()));
+    runIdleBatches(runner);
+
+    runBatch(runner, WAITING_SITE_ID, 0, 1);
+    runBatch(runner, 1, 2);
+    times.clearWaitingSites();
+    runBatch(runner, WAITING_SITE_ID, 3);
+
+    assertThat(lengthsByKey).containsAllEntriesOf(Map.of(0L, 1L, 1L, 2L, 2L, 1L, 3L, 1L));
+  }
+
+  private LocalRunner createRunner(boolean restartsOutput) {
+    Pipeline sessions =
+        Pipeline.readFrom(Schema.of(KEY))
+            .keyBy(KEY)
+            .process(
+                List.of(LENGTH),
+                List.of(PRIVATE_COUNT),
+                (row, state) -> {
+                  long length = state.addLong(PRIVATE_COUNT, 1);
+                  state.setLong(LENGTH, length);
+                  lengthsByKey.put(row.getLong(KEY), length);
+                })
+            .allowOverwrite(LENGTH);
+    Duration timeToLive = Duration.ofSeconds(3);
+    Pipeline pipeline =
+        restartsOutput ? sessions.restartAfter(timeToLive) : sessions.expireAfter(timeToLive);
+    return new LocalRunner(JobCompiler.compileVersions(pipeline, (version, jar) -> pipeline, 1), 1);
+  }
+
+  private void runIdleBatches(LocalRunner runner) {
+    for (int count = 0; count < 10; count++) {
+      runBatch(runner, 1, 100);
+    }
+  }
+
+  private void runBatch(LocalRunner runner, long siteId, long... keys) {
+    batch++;
+    Columns records = new Columns(Schema.of(KEY), 0);
+    for (long key : keys) {
+      records.setLong(0, records.addRows(1), key);
+    }
+    runner.runBatch(
+        BatchHeader.newBuilder()
+            .setBatch(batch)
+            .setPlanVersion(3)
+            .setRangeCount(1)
+            .setTimes(times.setExpiryTimeMillis(100_000 + 1_000 * batch))
+            .build(),
+        List.of(TestRange.encodeRange(0, siteId, 10 * batch, records, 50)));
+  }
+}
