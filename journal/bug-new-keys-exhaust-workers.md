@@ -8,6 +8,8 @@
 
 **Fix.** Each unpublished record counts as a new key of 100 bytes, and the leader plans no more than fit below the limit. An eighth of the usual window always fits.
 
-**Cost.** A cluster with a large state has a smaller window, and so probably a lower peak rate; that was not measured. With three failure domains and heaps of up to 3 GiB, this begins at about 40% of the limit. Much larger keys can still pass the limit.
+With that alone, workers still failed in 4 of 5 runs. Heap dumps showed up to 61 MiB of map buffers, which each thread keeps for its largest range. A range now has one record per 4 KiB of the smallest heap. `BacklogGuard` also no longer exceeds the limit for a job without windows. Five runs in three cluster shapes then had no failure.
 
-**Test.** `LeaderFaultsTest.limitsUnpublishedRecordsToTheKeysThatStillFit`.
+**Cost.** A cluster with a large state has a smaller window, and so probably a lower peak rate; that was not measured. With three failure domains and heaps of up to 3 GiB, this begins at about 40% of the limit. Small heaps have more map tasks. Much larger keys can still pass the limit.
+
+**Tests.** `LeaderFaultsTest.limitsUnpublishedRecordsToTheKeysThatStillFit` and `scalesRangesToTheSmallestHeap`, and `BacklogGuardTest.keepsTheLimitOnStateIfJobHasNoWindows`.

@@ -6,7 +6,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 |---|---|---|---|
 | docs 11, journal 23 | The id index grows for ever | open | By reading: exact deduplication of any later resend must remember every stream. Alarms at 32% and 40% of the heap; the limit there lowers the rate and is no hard bound. |
 | docs 12 | Final rows are never deleted, and fill the coordinators' disks | limit | With 200 MB disks, `disk_space_low` was raised throughout, and all three coordinators exited; in a second run, the ledger raised `ledger_storage_failing`. Reads stopped and input continued. After larger disks and a start, all 1.5 million rows were exported, with the right sum. There is no archive or erasure |
-| docs 13 | Expired keys with output stay, so key churn fills the heap | not tried | By reading, a limit: dropping them would restart totals. Input is refused under `state_memory_full`; docs/job-api.md says how to bound the state |
+| docs 13 | Expired keys with output stay, so key churn fills the heap | a limit | With 3 heaps of 176 MiB, `state_memory_full` refused input after 290,000 keys; all were billed and no worker failed. Larger heaps, one restart at a time, ended it, and the first key's total continued. Dropping the keys would restart totals |
 | docs 14 | A partition's output for one batch can exceed the heap | open | Computed strings: 100,000 records that jump from 2 to 30,000 bytes stalled their batch under `job_error` for the 45 s observed, with no exit (known-bugs/sudden_expansion.py). No fix attempted: a planned batch cannot be divided. Not reproduced for rejects: 513 million records of one key with invalid times, on 512 MiB heaps |
 | docs 15 | `manifest_invalid` stops publication for good | not reproduced | Runs and resends that end at sequence 2^63-1 were billed exactly, and ids out of range got 400. By reading, frames and `max_batch_records` keep each run within the check's bounds, so it takes a defect; `export-records` is the way out |
 | docs 16 | Batches of a nondeterministic job are published before a sample differs | open | known-bugs/hidden_counter_publishes.py. The gate's three timeouts: by reading, unchanged |
@@ -46,7 +46,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | journal 15 | Correction ids of two streams collide in batches of 0.1 | fixed | Reproduced by a real upgrade: one correction closed both rejects. Both now stay open; the ids still collide. [entry](bug-shared-correction-ids.md) |
 | journal 15 | Correction ids collide for sequences from 2^38 | open | By reading: needs 64 bits of hashes to agree; no derivation from 126 to 102 bits avoids it. |
 | journal 17 | Output over 2 GB for one partition or worker never publishes | not tried | By reading it holds, and docs/job-api.md states it. Small heaps stall earlier; see docs 14 |
-| journal 19 | Heaps are exhausted despite admission | open (partly fixed) | A backlog's new keys: [entry](bug-outage-backlog-exceeds-state-limit.md). Computed strings: open, see docs 14. Moves between unequal heaps: not tried |
+| journal 19 | Heaps are exhausted despite admission | open (partly fixed) | A backlog's new keys: [entry](bug-outage-backlog-exceeds-state-limit.md). Computed strings: open, see docs 14. A burst of keys: [entry](bug-new-keys-exhaust-workers.md). With heaps of 160, 500 and 500 MiB, none was exhausted, also while a large one was down. The small one kept `state_memory_full` raised although the others had room, until its heap was raised |
 | journal 20 | On Java 20 and later, a looping job thread is abandoned | partly fixed, open | See docs 39. An allocating thread was not tried |
 | journal 22 | A fixed cost over 1 s a batch pins input at the minimum rate | open | See docs 41. The cold start on 2 CPUs was not tried |
 | journal 24 | Poison records in nearly every batch miss the liveness limit | fixed | Simulator only; [entry](bug-replans-wait-for-polls.md). The real-process figure (1,000 poison records in 171 s) was not remeasured. |
@@ -107,7 +107,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | core leads | Read errors delete checkpoints, or every copy of a planned block | fixed | Earlier, by reading [bug 3](bug-003-read-error-deletes-intact-copies.md) |
 | core leads | A rewind beyond the retention hides live sites' originals | fixed | Up to 65,536 site-and-segment pairs (ExcludedRecordsTest, 40,000 sites); beyond that the oldest blocks are still distrusted. |
 | core leads | A ledger outage stops the resend credit | fixed | By reading: the same credit by time as without a quorum (RefusedSiteSetTest). |
-| core leads | A million small unplanned blocks cause elections; repair fills disks with the default reserve | not tried | Stops, not losses. RunCollector.getKnownBlocks still visits every fetched block. |
+| core leads | A million small unplanned blocks cause elections; repair fills disks with the default reserve | seen once; refuted | A ledger outage with 940,000 blocks had no election. Its drain had 13, and billed every record in 29 s. The machine was overloaded fourfold, and the cause was not isolated. With the default reserve on a shared 3 GiB disk, repair left 762 MiB free and input resumed |
 | core lead | Audit reads as of a batch answer 410 within 2 s of its successor if the audit trail is tiny | fixed | Reproduced on the simulated ledger, not on real processes; [entry](bug-audit-read-floor.md) |
 | history 1, cluster-leads | An abandoned ledger disk changes a manifest's attempt; a discarded execution becomes a checkpoint; the other leads | not tried |  |
 | history and cluster-leads, leads | A refused upgrade sets its zone; a reject export skips rows across a failover | refuted | Records after the refusal counted in the old zone. Three exports of 600,000 rejects ended without their final chunk at a kill, and each repeat was whole. One `ledger dismiss` failed with "run the command again" about when a shard was due to move back |

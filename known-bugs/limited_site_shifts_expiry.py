@@ -1,4 +1,4 @@
-"""Site 9 waits a minute for its limit on new streams. Site 1's idle session continues, and after watermark_max_lag site 9's restarts.
+"""Site 9 waits a minute for its limit on new streams. Site 1's idle session continues meanwhile, instead of restarting.
 
 --control has no such limit."""
 import time

@@ -280,6 +280,21 @@ class LeaderFaultsTest {
         .isBetween(3_400_000L, 3_600_000L);
   }
 
+  @Test
+  void scalesRangesToTheSmallestHeap() {
+    FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of());
+    reportState(cluster, 0);
+    cluster.getWorker(0).reportChange = report -> report.setMaxHeapBytes(256 << 20);
+    cluster.publishBatches(2);
+
+    for (int count = 0; count < 6; count++) {
+      cluster.writeBlock(1 << 15);
+    }
+    cluster.waitUntil("a plan", () -> cluster.getMetadata().getPlannedBatch() > 2);
+
+    assertThat(cluster.getMetadata().getLastHeader().getRangeCount()).isEqualTo(3);
+  }
+
   private static void reportState(FakeCluster cluster, long partitionBytes) {
     for (FakeWorker worker : cluster.workers) {
       worker.reportChange =

@@ -20,6 +20,9 @@ record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
 
   private static final long HEAP_BYTES_PER_BATCH_BYTE = 16;
 
+  /** Each thread keeps map buffers for its largest range, at about 100 bytes per record. */
+  private static final long HEAP_BYTES_PER_RANGE_RECORD = 4_096;
+
   /** Stands in while no worker has reported. */
   private static final long MIN_HEAP_BYTES = 64 << 20;
 
@@ -31,6 +34,15 @@ record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
             .filter(worker -> worker.isLive())
             .mapToLong(worker -> worker.getReport().getMaxHeapBytes())
             .toArray());
+  }
+
+  /** Returns the records of one map task, which any live worker may have to run. */
+  static long computeRangeRecordCount(ClusterState state) {
+    return state.workers.getWorkers().stream()
+        .filter(worker -> worker.isLive() && worker.getReport().getMaxHeapBytes() > 0)
+        .mapToLong(worker -> Math.max(MIN_HEAP_BYTES, worker.getReport().getMaxHeapBytes()))
+        .map(heapBytes -> heapBytes / HEAP_BYTES_PER_RANGE_RECORD)
+        .reduce(state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_RECORDS), Math::min);
   }
 
   /** A configured value of 0 selects the one that follows from the live workers' heaps. */

@@ -116,7 +116,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
             .flatMap(candidates -> candidates.blocks.stream())
             .sorted(Comparator.comparingLong(PendingBlock::minEventTimeMillis))
             .toList();
-    if (blocks.isEmpty()
+    if (!hasWindows() || blocks.isEmpty()
         || blocks.get(0).minEventTimeMillis() > metadata.getLastHeader().getWatermarkMillis()) {
       return new OldestBlocks(List.of(), 0);
     }
@@ -149,8 +149,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
   private Queue<Candidates> prioritizeOldBlocks(List<Candidates> segments) {
     if (!StateMemoryPolicy.hasLongBacklog(
             state, BatchLimits.computeLimits(state).windowRecordCount())
-        || state.workers.getWorkers().stream()
-            .noneMatch(worker -> worker.getReport().getJobHasWindows())) {
+        || !hasWindows()) {
       return new ArrayDeque<>();
     }
     long nextMillis = findNextEventTimeMillis(segments);
@@ -172,6 +171,10 @@ record BlockSelector(ClusterState state, Metadata metadata) {
         .mapToLong(candidates -> candidates.blocks.get(0).minEventTimeMillis())
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  private boolean hasWindows() {
+    return state.workers.getWorkers().stream().anyMatch(worker -> worker.getReport().getJobHasWindows());
   }
 
   private long getRunBudget() {
@@ -242,7 +245,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
       List<Candidates> segments, Optional<MapOutputLimits> outputLimits) {
     long maxRecordCount =
         Math.min(
-            state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_RECORDS),
+            BatchLimits.computeRangeRecordCount(state),
             outputLimits.map(MapOutputLimits::getMaxRangeRecords).orElse(Long.MAX_VALUE));
     List<SelectedRange> ranges = new ArrayList<>();
     segments.forEach(candidates -> addRanges(candidates, maxRecordCount, ranges));

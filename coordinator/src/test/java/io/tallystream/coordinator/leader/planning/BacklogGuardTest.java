@@ -27,7 +27,7 @@ class BacklogGuardTest {
 
   private final List<Long> plannedIndexes = new ArrayList<>();
   private long stateBytes = 650 << 20;
-  private boolean jobHasWindows;
+  private boolean jobHasWindows = true;
   private int pagesPerSecond = 1;
 
   @ParameterizedTest
@@ -61,6 +61,15 @@ class BacklogGuardTest {
     planBacklog(1, index -> 1000 + index);
 
     assertThat(plannedIndexes).hasSizeLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void keepsTheLimitOnStateIfJobHasNoWindows() {
+    jobHasWindows = false;
+
+    planBacklog(1000, index -> 1000 - index);
+
+    assertThat(plannedIndexes).isEmpty();
   }
 
   @Test
