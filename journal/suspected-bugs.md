@@ -111,7 +111,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | core lead | Audit reads as of a batch answer 410 within 2 s of its successor if the audit trail is tiny | fixed | Reproduced on the simulated ledger, not on real processes; [entry](bug-audit-read-floor.md) |
 | history 1, cluster-leads | An abandoned ledger disk changes a manifest's attempt; a discarded execution becomes a checkpoint; the other leads | not tried |  |
 | history and cluster-leads, leads | A refused upgrade sets its zone; a reject export skips rows across a failover | refuted | Records after the refusal counted in the old zone. Three exports of 600,000 rejects ended without their final chunk at a kill, and each repeat was whole. One `ledger dismiss` failed with "run the command again" about when a shard was due to move back |
-| history lead | Early expiry | not tried | [bug 34](bug-034-refused-input-expires-state.md) describes a fix; not rerun |
+| history lead | Early expiry | refuted | Under the faults of [bug 33](bug-033-watermark-passes-acknowledged.md), 100 records waited 30 s and found their key, whose time to live was 15 s. After 30 idle seconds it restarted |
 | jobs and known, Elsewhere | Abandoned version in screening; apostrophes in records.csv; replan's time limits; keys named batch; concurrent loads; replan refused after a load | fixed earlier | By reading [bug 48](bug-048-abandoned-version-and-releases.md), 010, 024, 039, 021, 069 |
 | jobs lead | `restartWhen` replaced by `finalizeWhen` | refuted | `FinalTotalsTest`, no real processes: a key that has left is rejected if the new predicate matches its key fields, and otherwise restarts, as `restartWhen` had declared |
 | jobs and known, Elsewhere and Leads | send beside a paused peer; restore of all nodes with long logs; Kafka half of docs 22 | not tried |  |

@@ -3,10 +3,10 @@ package io.tallystream.engine;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.PlanRules;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.StateImageHeader;
 import java.time.Duration;
 import java.util.OptionalLong;
-import io.tallystream.protocol.proto.BatchHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +101,9 @@ record Expiry(
     return new Expiry(
         nowMillis - delayMillis,
         isActive() ? horizonMillis - delayMillis : horizonMillis,
-        restartHorizonMillis == Long.MIN_VALUE ? restartHorizonMillis : restartHorizonMillis - delayMillis,
+        restartHorizonMillis == Long.MIN_VALUE
+            ? restartHorizonMillis
+            : restartHorizonMillis - delayMillis,
         defaultStampMillis);
   }
 

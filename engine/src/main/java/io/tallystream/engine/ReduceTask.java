@@ -24,9 +24,9 @@ import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.table.RowHashTable;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Comparator;
 import java.util.Map;
 
 /** The reduce stage, with buffers that are reused by all partitions. Not thread-safe. */
@@ -153,7 +153,13 @@ final class ReduceTask {
       context = contexts.createContext(header);
       expiry = Expiry.advanceExpiry(state, program, this);
       if (Expiry.dependsOnSite(program, header)) {
-        header.getTimes().getWaitingSitesList().forEach(site -> expiriesByWaitingSite.put(site.getSiteId(), expiry.rewindTime(site.getSinceMillis())));
+        header
+            .getTimes()
+            .getWaitingSitesList()
+            .forEach(
+                site ->
+                    expiriesByWaitingSite.put(
+                        site.getSiteId(), expiry.rewindTime(site.getSinceMillis())));
       }
       hasSiteIds = program.shufflesSiteIds(getPlanRules()) || !expiriesByWaitingSite.isEmpty();
       hasSplits = program.shufflesSplits(getPlanRules());
@@ -182,11 +188,15 @@ final class ReduceTask {
 
     /** Returns the expiry under which a key has expired for the records of every site. */
     Expiry getEvictionExpiry() {
-      return expiriesByWaitingSite.values().stream().min(Comparator.comparingLong(Expiry::nowMillis)).orElse(expiry);
+      return expiriesByWaitingSite.values().stream()
+          .min(Comparator.comparingLong(Expiry::nowMillis))
+          .orElse(expiry);
     }
 
     private Expiry getRecordExpiry(int origin) {
-      return expiriesByWaitingSite.isEmpty() ? expiry : expiriesByWaitingSite.getOrDefault(siteIds[origin], expiry);
+      return expiriesByWaitingSite.isEmpty()
+          ? expiry
+          : expiriesByWaitingSite.getOrDefault(siteIds[origin], expiry);
     }
 
     /** Appends a shuffle block, in the layout of {@link ShuffleBlockWriter}, to the chunk. */

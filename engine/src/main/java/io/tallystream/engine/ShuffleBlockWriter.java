@@ -4,12 +4,12 @@ import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
+import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.runtime.Checksums;
 import java.util.Arrays;
 import java.util.BitSet;
-import io.tallystream.engine.operator.OperatorContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +81,8 @@ final class ShuffleBlockWriter {
         mayWriteRanks && RecordRanks.hasReferences(recordCount, program.partitionCount)
             ? inputRanks
             : null;
-    writesSiteIds = program.shufflesSiteIds(rules) || Expiry.dependsOnSite(program, context.getHeader());
+    writesSiteIds =
+        program.shufflesSiteIds(rules) || Expiry.dependsOnSite(program, context.getHeader());
     planRules = rules;
     compact = rules != PlanRules.VERSION_1;
     writesSplits = program.shufflesSplits(rules);

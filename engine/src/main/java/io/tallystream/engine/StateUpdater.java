@@ -20,8 +20,8 @@ import io.tallystream.table.RowStore;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 
 /**
  * Folds chunks of rows into a partition's table. All rows of one origin apply, or none does.
@@ -78,7 +78,11 @@ final class StateUpdater {
   }
 
   void updateState(
-      StateTables state, OperatorContext context, Expiry expiry, IntFunction<Expiry> expiryByOrigin, Rejections rejections) {
+      StateTables state,
+      OperatorContext context,
+      Expiry expiry,
+      IntFunction<Expiry> expiryByOrigin,
+      Rejections rejections) {
     RowHashTable table = state.table;
     int rowCount = input.getRowCount();
     int firstNewRow = table.getRowCount();
@@ -110,7 +114,11 @@ final class StateUpdater {
     }
   }
 
-  private void updateRowByRow(OperatorContext context, Expiry expiry, IntFunction<Expiry> expiryByOrigin, Rejections rejections) {
+  private void updateRowByRow(
+      OperatorContext context,
+      Expiry expiry,
+      IntFunction<Expiry> expiryByOrigin,
+      Rejections rejections) {
     inputRow.setContext(context);
     stateRow.setContext(context);
     stateRow.setRows(rows);

@@ -2,6 +2,7 @@ package io.tallystream.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
@@ -15,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.tallystream.api.data.Columns;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batch takes 1 s of expiry time, and a key lives for 3 s. */
@@ -37,7 +37,9 @@ class WaitingSiteExpiryTest {
     runIdleBatches(runner);
     runBatch(runner, WAITING_SITE_ID, 1, 2, 3);
     times.addWaitingSites(
-        WaitingSite.newBuilder().setSiteId(WAITING_SITE_ID).setSinceMillis(times.getExpiryTimeMillis()));
+        WaitingSite.newBuilder()
+            .setSiteId(WAITING_SITE_ID)
+            .setSinceMillis(times.getExpiryTimeMillis()));
     runIdleBatches(runner);
 
     runBatch(runner, WAITING_SITE_ID, 0, 1);

@@ -105,7 +105,8 @@ final class WatermarkHold implements AutoCloseable {
     minMemoryUsage = Math.min(minMemoryUsage, response.stateMemoryUsage());
     minStateBytes = Math.min(minStateBytes, response.stateBytes());
     // The usage also rises when partitions move to fewer workers, which no watermark undoes.
-    double addedUsage = response.stateMemoryUsage() * (1 - (double) minStateBytes / response.stateBytes());
+    double addedUsage =
+        response.stateMemoryUsage() * (1 - (double) minStateBytes / response.stateBytes());
     if (addedUsage >= freeMemoryShare * (1 - minMemoryUsage)) {
       reportFinished();
     }

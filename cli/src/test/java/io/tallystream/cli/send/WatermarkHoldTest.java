@@ -21,7 +21,11 @@ class WatermarkHoldTest {
         age -> {
           lastReport.set(age);
           return CompletableFuture.completedFuture(
-              Optional.of(new ReportResponse(stateMemoryUsage * placementFactor, (long) (stateMemoryUsage * (1 << 30)), 1 << 30)));
+              Optional.of(
+                  new ReportResponse(
+                      stateMemoryUsage * placementFactor,
+                      (long) (stateMemoryUsage * (1 << 30)),
+                      1 << 30)));
         },
         clockMillis::get,
         WatermarkHold.FREE_MEMORY_SHARE);

@@ -88,7 +88,8 @@ public final class TimeRoutes {
                 Json.formatJson(
                     new ReportResponse(
                         coordinator.computeStateMemoryUsage(),
-                        coordinator.getStateBytes(), coordinator.computeStateCapacityBytes())))
+                        coordinator.getStateBytes(),
+                        coordinator.computeStateCapacityBytes())))
             : HttpResponse.createUnavailable(UNAVAILABLE));
   }
 

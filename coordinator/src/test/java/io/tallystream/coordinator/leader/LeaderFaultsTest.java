@@ -250,7 +250,8 @@ class LeaderFaultsTest {
 
   @Test
   void plansOneBatchPerIntervalWhileABacklogWaitsForStateMemory() {
-    FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MAX_BATCH_RECORDS, 10));
+    FakeCluster cluster =
+        new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MAX_BATCH_RECORDS, 10));
     cluster.publishBatches(1);
     reportState(cluster, 500 << 20);
     cluster.waitForAlarm("state_memory_full");
@@ -264,7 +265,8 @@ class LeaderFaultsTest {
 
   @Test
   void limitsUnpublishedRecordsToTheKeysThatStillFit() {
-    FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MAX_BACKLOG_MILLIS, 60_000));
+    FakeCluster cluster =
+        new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MAX_BACKLOG_MILLIS, 60_000));
     cluster.publishBatches(1);
     reportState(cluster, 300 << 20); // 329 MiB are free, for 3.4 million keys.
     cluster.simulator.runFor(3_000);
@@ -276,7 +278,8 @@ class LeaderFaultsTest {
     }
     cluster.simulator.runFor(5_000);
 
-    assertThat(cluster.getMetadata().countRecords(firstBatch, cluster.getMetadata().getPlannedBatch()))
+    assertThat(
+            cluster.getMetadata().countRecords(firstBatch, cluster.getMetadata().getPlannedBatch()))
         .isBetween(3_400_000L, 3_600_000L);
   }
 
@@ -301,7 +304,8 @@ class LeaderFaultsTest {
           report -> {
             report.setMaxHeapBytes(1 << 30);
             for (int index = 0; index < report.getAttemptsCount(); index++) {
-              report.setAttempts(index, report.getAttempts(index).toBuilder().setStateBytes(partitionBytes));
+              report.setAttempts(
+                  index, report.getAttempts(index).toBuilder().setStateBytes(partitionBytes));
             }
           };
     }

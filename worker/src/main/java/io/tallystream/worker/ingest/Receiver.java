@@ -10,10 +10,10 @@ import io.tallystream.worker.storage.BlockLog;
 import io.tallystream.worker.storage.BlockLog.AppendListener;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Admits frames, and commits them to the block log in the groups that {@link CommitTimer} ends. */
@@ -98,7 +98,9 @@ public final class Receiver {
   }
 
   private void reportRefusals(WorkerReport.Builder report) {
-    retryDeadlinesBySite.values().removeIf(deadlineMillis -> deadlineMillis <= context.getMonotonicMillis());
+    retryDeadlinesBySite
+        .values()
+        .removeIf(deadlineMillis -> deadlineMillis <= context.getMonotonicMillis());
     report
         .setRefusesInput(refusesInput())
         .setStateMemoryFull(context.admission().isStateMemoryFull())
@@ -205,9 +207,11 @@ public final class Receiver {
     if (!deferral.limitsOneSite()) {
       return;
     }
-    long deadlineMillis = context.getMonotonicMillis() + deferral.delayMillis() + Timeouts.RESTART_MILLIS;
+    long deadlineMillis =
+        context.getMonotonicMillis() + deferral.delayMillis() + Timeouts.RESTART_MILLIS;
     for (ValidFrame frame : frames) {
-      if (retryDeadlinesBySite.size() < MAX_REPORTED_SITE_COUNT || retryDeadlinesBySite.containsKey(frame.siteId())) {
+      if (retryDeadlinesBySite.size() < MAX_REPORTED_SITE_COUNT
+          || retryDeadlinesBySite.containsKey(frame.siteId())) {
         retryDeadlinesBySite.merge(frame.siteId(), deadlineMillis, Math::max);
       }
     }

@@ -8,10 +8,10 @@ import io.tallystream.coordinator.leader.replication.PlanMemoryGuard;
 import io.tallystream.coordinator.leader.resends.ResendVerifier;
 import io.tallystream.coordinator.leader.resends.VerdictQueue;
 import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
+import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.MetadataEntry;
-import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import java.util.List;
 
 /**

@@ -116,7 +116,8 @@ record BlockSelector(ClusterState state, Metadata metadata) {
             .flatMap(candidates -> candidates.blocks.stream())
             .sorted(Comparator.comparingLong(PendingBlock::minEventTimeMillis))
             .toList();
-    if (!hasWindows() || blocks.isEmpty()
+    if (!hasWindows()
+        || blocks.isEmpty()
         || blocks.get(0).minEventTimeMillis() > metadata.getLastHeader().getWatermarkMillis()) {
       return new OldestBlocks(List.of(), 0);
     }
@@ -174,7 +175,8 @@ record BlockSelector(ClusterState state, Metadata metadata) {
   }
 
   private boolean hasWindows() {
-    return state.workers.getWorkers().stream().anyMatch(worker -> worker.getReport().getJobHasWindows());
+    return state.workers.getWorkers().stream()
+        .anyMatch(worker -> worker.getReport().getJobHasWindows());
   }
 
   private long getRunBudget() {

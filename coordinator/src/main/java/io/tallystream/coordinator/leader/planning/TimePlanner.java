@@ -165,7 +165,11 @@ public final class TimePlanner {
             .clearZoneRules()
             .setHasSources(sources.hasSources(nowMillis))
             .clearWaitingSites()
-            .addAllWaitingSites(waitingSenders.updateSites(state.workers.getWorkers(), firstExpiryTimeMillis.getAsLong() + previousRunningMillis, nowMillis))
+            .addAllWaitingSites(
+                waitingSenders.updateSites(
+                    state.workers.getWorkers(),
+                    firstExpiryTimeMillis.getAsLong() + previousRunningMillis,
+                    nowMillis))
             .clearBacklogSourceIds()
             .addAllBacklogSourceIds(sources.listBacklogSourceIds())
             .setExpiryDelayMillis(progress.getExpiryDelayMillis(nowMillis));
@@ -211,9 +215,14 @@ public final class TimePlanner {
         .containsAll(context.metadata.getLastHeader().getTimes().getBacklogSourceIdsList());
   }
 
-  /** Returns whether {@code allocation} is needed so that a later leader knows the waiting sites. */
+  /**
+   * Returns whether {@code allocation} is needed so that a later leader knows the waiting sites.
+   */
   boolean changesWaitingSites(BatchAllocation allocation) {
-    return !allocation.getTimes().getWaitingSitesList().equals(context.metadata.getLastHeader().getTimes().getWaitingSitesList());
+    return !allocation
+        .getTimes()
+        .getWaitingSitesList()
+        .equals(context.metadata.getLastHeader().getTimes().getWaitingSitesList());
   }
 
   /** Returns the {@code upgrade_times} of a replan with {@code version}. */

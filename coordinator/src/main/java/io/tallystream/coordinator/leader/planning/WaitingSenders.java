@@ -3,10 +3,10 @@ package io.tallystream.coordinator.leader.planning;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.state.WorkerView;
-import io.tallystream.protocol.proto.WorkerReport;
-import java.util.Collection;
 import io.tallystream.coordinator.time.WaitingSites;
 import io.tallystream.protocol.proto.WaitingSite;
+import io.tallystream.protocol.proto.WorkerReport;
+import java.util.Collection;
 import java.util.List;
 
 /** Decides whether expiry time must wait for records that a worker has deferred. */
@@ -24,7 +24,10 @@ final class WaitingSenders {
 
   WaitingSenders(LeaderContext context) {
     this.context = context;
-    sites = new WaitingSites(context.metadata.getLastHeader().getTimes().getWaitingSitesList(), context.metadata.getExpiryTimeMillis());
+    sites =
+        new WaitingSites(
+            context.metadata.getLastHeader().getTimes().getWaitingSitesList(),
+            context.metadata.getExpiryTimeMillis());
     unlimitedMillis = context.getMonotonicMillis();
   }
 
@@ -48,7 +51,8 @@ final class WaitingSenders {
   }
 
   /** Returns the sites whose keys are kept, although they no longer hold expiry time. */
-  List<WaitingSite> updateSites(Collection<WorkerView> workers, long expiryTimeMillis, long nowMillis) {
+  List<WaitingSite> updateSites(
+      Collection<WorkerView> workers, long expiryTimeMillis, long nowMillis) {
     if (lacksMemory()) {
       sites.clearSites();
     } else if (hasHoldEnded(nowMillis) || !sites.listSites().isEmpty()) {
@@ -72,6 +76,7 @@ final class WaitingSenders {
   }
 
   private boolean lacksMemory() {
-    return context.alarms.isRaised(MemoryGuard.MEMORY_LOW) || context.alarms.isRaised(MemoryGuard.MEMORY_FULL);
+    return context.alarms.isRaised(MemoryGuard.MEMORY_LOW)
+        || context.alarms.isRaised(MemoryGuard.MEMORY_FULL);
   }
 }

@@ -59,14 +59,17 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
    * Returns how many more records may be unpublished. The reported sizes lack them, and each may
    * add a key. One small step always fits, because most records add none.
    */
-  public static long countFittingRecords(ClusterState state, Metadata metadata, long windowRecordCount) {
+  public static long countFittingRecords(
+      ClusterState state, Metadata metadata, long windowRecordCount) {
     long capacityBytes = computeCapacityBytes(state);
     if (capacityBytes == 0) {
       return Long.MAX_VALUE;
     }
     long keyCount = (long) (capacityBytes * (1 - computeUsage(state)) / ESTIMATED_KEY_BYTES);
-    long unpublishedCount = metadata.countRecords(state.publication.getPublishedBatch(), metadata.getPlannedBatch());
-    return Math.max(0, Math.max(keyCount, getStepRecordCount(windowRecordCount)) - unpublishedCount);
+    long unpublishedCount =
+        metadata.countRecords(state.publication.getPublishedBatch(), metadata.getPlannedBatch());
+    return Math.max(
+        0, Math.max(keyCount, getStepRecordCount(windowRecordCount)) - unpublishedCount);
   }
 
   /** Returns the records of one small step of {@link #getMaxBatchRecords}. */
