@@ -17,7 +17,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | docs 23 | A 0.1 JAR joins an absent key as 0, and keys that 0.1 expired restart | the first refuted, the second open | Both seen on a cluster upgraded from 0.1 (rate 0; count 1, not 2). The first is specified. For the second, [no fix was built](bug-keys-removed-by-earlier-releases.md) |
 | docs 24, journal 5 | An unclean election is missed at a transaction marker | refuted | Three brokers; committed and aborted last transaction, stopped and running source: reread from 0, totals exact (3 runs). |
 | docs 24, journal 5 | A topic recreated behind a broker with stale metadata bills twice | not reproduced | One of two brokers cut from the controller; 10 sources, running or started during the cut: exact, each with the alarm. By reading it needs the admin client on the stale broker and the consumer on the other, which was not forced. |
-| docs 24, journal 5 | A recreated topic raises no alarm without the state directory | open | Ran it: the new topic is billed whole and once, with no alarm for the 5 deleted, unread messages. Kafka deletes the offsets with the topic; a fix needs topic ids stored in the cluster. Not attempted. [entry](bug-kafka-recreated-topic-without-state.md); README; KafkaOffsetsIT.reportsARecreatedTopicWithoutTheStateDirectory. |
+| docs 24, journal 5 | A recreated topic raises no alarm without the state directory | fixed | [entry](bug-kafka-recreated-topic-without-state.md) |
 | docs 25 | `--missing-ids=offset` bills a producer's retry twice; `--allow-compaction` loses keyed messages | open, by design | By reading. Both are refused by default, and the options say what is lost. A retry without an id equals a second event; Kafka compacts before the source reads. |
 | docs 26 | Sending past a failed future moves the cursor | fixed | Cursor 3 after send 2 failed. Same journal file. |
 | docs 26 | A spool directory deleted whole looks new | open, no fix possible | Ran it: empty cursor, no loss reported. All of the client's state is in it, so it equals a first start. README "Limits". |
@@ -114,7 +114,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | history lead | Early expiry | refuted | Under the faults of [bug 33](bug-033-watermark-passes-acknowledged.md), 100 records waited 30 s and found their key, whose time to live was 15 s. After 30 idle seconds it restarted |
 | jobs and known, Elsewhere | Abandoned version in screening; apostrophes in records.csv; replan's time limits; keys named batch; concurrent loads; replan refused after a load | fixed earlier | By reading [bug 48](bug-048-abandoned-version-and-releases.md), 010, 024, 039, 021, 069 |
 | jobs lead | `restartWhen` replaced by `finalizeWhen` | refuted | `FinalTotalsTest`, no real processes: a key that has left is rejected if the new predicate matches its key fields, and otherwise restarts, as `restartWhen` had declared |
-| jobs and known, Elsewhere and Leads | send beside a paused peer; restore of all nodes with long logs; Kafka half of docs 22 | not tried |  |
+| jobs and known, Elsewhere and Leads | restore of all nodes with long logs | not tried |  |
 | jobs lead | The sample has no flatMap limit | fixed | Unit test; the same journal file |
 | jobs lead | U+FFFF crashes `job load` | fixed | By reading: already ended by [bug 8](bug-008-csv-dropped-rows-and-spaces.md) |
 | jobs leads | Pending watermark passes a new stream; clock jump reopens a final key; stopped call poisons others; upgrade changes a window's field | fixed earlier | Their scripts of bugs 33, 28, 31 and 32 pass |
@@ -126,10 +126,15 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | operator | One coordinator on a later backup reverts the history | refuted | --later-backup, with resolve-fork added on its alarm: 31,300 of 31,300 billed |
 | operator | Dismissed rejects are billed after a resolution; a corrected `partial_record` loses its counted part | fixed | Both reproduced. [entry](bug-resolution-changes-closed-rejects.md) |
 | operator | A second fork during a hold moves usage behind a close | fixed | [entry](bug-close-during-hold.md) |
-| other leads | Spool with a copied TLS cluster; unresolvable bootstrap name; refused frames on a full disk; one unreachable broker stalls other partitions | not tried | Nor was a wrapped `StackOverflowError`. |
+| other leads | A spool with a copied TLS cluster | refuted | One run, with the copy on other ports and the same credentials: the redirected spool sent nothing to the original while the copy was down; 1,000 records in each. |
+| other leads | An unresolvable bootstrap name; refused frames on a full disk | fixed | Each ended its sender. [Kafka](bug-kafka-unresolved-bootstrap.md), [spool](bug-refused-frames-on-full-disk.md) |
+| other leads | One unreachable broker stalls other partitions | limit | One run, with one of three brokers silent to the source for 90 s: another broker's partition waited 40 s once, for Kafka's timeouts, and then 1 s per message. Totals were exact. `lag_offsets` is -1 meanwhile. |
+| other leads | Huge Kafka messages | fixed | Valid ones of up to 142 MB were exact. Invalid ones [ended small workers](bug-source-errors-exhaust-workers.md). |
+| other leads | `send` beside a paused node | refuted | With and without `--assign-ids`, and a paused worker, follower or leader: 8 of 8 sends took at most 6 s, and were billed once. |
+| other leads | A wrapped `StackOverflowError`; `findCursor` from a logging thread ends the cursor's block | not tried | |
 | README, bug 37 | A former ledger node serves old totals | refuted | No stale read when it returns to its replacement, nor when it returns to two restarted, leaderless coordinators (one run each); coordinators on old disks and a rebooted former machine not tried |
 | README, bug 44 | A restore of all but one stopped domain serves old totals | open | reproduced: known-bugs/restore_beside_stopped_domain.py; proof in [bug 44](bug-044-reads-after-restore.md) |
-| README, bug-011, bug-012 | `send --assign-ids` misses edited files | partly fixed | Concatenation is refused ([bug 11](bug-011-assigned-ids-moved-rows.md)). An insertion into a file of an earlier release is open: known-bugs/assigned_ids_of_earlier_release.py; nothing was stored about its rows. [bug 12](bug-012-billed-twice-around-upgrade.md)'s other remainders: not tried. |
+| README, bug-011, bug-012 | `send --assign-ids` misses edited files | partly fixed | Concatenation is refused, and so is an insertion into a file of cb435ba5 whose originals are retained ([bug 11](bug-011-assigned-ids-moved-rows.md)). Without originals nothing is left to compare with ([bug 12](bug-012-billed-twice-around-upgrade.md)): known-bugs/assigned_ids_of_earlier_release.py. An unplanned file with one copy lost and the other unreachable: not tried. |
 | README, bug-013 | A large unordered file gets late rows | partly fixed | 1,717,628 of 3 million late; now 0 of 1 million and of 4 million. Open once its windows take a quarter of the free state memory: known-bugs/unordered_file_exceeds_hold.py. [bug 13](bug-013-send-makes-rows-late.md) |
 | README, bug-028 | A narrower finalizeWhen reopens a key | partly fixed, open | Moved thresholds and single reopened keys are [fixed](bug-tombstones-reject-new-keys.md). Keys that left before 0.3.0 left no trace on the workers, and [restart](bug-keys-removed-by-earlier-releases.md) in a unit test |
 | README, bug-030 | The scan cannot find all shared state | open | The same script: five charges for equal input, no alarm. Determinism is undecidable. [bug 30](bug-030-scan-misses-shared-state.md) |

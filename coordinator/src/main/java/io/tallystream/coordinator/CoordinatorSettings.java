@@ -78,7 +78,7 @@ public final class CoordinatorSettings {
           32 << 20,
           1,
           1 << 30,
-          "Block bytes after which a map task's input continues in the next range.");
+          "Block bytes after which a map task's input continues in the next range; fewer with small heaps.");
   public static final Setting MAX_RANGE_RECORDS =
       new Setting(
           "max_range_records",

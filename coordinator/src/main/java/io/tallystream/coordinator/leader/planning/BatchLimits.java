@@ -23,6 +23,9 @@ record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
   /** Each thread keeps map buffers for its largest range, at about 100 bytes per record. */
   private static final long HEAP_BYTES_PER_RANGE_RECORD = 4_096;
 
+  /** Encoding rejects with distinct reasons takes several copies of a range, on each thread. */
+  private static final long HEAP_BYTES_PER_RANGE_BYTE = 128;
+
   /** Stands in while no worker has reported. */
   private static final long MIN_HEAP_BYTES = 64 << 20;
 
@@ -30,19 +33,15 @@ record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
     return computeLimits(
         state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_RECORDS),
         state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_BYTES),
-        state.workers.getWorkers().stream()
-            .filter(worker -> worker.isLive())
-            .mapToLong(worker -> worker.getReport().getMaxHeapBytes())
-            .toArray());
+        listHeapBytes(state));
   }
 
   /** Returns the records of one map task, which any live worker may have to run. */
   static long computeRangeRecordCount(ClusterState state) {
-    return state.workers.getWorkers().stream()
-        .filter(worker -> worker.isLive() && worker.getReport().getMaxHeapBytes() > 0)
-        .mapToLong(worker -> Math.max(MIN_HEAP_BYTES, worker.getReport().getMaxHeapBytes()))
-        .map(heapBytes -> heapBytes / HEAP_BYTES_PER_RANGE_RECORD)
-        .reduce(state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_RECORDS), Math::min);
+    return limitBySmallestHeap(
+        state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_RECORDS),
+        listHeapBytes(state),
+        HEAP_BYTES_PER_RANGE_RECORD);
   }
 
   /** A configured value of 0 selects the one that follows from the live workers' heaps. */
@@ -67,6 +66,30 @@ record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
    */
   boolean splitsInterval(long intervalRecordCount) {
     return 2 * intervalRecordCount > recordCount;
+  }
+
+  static long computeRangeBytes(ClusterState state) {
+    return computeRangeBytes(
+        state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_BYTES), listHeapBytes(state));
+  }
+
+  /** Returns the block bytes after which a map task's input continues in the next range. */
+  static long computeRangeBytes(long configuredBytes, long[] heapBytes) {
+    return limitBySmallestHeap(configuredBytes, heapBytes, HEAP_BYTES_PER_RANGE_BYTE);
+  }
+
+  private static long limitBySmallestHeap(long maxUnits, long[] heapBytes, long heapBytesPerUnit) {
+    return Arrays.stream(heapBytes)
+        .filter(bytes -> bytes > 0)
+        .map(bytes -> Math.max(MIN_HEAP_BYTES, bytes) / heapBytesPerUnit)
+        .reduce(maxUnits, Math::min);
+  }
+
+  private static long[] listHeapBytes(ClusterState state) {
+    return state.workers.getWorkers().stream()
+        .filter(worker -> worker.isLive())
+        .mapToLong(worker -> worker.getReport().getMaxHeapBytes())
+        .toArray();
   }
 
   private static long sumShares(long[] heapBytes, long heapBytesPerUnit, long maxUnitsPerWorker) {

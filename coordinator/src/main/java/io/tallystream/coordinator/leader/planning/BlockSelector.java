@@ -265,7 +265,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
   }
 
   private void addRanges(Candidates candidates, long maxRecordCount, List<SelectedRange> ranges) {
-    long maxByteCount = state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_BYTES);
+    long maxByteCount = BatchLimits.computeRangeBytes(state);
     candidates
         .blocks
         .subList(0, candidates.selectedCount)

@@ -31,6 +31,13 @@ class BatchLimitsTest {
   }
 
   @Test
+  void boundsARangeByTheSmallestHeap() {
+    assertThat(BatchLimits.computeRangeBytes(32 << 20, new long[] {8L << 30, 512 << 20}))
+        .isEqualTo(4 << 20);
+    assertThat(BatchLimits.computeRangeBytes(32 << 20, new long[] {8L << 30})).isEqualTo(32 << 20);
+  }
+
+  @Test
   void splitsAnIntervalWithOverHalfOfTheBatchLimit() {
     BatchLimits limits = BatchLimits.computeLimits(0, 0, new long[] {1L << 34, 1L << 34});
     assertThat(limits.splitsInterval(3_000_000)).isFalse();

@@ -1,0 +1,7 @@
+# Many source errors ended every worker
+
+A model-run test of huge Kafka messages sent 400,000 invalid records at once. Both workers, with heaps of 512 MiB, stopped with `OutOfMemoryError`.
+
+Each reason holds its record's text, so [the dictionary](bug-061-rejects-exhaust-workers.md) saves nothing, and a map task copies its 32 MiB of reasons several times. A range now has at most 1/128 of the smallest heap. That costs more ranges for wide records with heaps below 4 GiB. A batch that is already planned still needs more heap.
+
+With real processes, 1.4 million such records are now rejected. `BatchLimitsTest.boundsARangeByTheSmallestHeap` covers the limit; no test of the suite measures the heap.
