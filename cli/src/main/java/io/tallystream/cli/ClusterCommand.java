@@ -22,6 +22,7 @@ import picocli.CommandLine.Command;
       ClusterResumeCommand.class,
       ClusterResolveForkCommand.class,
       ClusterEndHoldCommand.class,
+      ClusterScrubCommand.class,
       ClusterExportRecordsCommand.class,
     })
 final class ClusterCommand {}

@@ -1,5 +1,8 @@
 package io.tallystream.cluster;
 
+import java.util.concurrent.ThreadLocalRandom;
+import io.tallystream.worker.context.StorageSettings;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.protocol.HistoryStatus;
@@ -22,10 +25,12 @@ public final class ClusterRecovery {
   private final List<NodeSpec> coordinators;
   private final NodeHttpClient client;
   private final HistoryClient history;
+ private final boolean scrubEnabled;
 
   public ClusterRecovery(ClusterConfig config) {
     coordinators = config.spec().getNodes(Role.COORDINATOR);
     client = new NodeHttpClient(config, Principal.Kind.ADMIN);
+    scrubEnabled = config.spec().getSetting(StorageSettings.SCRUB_BYTES_PER_SECOND) > 0;
     history = new HistoryClient(config, Principal.Kind.ADMIN);
   }
 
@@ -141,6 +146,18 @@ public final class ClusterRecovery {
       throw new ClusterException(
           "no leader confirmed the end of the hold within %d s"
               .formatted(REPORT_TIMEOUT.toSeconds()));
+    }
+  }
+
+  /** Returns once every worker has reread its unreleased data, and repair has finished. */
+  public void scrubWorkers(Duration timeout) {
+    if (!scrubEnabled) {
+      throw new ConfigurationException("scrub_bytes_per_second=0 disables the scrub");
+    }
+    String path = "/v1/scrubs/" + ThreadLocalRandom.current().nextLong(1, 1L << 59);
+    if (!Polling.waitUntil(timeout, () -> client.startUploads(coordinators, path, "{}").stream()
+        .flatMap(upload -> upload.join().stream()).anyMatch(NodeHttpClient.Response::isOk))) {
+      throw new ClusterException("the cluster was not scrubbed and fully replicated within %d s; see 'tally cluster status', and discard no disk".formatted(timeout.toSeconds()));
     }
   }
 

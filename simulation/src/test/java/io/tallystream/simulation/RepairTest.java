@@ -54,6 +54,25 @@ class RepairTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void requestedScrubFindsAllCorruptionUnderRunningWorker(long seed) {
+    shape.setWorkerCount(2).putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 3_600_000);
+    shape.putSetting(StorageSettings.SCRUB_INTERVAL_MILLIS, 3_600_000);
+    startCluster(seed);
+    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    recordDamage(getWorker(0));
+    for (int flipCount = 0; flipCount < 300; flipCount++) {
+      getWorker(0).getHost().getDisk().flipRandomBit(name -> name.startsWith("block-"));
+    }
+
+    run.waitUntil("the scrub", () -> getLeader().callCoordinator(role -> role.requestScrub(1)));
+
+    assertThat(getCount("block_log_damage_total")).isPositive();
+    cluster.getDamagedDomains().clear();
+    wipeNodes(List.of(getWorker(1)));
+    run.finishRun();
+  }
+
+  @SeededTest
   void findsAllCorruptionBeforeFullyReplicated(long seed) {
     shape.setWorkerCount(3).putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 30_000);
     startCluster(seed);

@@ -246,6 +246,11 @@ public final class Leader {
     return forks.isForked();
   }
 
+  public boolean requestScrub(long scrubId) {
+    state.repair.requestScrub(scrubId);
+    return getStatus().fullyReplicated();
+  }
+
   public boolean endHold(boolean keepsWindowsOpen) {
     return new ForkResolver(context, state.shards, forks).endHold(keepsWindowsOpen);
   }

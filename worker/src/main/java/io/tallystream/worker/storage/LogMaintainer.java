@@ -61,16 +61,7 @@ public final class LogMaintainer {
             / 1_000;
     scrubIntervalMillis = context.getSetting(StorageSettings.SCRUB_INTERVAL_MILLIS);
     scrubAccelerationMillis = context.getMonotonicMillis() + Timeouts.RESTART_MILLIS;
-    hasUnverifiedRecords = scrubBytesPerStep > 0 && store.getLiveBytes() > 0;
-    nextScrubMillis =
-        context.getMonotonicMillis() + (hasUnverifiedRecords ? 0 : scrubIntervalMillis);
-    if (hasUnverifiedRecords) {
-      // The first pass reads every record that is live now, also if it is released meanwhile.
-      store.getFiles().listFileIds().stream()
-          .flatMap(fileId -> store.getFiles().listRecords(fileId).stream())
-          .filter(record -> !record.released)
-          .forEach(scrubRecords::add);
-    }
+    startVerification();
     compactionCount =
         context.getMetric(
             store.getName() + "_log_compactions_total", "Files whose live records were moved.");
@@ -78,7 +69,23 @@ public final class LogMaintainer {
         context.getMetric(store.getName() + "_log_scrubbed_bytes_total", "Bytes reread by scrub.");
   }
 
-  /** Returns whether the scrub has yet to read records that were stored before this start. */
+  /** Starts an accelerated pass, in place of any that is running. */
+  void startVerification() {
+    scrubFileIds.clear();
+    scrubRecords.clear();
+    hasUnverifiedRecords = scrubBytesPerStep > 0 && store.getLiveBytes() > 0;
+    nextScrubMillis =
+        context.getMonotonicMillis() + (hasUnverifiedRecords ? 0 : scrubIntervalMillis);
+    if (hasUnverifiedRecords) {
+      // This pass reads every record that is live now, also if it is released meanwhile.
+      store.getFiles().listFileIds().stream()
+          .flatMap(fileId -> store.getFiles().listRecords(fileId).stream())
+          .filter(record -> !record.released)
+          .forEach(scrubRecords::add);
+    }
+  }
+
+  /** Returns whether the pass of {@link #startVerification} is unfinished. */
   boolean hasUnverifiedRecords() {
     return hasUnverifiedRecords;
   }

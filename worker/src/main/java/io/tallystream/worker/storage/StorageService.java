@@ -38,6 +38,7 @@ public final class StorageService implements WorkerStorage {
   private final TransferQueue retainedBlockTransfers;
   private final TransferQueue checkpointTransfers;
   private final List<LogMaintainer> maintainers;
+  private long scrubId;
 
   private StorageService(WorkerContext context) throws IOException {
     this.context = context;
@@ -160,6 +161,10 @@ public final class StorageService implements WorkerStorage {
                                 DiskSpace.getRepairLimit(command.getSpare()), byteCount),
                         () -> {}))
             .toList());
+    if (commands.getScrubId() != 0 && commands.getScrubId() != scrubId) {
+      scrubId = commands.getScrubId();
+      maintainers.forEach(LogMaintainer::startVerification);
+    }
     StorageInventory.Builder inventory = StorageInventory.newBuilder();
     findUnreadableData().ifPresent(inventory::setUnreadable);
     blocks.getRetainedBlocks().addToInventory(inventory);
@@ -170,6 +175,7 @@ public final class StorageService implements WorkerStorage {
         .addAllRunPages(runPages.createPages(commands.getRunRequestsList()))
         .setLogUsagePercent(diskSpace.getUsagePercent())
         .setDiskLevel(diskSpace.getLevel())
+        .setScrubId(scrubId)
         .setUnverified(maintainers.stream().anyMatch(LogMaintainer::hasUnverifiedRecords))
         .build();
   }

@@ -228,7 +228,7 @@ public final class WorkerPoller {
           != context.metadata.getMembership().getVersion()) {
         poll.setMembership(context.metadata.getMembership());
       }
-      poll.setStorage(storage);
+      poll.setStorage(storage.setScrubId(state.repair.getScrubId()));
       if (worker.getReport().getAssignmentVersion() != worker.getAssignmentVersion()
           && state.publication.hasFencedAll()) {
         Assignment.Builder assignment =

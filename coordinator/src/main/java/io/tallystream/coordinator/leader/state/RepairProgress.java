@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader.state;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.tallystream.coordinator.leader.state.Command.FinishRepairRound;
 import io.tallystream.protocol.SegmentId;
 import java.util.Map;
@@ -11,6 +13,7 @@ public final class RepairProgress {
 
   private final WorkerRegistry workers;
   private final BackgroundBudget budget;
+  private final Set<Long> requestedScrubIds = new HashSet<>();
 
   /**
    * By segment, the end of the blocks known one and two rounds ago. Later ones may be in flight.
@@ -27,6 +30,7 @@ public final class RepairProgress {
   private boolean complete;
   private boolean drained;
   private boolean verified;
+  private long scrubId;
 
   RepairProgress(WorkerRegistry workers, BackgroundBudget budget) {
     this.workers = workers;
@@ -62,6 +66,19 @@ public final class RepairProgress {
     return roundMillis;
   }
 
+  /** Makes repair incomplete until the workers have reread their data, unless {@code id} is known. */
+  public void requestScrub(long id) {
+    if (requestedScrubIds.add(id)) {
+      scrubId = id;
+      verified = false;
+    }
+  }
+
+  /** Returns the id of the latest requested scrub, or 0. */
+  public long getScrubId() {
+    return scrubId;
+  }
+
   public long getRoundCount() {
     return roundCount;
   }
@@ -74,7 +91,8 @@ public final class RepairProgress {
     drained = round.drained();
     verified =
         workers.getWorkers().stream()
-            .noneMatch(worker -> worker.live && worker.report.getStorage().getUnverified());
+            .filter(worker -> worker.live).map(worker -> worker.report.getStorage())
+ .allMatch(storage -> !storage.getUnverified() && (scrubId == 0 || storage.getScrubId() == scrubId));
     settledEnds = previousEnds;
     previousEnds = round.segmentEnds();
   }
