@@ -9,3 +9,8 @@ The leader now logs a node's process before it fences it, and ignores earlier on
 The costs: a single ledger node now needs a majority of the coordinators and one round trip for each read, and a start takes one more log entry. The latest start wins, so a former machine that is booted again replaces its replacement.
 
 `LedgerFailoverTest.replacedProcessAnswersNoReadAndHalts` shows it.
+
+## Coordinators on old disks
+
+If all coordinators are restored to before the replacement, they confirm the former process. On real processes it showed batch 4 after batch 17, until the leader found the fork. That is a known issue, and no fix was attempted.
+To that process and the coordinators, it equals a restart of all coordinators, during which reads continue. Only the workers can tell them apart, so a fix would make those reads wait for the workers.

@@ -28,7 +28,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | docs 32 | Damaged manifests with data_checksums off; gaps in tally.manifests | fixed | 70,472 for 4,936; 6,170 for 51,828. [entry](bug-postgresql-damaged-manifests.md) |
 | docs 33 | A spreadsheet drops zeros or rounds ids of a reject export | fixed | LibreOffice billed another key; ids cut to 15 digits billed twice. [entry](bug-spreadsheet-changes-corrections.md). Ordinary input files and older exports have no original to compare with. |
 | docs 34 | `audit record` cannot name the batch after manifests expire | refuted | As a wrong answer: with ledger_audit_bytes=0 and 3,000 batches it exits 1 with "was accepted and is not an open reject; its outcome is past the audit retention". The retention limit stays |
-| docs 35, journal 3 | Bit rot under a running worker leaves `fully_replicated` true, and the next discarded disk loses data | open | Real processes: no loss with three workers, or with the ledger intact; with two workers and the only ledger node emptied, `checkpoint_missing`, and the old directories restore all totals. Damage can follow any check; narrowing the window was not tried. [entry](bug-lost-unplanned-block-no-alarm.md) |
+| docs 35, journal 3 | Bit rot under a running worker leaves `fully_replicated` true, and the next discarded disk loses data | open | Real processes: no loss with three workers, or with the ledger intact; with two workers and the only ledger node emptied, `checkpoint_missing`, and the old directories restore all totals. No loss after `tally cluster scrub`, but damage can follow any check. [entry](bug-lost-unplanned-block-no-alarm.md) |
 | docs 35 | Losing all copies of an unplanned block raises no alarm | fixed | For a leader that saw the block; simulated leader only. Same journal file |
 | docs 37 | After a full restart, input waits for a majority of the coordinators | fixed | Input now waits for the ledger instead, and `RepairTest` is as at cb435ba5. [bug 46](bug-046-restored-workers-acknowledge.md) |
 | docs 39 | On Java 20 and later, an endless job call keeps a core busy | partly fixed, open | [Fixed for the job's own code](bug-endless-call-on-java-20.md), by a unit test on Java 25; open for loops inside the JDK |
@@ -109,12 +109,12 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | core leads | A ledger outage stops the resend credit | fixed | By reading: the same credit by time as without a quorum (RefusedSiteSetTest). |
 | core leads | A million small unplanned blocks cause elections; repair fills disks with the default reserve | seen once; refuted | A ledger outage with 940,000 blocks had no election. Its drain had 13, and billed every record in 29 s. The machine was overloaded fourfold, and the cause was not isolated. With the default reserve on a shared 3 GiB disk, repair left 762 MiB free and input resumed |
 | core lead | Audit reads as of a batch answer 410 within 2 s of its successor if the audit trail is tiny | fixed | Reproduced on the simulated ledger, not on real processes; [entry](bug-audit-read-floor.md) |
-| history 1, cluster-leads | An abandoned ledger disk changes a manifest's attempt; a discarded execution becomes a checkpoint; the other leads | not tried |  |
+| history 1, cluster-leads | An abandoned ledger disk changes a manifest's attempt; the other leads | not tried | By reading, the publish intent now logs the attempts. For the discarded execution, see review lead 4 |
 | history and cluster-leads, leads | A refused upgrade sets its zone; a reject export skips rows across a failover | refuted | Records after the refusal counted in the old zone. Three exports of 600,000 rejects ended without their final chunk at a kill, and each repeat was whole. One `ledger dismiss` failed with "run the command again" about when a shard was due to move back |
 | history lead | Early expiry | refuted | Under the faults of [bug 33](bug-033-watermark-passes-acknowledged.md), 100 records waited 30 s and found their key, whose time to live was 15 s. After 30 idle seconds it restarted |
 | jobs and known, Elsewhere | Abandoned version in screening; apostrophes in records.csv; replan's time limits; keys named batch; concurrent loads; replan refused after a load | fixed earlier | By reading [bug 48](bug-048-abandoned-version-and-releases.md), 010, 024, 039, 021, 069 |
 | jobs lead | `restartWhen` replaced by `finalizeWhen` | refuted | `FinalTotalsTest`, no real processes: a key that has left is rejected if the new predicate matches its key fields, and otherwise restarts, as `restartWhen` had declared |
-| jobs and known, Elsewhere and Leads | restore of all nodes with long logs | not tried |  |
+| known, Leads | Reads show restored totals while the current workers recover long logs | refuted | 5 million unreleased records, all nodes started together: no read was answered (one run) |
 | jobs lead | The sample has no flatMap limit | fixed | Unit test; the same journal file |
 | jobs lead | U+FFFF crashes `job load` | fixed | By reading: already ended by [bug 8](bug-008-csv-dropped-rows-and-spaces.md) |
 | jobs leads | Pending watermark passes a new stream; clock jump reopens a final key; stopped call poisons others; upgrade changes a window's field | fixed earlier | Their scripts of bugs 33, 28, 31 and 32 pass |
@@ -132,7 +132,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | other leads | Huge Kafka messages | fixed | Valid ones of up to 142 MB were exact. Invalid ones [ended small workers](bug-source-errors-exhaust-workers.md). |
 | other leads | `send` beside a paused node | refuted | With and without `--assign-ids`, and a paused worker, follower or leader: 8 of 8 sends took at most 6 s, and were billed once. |
 | other leads | A wrapped `StackOverflowError`; `findCursor` from a logging thread ends the cursor's block | not tried | |
-| README, bug 37 | A former ledger node serves old totals | refuted | No stale read when it returns to its replacement, nor when it returns to two restarted, leaderless coordinators (one run each); coordinators on old disks and a rebooted former machine not tried |
+| README, bug 37 | A former ledger node serves old totals | open | Reproduced with coordinators on old disks: known-bugs/former_ledger_beside_restored_log.py. No stale read when it returns to its replacement, nor to two restarted, leaderless coordinators (one run each); a rebooted former machine not tried |
 | README, bug 44 | A restore of all but one stopped domain serves old totals | open | reproduced: known-bugs/restore_beside_stopped_domain.py; proof in [bug 44](bug-044-reads-after-restore.md) |
 | README, bug-011, bug-012 | `send --assign-ids` misses edited files | partly fixed | Concatenation is refused, and so is an insertion into a file of cb435ba5 whose originals are retained ([bug 11](bug-011-assigned-ids-moved-rows.md)). Without originals nothing is left to compare with ([bug 12](bug-012-billed-twice-around-upgrade.md)): known-bugs/assigned_ids_of_earlier_release.py. An unplanned file with one copy lost and the other unreachable: not tried. |
 | README, bug-013 | A large unordered file gets late rows | partly fixed | 1,717,628 of 3 million late; now 0 of 1 million and of 4 million. Open once its windows take a quarter of the free state memory: known-bugs/unordered_file_exceeds_hold.py. [bug 13](bug-013-send-makes-rows-late.md) |

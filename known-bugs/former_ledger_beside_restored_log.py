@@ -1,15 +1,18 @@
 """A paused ledger node is replaced at another address, and the coordinator is then restored to before that. The former node resumes, and serves old totals.
 
 --control does not restore the coordinator."""
+import shutil
 import signal
 
-from harness import Cluster, IS_CONTROL, create_records, format_records, report_result, run_isolated, wait_until
+from harness import Cluster, IS_CONTROL, create_records, format_records, report_result, require_condition, run_isolated, wait_until
 
 
 def run_case(work_directory):
     former, current = (Cluster(f"{work_directory}/{name}", coordinator_count=1, worker_count=2) for name in ("former", "current"))
     other_names = current.get_names("coordinator") + current.get_names("worker")
     former.start_nodes("ledger-0")
+    require_condition(wait_until(lambda: former.send_request("ledger-0", "/health")[0], 60), "ledger-0 does not start")
+    shutil.copy(f"{former.directory}/admin.secret", current.directory)
     current.start_nodes(*other_names)
     current.post_records(format_records(create_records(0, 10)))
     current.require_outcomes(10)

@@ -12,19 +12,26 @@ import picocli.CommandLine.Spec;
 /** {@code tally cluster scrub}. */
 @Command(
     name = "scrub",
-    description = "Have every worker reread its unreleased data, and wait until any damage is repaired. Run it before you discard a disk.",
+    description =
+        "Have every worker reread its unreleased data, and wait until any damage is repaired. Run it before you discard a disk.",
     footer = "  tally cluster scrub --directory my-cluster")
 final class ClusterScrubCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
   @Mixin private DirectoryOption directoryOption;
 
-  @Option(names = "--timeout", paramLabel = "DURATION", description = "Fail after this long. Default: 60m.")
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "Fail after this long. Default: 60m.")
   private Duration timeout = Duration.ofHours(1);
 
   @Override
   public Integer call() {
     new ClusterRecovery(directoryOption.openRunningCluster().getConfig()).scrubWorkers(timeout);
-    command.commandLine().getErr().println("The workers have verified their data, and the cluster is fully replicated.");
+    command
+        .commandLine()
+        .getErr()
+        .println("The workers have verified their data, and the cluster is fully replicated.");
     return ExitCode.SUCCESS;
   }
 }

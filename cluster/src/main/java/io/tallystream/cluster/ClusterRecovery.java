@@ -1,8 +1,5 @@
 package io.tallystream.cluster;
 
-import java.util.concurrent.ThreadLocalRandom;
-import io.tallystream.worker.context.StorageSettings;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.protocol.HistoryStatus;
@@ -10,10 +7,12 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.runtime.Principal;
+import io.tallystream.worker.context.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The operator's ways out of a missing coordinator and of a fork. Each can be repeated. */
 public final class ClusterRecovery {
@@ -25,7 +24,7 @@ public final class ClusterRecovery {
   private final List<NodeSpec> coordinators;
   private final NodeHttpClient client;
   private final HistoryClient history;
- private final boolean scrubEnabled;
+  private final boolean scrubEnabled;
 
   public ClusterRecovery(ClusterConfig config) {
     coordinators = config.spec().getNodes(Role.COORDINATOR);
@@ -155,9 +154,15 @@ public final class ClusterRecovery {
       throw new ConfigurationException("scrub_bytes_per_second=0 disables the scrub");
     }
     String path = "/v1/scrubs/" + ThreadLocalRandom.current().nextLong(1, 1L << 59);
-    if (!Polling.waitUntil(timeout, () -> client.startUploads(coordinators, path, "{}").stream()
-        .flatMap(upload -> upload.join().stream()).anyMatch(NodeHttpClient.Response::isOk))) {
-      throw new ClusterException("the cluster was not scrubbed and fully replicated within %d s; see 'tally cluster status', and discard no disk".formatted(timeout.toSeconds()));
+    if (!Polling.waitUntil(
+        timeout,
+        () ->
+            client.startUploads(coordinators, path, "{}").stream()
+                .flatMap(upload -> upload.join().stream())
+                .anyMatch(NodeHttpClient.Response::isOk))) {
+      throw new ClusterException(
+          "the cluster was not scrubbed and fully replicated within %d s; see 'tally cluster status', and discard no disk"
+              .formatted(timeout.toSeconds()));
     }
   }
 

@@ -288,7 +288,10 @@ public final class Coordinator implements MetadataLog.StateMachine {
     return getLeader().map(current -> current.endHold(/* keepsWindowsOpen= */ true)).orElse(false);
   }
 
-  /** Has the workers reread their data, once for each {@code scrubId}. Returns whether this node leads and the cluster is fully replicated after that. */
+  /**
+   * Has the workers reread their data, once for each {@code scrubId}. Returns whether this node
+   * leads and the cluster is fully replicated after that.
+   */
   public boolean requestScrub(long scrubId) {
     return getLeader().map(current -> current.requestScrub(scrubId)).orElse(false);
   }

@@ -21,7 +21,8 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
- * A coordinator's routes for comparing histories, resolving a fork, scrubbing and resuming without a member.
+ * A coordinator's routes for comparing histories, resolving a fork, scrubbing and resuming without
+ * a member.
  */
 final class HistoryRoutes {
   private HistoryRoutes() {}
@@ -77,7 +78,13 @@ final class HistoryRoutes {
                     : HttpResponse.createUnavailable("this coordinator does not lead")));
     addHoldRoute(context, "/v1/history/hold-end", coordinator::endHold);
     addHoldRoute(context, "/v1/history/billing-resumption", coordinator::resumeBilling);
-    addRoute(context, "PUT", "/v1/scrubs/{id}", Access.ADMIN, (request, responder) -> responder.sendResponse(requestScrub(coordinator, request.getPathParameter("id"))));
+    addRoute(
+        context,
+        "PUT",
+        "/v1/scrubs/{id}",
+        Access.ADMIN,
+        (request, responder) ->
+            responder.sendResponse(requestScrub(coordinator, request.getPathParameter("id"))));
     addRoute(
         context,
         "PUT",
@@ -107,10 +114,13 @@ final class HistoryRoutes {
 
   private static HttpResponse requestScrub(Coordinator coordinator, String id) {
     if (!id.matches("[1-9][0-9]{0,17}")) {
-      return HttpResponse.createError(400, "id=%s is not a positive integer of at most 18 digits".formatted(id));
+      return HttpResponse.createError(
+          400, "id=%s is not a positive integer of at most 18 digits".formatted(id));
     }
-    return coordinator.requestScrub(Long.parseLong(id)) ? createResponse(Map.of())
-        : HttpResponse.createUnavailable("this coordinator does not lead a scrubbed and fully replicated cluster");
+    return coordinator.requestScrub(Long.parseLong(id))
+        ? createResponse(Map.of())
+        : HttpResponse.createUnavailable(
+            "this coordinator does not lead a scrubbed and fully replicated cluster");
   }
 
   private static HttpResponse resolveFork(

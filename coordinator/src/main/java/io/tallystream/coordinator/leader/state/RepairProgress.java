@@ -1,10 +1,10 @@
 package io.tallystream.coordinator.leader.state;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.tallystream.coordinator.leader.state.Command.FinishRepairRound;
 import io.tallystream.protocol.SegmentId;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** The results of the latest rounds of repair. */
 public final class RepairProgress {
@@ -66,7 +66,9 @@ public final class RepairProgress {
     return roundMillis;
   }
 
-  /** Makes repair incomplete until the workers have reread their data, unless {@code id} is known. */
+  /**
+   * Makes repair incomplete until the workers have reread their data, unless {@code id} is known.
+   */
   public void requestScrub(long id) {
     if (requestedScrubIds.add(id)) {
       scrubId = id;
@@ -91,8 +93,11 @@ public final class RepairProgress {
     drained = round.drained();
     verified =
         workers.getWorkers().stream()
-            .filter(worker -> worker.live).map(worker -> worker.report.getStorage())
- .allMatch(storage -> !storage.getUnverified() && (scrubId == 0 || storage.getScrubId() == scrubId));
+            .filter(worker -> worker.live)
+            .map(worker -> worker.report.getStorage())
+            .allMatch(
+                storage ->
+                    !storage.getUnverified() && (scrubId == 0 || storage.getScrubId() == scrubId));
     settledEnds = previousEnds;
     previousEnds = round.segmentEnds();
   }
