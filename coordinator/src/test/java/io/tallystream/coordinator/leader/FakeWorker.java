@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.function.Predicate;
 
 /** A worker that obeys the leader at once, and stores and computes only the names of things. */
@@ -55,6 +56,9 @@ final class FakeWorker {
 
   /** Whether it drops received messages, and so sends no report. */
   boolean dropsMessages;
+
+  /** The number of copies at which it truncates the answer to a query. */
+  int maxCopyCount = Integer.MAX_VALUE;
 
   WorkerPoll lastPoll = WorkerPoll.getDefaultInstance();
 
@@ -118,17 +122,29 @@ final class FakeWorker {
       headersByBatch.put(header.getBatch(), header);
       applyBatches();
     } else if (envelope.hasCopyQuery()) {
+      RunList ids = RunList.decodeRuns(envelope.getCopyQuery().getRuns());
       List<FrameRange> copies =
           cluster.frames.stream()
               .filter(frame -> blocks.containsInterval(frame.blockIndex(), frame.blockIndex() + 1))
+              .filter(frame -> overlapsIds(frame, ids))
+              .limit(maxCopyCount)
               .toList();
       sendResendReport(
           ResendReport.newBuilder()
               .setRequestId(envelope.getCopyQuery().getRequestId())
+              .setTruncated(copies.size() == maxCopyCount)
               .setCopies(FrameRange.encodeRanges(copies)));
     } else if (envelope.hasComparisonCommand()) {
       compareResends(envelope.getComparisonCommand());
     }
+  }
+
+  private static boolean overlapsIds(FrameRange frame, RunList ids) {
+    return IntStream.range(0, ids.getRunCount())
+        .anyMatch(
+            index ->
+                ids.getFirstSequence(index) <= frame.getLastSequence()
+                    && frame.firstSequence() < ids.getFirstSequence(index) + ids.getCount(index));
   }
 
   private void compareResends(ComparisonCommand command) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Comparator;
 import java.util.Map;
 
 /**
@@ -30,6 +31,8 @@ final class FrameIndex {
   private static final long MIN_COMPACTION_BYTES = 1 << 20;
   private static final Schema STREAM_SCHEMA =
       Schema.of(Field.ofInteger("site_id"), Field.ofInteger("stream_id"));
+
+  private record FoundFrame(long blockOrdinal, FrameRange records) {}
 
   private final long maxBytes;
   private final RowHashTable streams = new RowHashTable(STREAM_SCHEMA, 2);
@@ -110,10 +113,11 @@ final class FrameIndex {
 
   /**
    * Returns up to {@code maxCount} frames that have any of {@code ids}, in which the runs of a
-   * stream are adjacent, ascending and disjoint.
+   * stream are adjacent, ascending and disjoint. Of more frames it returns those of the oldest
+   * blocks, since an original precedes its resends.
    */
   List<FrameRange> findFrames(RunList ids, int maxCount) {
-    List<FrameRange> found = new ArrayList<>();
+    List<FoundFrame> found = new ArrayList<>();
     int[] streamRows = new int[ids.getRunCount()];
     streams.findRows(loadStreamKeys(ids), streamRows);
     int runIndex = 0;
@@ -131,19 +135,21 @@ final class FrameIndex {
           (frameSiteId, frameStreamId, ordinal, recordIndex, firstSequence, count) -> {
             if (frameSiteId == siteId
                 && frameStreamId == streamId
-                && found.size() < maxCount
                 && overlapsRuns(ids, firstRun, endRun, firstSequence, firstSequence + count - 1)
                 && blocksByOrdinal.get(ordinal).isReadable()) {
               BlockKey key = BlockKey.decodeKey(blocksByOrdinal.get(ordinal).key);
               found.add(
-                  new FrameRange(
+                  new FoundFrame(ordinal, new FrameRange(
                       key.segment(),
                       key.index(),
                       recordIndex,
                       count,
                       siteId,
                       streamId,
-                      firstSequence));
+                      firstSequence)));
+              if (found.size() == 2L * maxCount) {
+                retainOldestFrames(found, maxCount);
+              }
             }
           };
       FrameList shared = framesByBucket.get(computeBucket(siteId, streamId));
@@ -154,7 +160,15 @@ final class FrameIndex {
         framesByStreamRow.get(streamRows[firstRun]).visitFrames(visitor);
       }
     }
-    return found;
+    retainOldestFrames(found, maxCount);
+    return found.stream().map(FoundFrame::records).toList();
+  }
+
+  private static void retainOldestFrames(List<FoundFrame> frames, int maxCount) {
+    if (frames.size() > maxCount) {
+      frames.sort(Comparator.comparingLong(FoundFrame::blockOrdinal));
+      frames.subList(maxCount, frames.size()).clear();
+    }
   }
 
   /** A list's array is on average a third empty. */

@@ -61,6 +61,18 @@ class FrameIndexTest {
   }
 
   @Test
+  void keepsTheOldestCopiesInTruncatedResult() {
+    FrameIndex index = new FrameIndex(Long.MAX_VALUE);
+    RunList ids = new RunList();
+    ids.addRun(1, 7, 0, 1, 0);
+    for (int ordinal = 100; ordinal >= 0; ordinal--) {
+      index.addBlock(createBlock(ordinal), ByteStrings.toSlice(ids.encodeRuns()));
+    }
+
+    assertThat(index.findFrames(ids, 3)).extracting(FrameRange::blockIndex).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
   void dropsTheOldestBlocksAtItsLimit() {
     FrameIndex index = new FrameIndex(20_000);
     for (int ordinal = 0; ordinal < 5_000; ordinal++) {

@@ -33,19 +33,10 @@ import org.jspecify.annotations.Nullable;
  * a round leaves undecided stays pending, and is in a later page.
  */
 public final class ResendVerifier {
-  /**
-   * The main loop handles a page's reports in a row, which must take far less than the leader
-   * timeout.
-   */
-  private static final int MAX_PAGE_RANGES = 1 << 13;
-
-  /** About what the workers compare in one round. The leader would match any more in vain. */
-  private static final long MAX_PAGE_RECORDS = 1 << 19;
-
   private record Route(String resendReplica, String originalReplica) {}
 
   private static final class Round {
-    final List<FrameRange> page;
+    final ResendPage page;
     final boolean exhaustive;
     final OriginalMatcher matcher;
 
@@ -61,10 +52,10 @@ public final class ResendVerifier {
     boolean progressed;
     boolean incomplete;
 
-    Round(List<FrameRange> page, boolean exhaustive) {
+    Round(ResendPage page, boolean exhaustive) {
       this.page = page;
       this.exhaustive = exhaustive;
-      matcher = new OriginalMatcher(page);
+      matcher = new OriginalMatcher(page.getRanges());
     }
   }
 
@@ -77,7 +68,7 @@ public final class ResendVerifier {
   /** The next page starts here. */
   private @Nullable FrameRange cursor;
 
-  private int maxPageRanges = MAX_PAGE_RANGES;
+  private int maxIdRangeCount = ResendPage.MAX_PAGE_RANGES;
   private boolean nextRoundExhaustive;
   private long nextRoundMillis = Long.MIN_VALUE;
 
@@ -120,7 +111,7 @@ public final class ResendVerifier {
     current.truncated |= report.getTruncated();
     if (!report.getIndexing()
         && !report.getHasUnreadableBlocks()
-        && (!report.getTruncated() || current.page.size() == 1)) {
+        && (!report.getTruncated() || current.page.getIdRangeCount() == 1)) {
       current.searchedWorkers.add(sender);
     }
     for (FrameRange copy : FrameRange.decodeRanges(report.getCopies())) {
@@ -159,8 +150,7 @@ public final class ResendVerifier {
   }
 
   private void startRound() {
-    List<FrameRange> page = selectPage();
-    Round started = new Round(page, nextRoundExhaustive);
+    Round started = new Round(selectPage(), nextRoundExhaustive);
     round = started;
     started.deadlineMillis = context.getMonotonicMillis() + Timeouts.SETTLE_MILLIS;
     CopyQuery.Builder query =
@@ -175,19 +165,17 @@ public final class ResendVerifier {
     }
   }
 
-  private List<FrameRange> selectPage() {
+  private ResendPage selectPage() {
     NavigableSet<FrameRange> pending = excluded.getPending().getRanges();
-    List<FrameRange> page = new ArrayList<>();
-    long recordCount = 0;
+    ResendPage page = new ResendPage(maxIdRangeCount);
     for (Set<FrameRange> part :
         cursor == null
             ? List.of(pending)
             : List.of(pending.tailSet(cursor, false), pending.headSet(cursor, true))) {
       for (FrameRange records : part) {
         for (FrameRange undecided : verdicts.listUndecided(records)) {
-          page.add(undecided);
-          recordCount += undecided.count();
-          if (page.size() >= maxPageRanges || recordCount >= MAX_PAGE_RECORDS) {
+          page.offerRange(undecided);
+          if (page.isFull()) {
             return page;
           }
         }
@@ -204,7 +192,7 @@ public final class ResendVerifier {
     Map<Route, List<Match>> matchesByRoute = new LinkedHashMap<>();
     FrameRange previous = null;
     String resendReplica = null;
-    for (FrameRange resend : current.page) {
+    for (FrameRange resend : current.page.getRanges()) {
       if (previous == null || !previous.isInSameBlock(resend)) {
         resendReplica = chooseReplica(resend, current.exhaustive);
       }
@@ -294,14 +282,15 @@ public final class ResendVerifier {
   private void finishRound(Round finished) {
     round = null;
     nextRoundExhaustive = finished.incomplete;
-    maxPageRanges =
-        finished.truncated
-            ? Math.max(1, finished.page.size() / 2)
-            : Math.min(MAX_PAGE_RANGES, 2 * maxPageRanges);
-    if (finished.incomplete && !finished.exhaustive) {
-      return; // The same page is next, with an exhaustive search.
+    maxIdRangeCount =
+        finished.truncated && finished.matcher.hasMissingIds()
+            ? Math.max(1, finished.page.getIdRangeCount() / 2)
+            : Math.min(ResendPage.MAX_PAGE_RANGES, 2 * maxIdRangeCount);
+    if (finished.incomplete
+        && (!finished.exhaustive || maxIdRangeCount < finished.page.getIdRangeCount())) {
+      return; // The same page is next, with an exhaustive search or fewer ids.
     }
-    cursor = finished.page.get(finished.page.size() - 1);
+    cursor = finished.page.getCursor();
     if (!finished.progressed) {
       nextRoundMillis = context.getMonotonicMillis() + Timeouts.RETRY_MILLIS;
     }
