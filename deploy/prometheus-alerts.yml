@@ -66,7 +66,8 @@ groups:
           summary: "The block log of {{ $labels.instance }} is more than 80% full."
 
       - alert: TallystreamRecordsRejected
-        expr: sum(tallystream_ledger_open_rejects) > 0
+        # While no ledger node answers, their last values count.
+        expr: (sum(tallystream_ledger_open_rejects) or sum(last_over_time(tallystream_ledger_open_rejects[1d]))) > 0
         labels: { severity: warning }
         annotations:
           summary: Acknowledged records were rejected and are not billed.

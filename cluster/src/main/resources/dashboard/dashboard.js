@@ -20,7 +20,7 @@ const STAGES = [
 
 /** Each counter's label, the part of the report that holds it, and its metric. */
 const COUNTERS = [
-  ["Duplicate records excluded", "metrics", "duplicate_records_total"],
+  ["Resends verified as duplicates", "metrics", "duplicate_records_total"],
   ["Reused ids with other values", "metrics", "sequence_conflicts_total"],
   ["Unverified duplicates", "metrics", "unverified_duplicates_total"],
   ["Rejected writes: duplicate *", "ledger_metrics", "ledger_duplicate_writes_total"],
@@ -170,7 +170,7 @@ function renderBatches(report, leader) {
 }
 
 function getWorkerState(worker) {
-  if (!worker.live) return { className: "failed", label: "unreachable", severity: 2 };
+  if (!worker.live) return { className: "failed", label: worker.isForked ? "inactive (fork)" : "unreachable", severity: 2 };
   if (worker.draining) return { className: "degraded", label: "draining", severity: 1 };
   if (worker.log_usage_percent >= HIGH_LOG_USAGE_PERCENT) return { className: "degraded", label: "log nearly full", severity: 1 };
   return { className: "healthy", label: "live", severity: 0 };
@@ -245,7 +245,8 @@ function renderReport(report) {
   renderSummary(report, leader);
   charts.forEach((drawChart) => drawChart(report.samples));
   renderBatches(report, leader);
-  latestWorkers = leader.workers;
+  const isForked = leader.alarm_details.some((alarm) => alarm.code === "history_forked");
+  latestWorkers = leader.workers.map((worker) => ({ ...worker, isForked }));
   renderWorkers(latestWorkers);
   renderCounters(report, leader);
 }

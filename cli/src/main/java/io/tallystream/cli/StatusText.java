@@ -90,11 +90,14 @@ final class StatusText {
   private static String formatNodes(LocalClusterStatus status, JsonNode leader) {
     Map<String, JsonNode> members = new HashMap<>();
     leader.path("workers").forEach(worker -> members.put(worker.path("name").asText(), worker));
+    // During a fork the leader ignores reports, so a worker that answers may not count as live.
+    boolean forked =
+        leader.path("alarm_details").findValuesAsText("code").contains("history_forked");
     TextTable table =
         new TextTable(List.of("NODE", "STATE", "PID", "DOMAIN", "HTTP", "SITE PROTOCOL"));
     int healthyWorkerCount = 0;
     for (Node node : status.nodes()) {
-      String state = describeState(node, status, members);
+      String state = describeState(node, status, members, forked);
       if (node.role().equals("worker")
           && state.equals(RUNNING)
           && ++healthyWorkerCount > MAX_HEALTHY_WORKER_ROWS) {
@@ -117,7 +120,7 @@ final class StatusText {
   }
 
   private static String describeState(
-      Node node, LocalClusterStatus status, Map<String, JsonNode> members) {
+      Node node, LocalClusterStatus status, Map<String, JsonNode> members, boolean forked) {
     if (!node.running()) {
       return node.problem() == null ? "stopped" : "no response";
     }
@@ -127,7 +130,7 @@ final class StatusText {
         return "not a member";
       }
       if (!member.path("live").asBoolean()) {
-        return "unreachable";
+        return forked ? "inactive (fork)" : "unreachable";
       }
       return member.path("draining").asBoolean() ? "draining" : RUNNING;
     }

@@ -2,12 +2,14 @@ package io.tallystream.cli;
 
 import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +71,24 @@ class ClusterLifecycleIT {
     cluster.waitForTotals("007", 12, 102, 3);
     assertThat(Path.of(logFile + ".1")).isNotEmptyFile();
     assertThat(Files.size(logFile)).isLessThan(1 << 20);
+  }
+
+  @Test
+  void startFailsIfNodeExitsAfterItWasReady() throws Exception {
+    cluster.createCluster("--coordinators", 1);
+    LocalCluster local = cluster.openCluster();
+    local.stopNode("worker-2");
+    pauseNode("ledger-0");
+    CompletableFuture<Void> start = CompletableFuture.runAsync(local::startCluster);
+    waitUpToTimeout()
+        .ignoreExceptions()
+        .during(3, TimeUnit.SECONDS)
+        .until(() -> cluster.getPath("worker-2", "/ready").statusCode() == 200);
+
+    local.stopNode("worker-2");
+    Tally.sendSignal("CONT", local.findProcess("ledger-0").orElseThrow());
+
+    assertThatThrownBy(start::join).hasMessageContaining("worker-2");
   }
 
   @Test

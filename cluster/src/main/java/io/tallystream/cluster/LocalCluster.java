@@ -207,7 +207,13 @@ public final class LocalCluster {
               .formatted(name, READY_TIMEOUT.toSeconds(), getLogFile(name)));
     }
     // A long repair does not delay readiness.
-    Polling.waitUntil(REPLICATION_TIMEOUT, () -> getStatus().fullyReplicated());
+    Polling.waitUntil(
+        REPLICATION_TIMEOUT,
+        () -> {
+          boolean fullyReplicated = getStatus().fullyReplicated();
+          config.spec().nodes().forEach(this::checkRunning);
+          return fullyReplicated;
+        });
   }
 
   /** Starts {@code nodeName} unless it is running, and returns once its process exists. */

@@ -98,7 +98,8 @@ class OpenRejectsTest {
                     new AuditReader(reader)
                         .readRecord(
                             List.of(0L, 7L, sequence), OptionalLong.empty(), onSuccess, onFailure));
-    assertThat(record.failure().orElseThrow().kind()).isEqualTo(ReadFailure.Kind.GONE);
+    assertThat(JobModel.formatRows(record.value().orElseThrow().rows()))
+        .containsExactly("0,7,%d,1,1970-01-01T00:00:01Z,accepted,,".formatted(sequence));
     assertThat(ledger.readBatch(0, 1).value()).isPresent();
     assertThat(ledger.readTable(0, RowQuery.selectRejects(1)).failure().orElseThrow().kind())
         .isEqualTo(ReadFailure.Kind.GONE);

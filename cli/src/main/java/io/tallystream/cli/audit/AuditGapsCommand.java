@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,6 +25,9 @@ import picocli.CommandLine.Option;
 final class AuditGapsCommand extends ReadCommand {
   /** Findings are sorted by site within pages of this size. */
   private static final int PAGE_ROW_COUNT = 1 << 16;
+
+  private static final long MAX_CLOCK_SKEW_MILLIS = 10_000;
+  private static final String UNKNOWN_SILENCE = "unknown_silence";
 
   private static final Schema FINDINGS =
       Schema.of(
@@ -76,14 +80,16 @@ final class AuditGapsCommand extends ReadCommand {
       }
     }
     long gapCount = printer.getRowCount() + findings.getRowCount();
-    long silentBeforeMillis = System.currentTimeMillis() - silentAfter.toMillis();
+    long nowMillis = System.currentTimeMillis();
+    long unknownCount = 0;
     for (int row = 0; row < sites.rows().getRowCount(); row++) {
       long timeMillis = sites.getLong("last_batch_time", row);
-      // last_batch_time is 0 for a site with only correction streams, such as SourceMarkers.
-      if (timeMillis != 0 && timeMillis < silentBeforeMillis) {
+      Optional<String> finding = classifySilence(timeMillis, nowMillis, silentAfter);
+      if (finding.isPresent()) {
+        unknownCount += finding.get().equals(UNKNOWN_SILENCE) ? 1 : 0;
         addFinding(
             findings,
-            "silent_site",
+            finding.get(),
             sites.getLong("site_id", row),
             sites.getLong("last_stream_id", row),
             sites.getLong("next_sequence", row),
@@ -95,8 +101,24 @@ final class AuditGapsCommand extends ReadCommand {
     printer.finishOutput();
     printNote(
         "%d gaps and %d silent sites as of batch %d."
-            .formatted(gapCount, printer.getRowCount() - gapCount, sites.batch()));
+            .formatted(gapCount, printer.getRowCount() - gapCount - unknownCount, sites.batch()));
+    if (unknownCount > 0) {
+      printNote(
+          "%d more sites may be silent: their last_batch_time is ahead of this host's clock."
+              .formatted(unknownCount));
+    }
     return ExitCode.SUCCESS;
+  }
+
+  static Optional<String> classifySilence(
+      long lastBatchMillis, long nowMillis, Duration silentAfter) {
+    if (lastBatchMillis > nowMillis + MAX_CLOCK_SKEW_MILLIS) {
+      return Optional.of(UNKNOWN_SILENCE);
+    }
+    // last_batch_time is 0 for a site with only correction streams, such as SourceMarkers.
+    return lastBatchMillis != 0 && lastBatchMillis < nowMillis - silentAfter.toMillis()
+        ? Optional.of("silent_site")
+        : Optional.empty();
   }
 
   /** Prints {@code findings} by site, and clears them. */

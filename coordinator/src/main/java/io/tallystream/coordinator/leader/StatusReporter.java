@@ -11,6 +11,7 @@ import io.tallystream.coordinator.leader.history.ForkDetector;
 import io.tallystream.coordinator.leader.membership.ConfigurationPolicy;
 import io.tallystream.coordinator.leader.planning.TimePlanner;
 import io.tallystream.coordinator.leader.replication.ReleasePolicy;
+import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.ShardView;
@@ -122,8 +123,10 @@ record StatusReporter(
 
   private List<String> listNotes() {
     List<String> notes = new ArrayList<>();
-    int domainCount = WorkerRegistry.countDomains(streamLiveWorkers().toList());
-    if (domainCount < state.cluster.getDurableDomainCount()) {
+    int domainCount = countLiveDomains();
+    if (forks.isForked()) {
+      notes.add("Every worker that knows of the fork refuses input.");
+    } else if (domainCount < state.cluster.getDurableDomainCount()) {
       notes.add(
           "Input is refused unless workers of %d failure domains run, and the leader reaches those of %d."
               .formatted(state.cluster.getDurableDomainCount(), domainCount));
@@ -205,6 +208,11 @@ record StatusReporter(
       }
     }
     if (batch > context.metadata.getPlannedBatch()) {
+      Optional<String> requirement = findPlanningRequirement();
+      if (requirement.isPresent() && countUnplannedRecords() > 0) {
+        return "Batch %d is waiting for %s, with %d records received."
+            .formatted(batch, requirement.get(), countUnplannedRecords());
+      }
       long resendCount = context.metadata.getExcludedRecords().getPending().getRecordCount();
       if (resendCount > 0) {
         return "Batch %d is waiting for the comparison of %d resent records with their originals."
@@ -229,6 +237,24 @@ record StatusReporter(
                 state.cluster.partitionCount(),
                 uncommitted.get(0),
                 describePartition(uncommitted.get(0), batch));
+  }
+
+  /** Returns what received records need, besides the next cut, before they can be planned. */
+  private Optional<String> findPlanningRequirement() {
+    if (timePlanner.getStatus().billingHeld()) {
+      return Optional.of("the end of billing_held");
+    }
+    int requiredDomainCount = state.cluster.getDurableDomainCount();
+    if (countLiveDomains() < requiredDomainCount) {
+      return Optional.of("live workers in %d failure domains".formatted(requiredDomainCount));
+    }
+    return context.alarms.isRaised(MemoryGuard.MEMORY_FULL)
+        ? Optional.of("the end of state_memory_full")
+        : Optional.empty();
+  }
+
+  private int countLiveDomains() {
+    return WorkerRegistry.countDomains(streamLiveWorkers().toList());
   }
 
   private String describePartition(int partition, long batch) {

@@ -37,8 +37,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** A worker that obeys the leader at once, and stores and computes only the names of things. */
 final class FakeWorker {

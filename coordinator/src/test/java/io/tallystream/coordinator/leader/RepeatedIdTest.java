@@ -37,7 +37,11 @@ class RepeatedIdTest {
         () -> excluded.getDuplicateCount() + excluded.getUnverifiedCount() == RESEND_COUNT + 1);
 
     assertThat(excluded.getUnverifiedCount()).isEqualTo(originalsRetained ? 0 : RESEND_COUNT);
-    assertThat(cluster.getWorker(0).listReceived(Envelope::hasCopyQuery, Envelope::getCopyQuery).size())
+    assertThat(
+            cluster
+                .getWorker(0)
+                .listReceived(Envelope::hasCopyQuery, Envelope::getCopyQuery)
+                .size())
         .isLessThan(RESEND_COUNT / 10);
   }
 }

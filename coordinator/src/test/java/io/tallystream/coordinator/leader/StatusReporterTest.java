@@ -72,4 +72,18 @@ class StatusReporterTest {
     assertThat(cluster.listAlarmCodes()).contains("sequence_conflict");
     assertThat(cluster.getStatus().flow().openRejectCount()).contains(60L);
   }
+
+  @Test
+  void unplannedInputWaitsForSecondDomain() {
+    cluster.getWorker(1).host.killProcess();
+    cluster.getWorker(2).host.killProcess();
+    cluster.getWorker(0).reportChange =
+        report -> report.setAdmittedRecordCount(report.getHeartbeat() ? 70 : 0);
+    cluster.writeBlock(70);
+    cluster.simulator.runFor(1_000);
+
+    cluster.waitUntil("a backlog", () -> cluster.getStatus().pendingRecordCount() > 0);
+
+    assertThat(cluster.getStatus().waitingFor()).contains("live workers in 2 failure domains");
+  }
 }

@@ -112,13 +112,13 @@ final class RecordReport {
             results.get(0).getBatch(),
             results.get(0).getSummary().getCutTimeMillis(),
             List.of(filtered ? "billed_or_filtered" : "billed"));
-      } else if (rows.isEmpty()) {
-        return false;
       } else if (retained) {
         addRow(
             results.get(0).getBatch(),
             results.get(0).getSummary().getCutTimeMillis(),
             List.of("accepted"));
+      } else if (rows.isEmpty()) {
+        return false;
       } else {
         addRow(0, 0, List.of("accepted"));
       }

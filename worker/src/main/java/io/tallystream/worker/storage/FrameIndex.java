@@ -14,9 +14,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Comparator;
 import java.util.Map;
 
 /**
@@ -139,14 +139,16 @@ final class FrameIndex {
                 && blocksByOrdinal.get(ordinal).isReadable()) {
               BlockKey key = BlockKey.decodeKey(blocksByOrdinal.get(ordinal).key);
               found.add(
-                  new FoundFrame(ordinal, new FrameRange(
-                      key.segment(),
-                      key.index(),
-                      recordIndex,
-                      count,
-                      siteId,
-                      streamId,
-                      firstSequence)));
+                  new FoundFrame(
+                      ordinal,
+                      new FrameRange(
+                          key.segment(),
+                          key.index(),
+                          recordIndex,
+                          count,
+                          siteId,
+                          streamId,
+                          firstSequence)));
               if (found.size() == 2L * maxCount) {
                 retainOldestFrames(found, maxCount);
               }

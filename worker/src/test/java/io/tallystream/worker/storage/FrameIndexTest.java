@@ -69,7 +69,9 @@ class FrameIndexTest {
       index.addBlock(createBlock(ordinal), ByteStrings.toSlice(ids.encodeRuns()));
     }
 
-    assertThat(index.findFrames(ids, 3)).extracting(FrameRange::blockIndex).containsExactly(0L, 1L, 2L);
+    assertThat(index.findFrames(ids, 3))
+        .extracting(FrameRange::blockIndex)
+        .containsExactly(0L, 1L, 2L);
   }
 
   @Test

@@ -35,7 +35,8 @@ final class ResendPage {
 
   /** Adds {@code records} unless their ids would exceed {@code maxIdRangeCount}. */
   void offerRange(FrameRange records) {
-    IdRange ids = new IdRange(records.siteId(), records.streamId(), records.firstSequence(), records.count());
+    IdRange ids =
+        new IdRange(records.siteId(), records.streamId(), records.firstSequence(), records.count());
     if (idRanges.size() < maxIdRangeCount || idRanges.contains(ids)) {
       idRanges.add(ids);
       ranges.add(records);

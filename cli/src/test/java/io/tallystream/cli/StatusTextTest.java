@@ -1,0 +1,42 @@
+package io.tallystream.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.cluster.Json;
+import io.tallystream.cluster.LocalClusterStatus;
+import io.tallystream.cluster.LocalClusterStatus.Node;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StatusTextTest {
+  @Test
+  void leaderIsUnknownIfCoordinatorCannotBeQueried() {
+    Node node = new Node("c0", "coordinator", "a", 1L, true, "TLS error", "", "", null);
+
+    assertThat(formatStatus(node, null)).containsPattern("Leader: +unknown");
+  }
+
+  @Test
+  void workerIsNotCalledUnreachableDuringFork() throws IOException {
+    Node node = new Node("w0", "worker", "a", 1L, true, null, "", "", null);
+    JsonNode report =
+        Json.parseJson(
+            """
+            {"leader_status": {
+              "alarm_details": [{"code": "history_forked"}],
+              "workers": [{"name": "w0", "live": false}]}}
+            """);
+
+    assertThat(formatStatus(node, report))
+        .contains("inactive (fork)")
+        .doesNotContain("unreachable");
+  }
+
+  private static String formatStatus(Node node, JsonNode leaderReport) {
+    return StatusText.formatStatus(
+        new LocalClusterStatus(
+            null, null, null, false, List.of(node), List.of(), null, leaderReport));
+  }
+}
