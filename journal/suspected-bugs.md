@@ -129,7 +129,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | other leads | A spool with a copied TLS cluster | refuted | One run, with the copy on other ports and the same credentials: the redirected spool sent nothing to the original while the copy was down; 1,000 records in each. |
 | other leads | An unresolvable bootstrap name; refused frames on a full disk | fixed | Each ended its sender. [Kafka](bug-kafka-unresolved-bootstrap.md), [spool](bug-refused-frames-on-full-disk.md) |
 | other leads | One unreachable broker stalls other partitions | limit | One run, with one of three brokers silent to the source for 90 s: another broker's partition waited 40 s once, for Kafka's timeouts, and then 1 s per message. Totals were exact. `lag_offsets` is -1 meanwhile. |
-| other leads | Huge Kafka messages | fixed | Valid ones of up to 142 MB were exact. Invalid ones [ended small workers](bug-source-errors-exhaust-workers.md). |
+| other leads | Huge Kafka messages | partly fixed | Valid ones of up to 142 MB were exact. Invalid ones [ended small workers](bug-source-errors-exhaust-workers.md). |
 | other leads | `send` beside a paused node | refuted | With and without `--assign-ids`, and a paused worker, follower or leader: 8 of 8 sends took at most 6 s, and were billed once. |
 | other leads | A wrapped `StackOverflowError`; `findCursor` from a logging thread ends the cursor's block | not tried | |
 | README, bug 37 | A former ledger node serves old totals | open | Reproduced with coordinators on old disks: known-bugs/former_ledger_beside_restored_log.py. No stale read when it returns to its replacement, nor to two restarted, leaderless coordinators (one run each); a rebooted former machine not tried |
