@@ -8,6 +8,6 @@ Keeping every final key would end the documented way to bound memory. Instead a 
 
 Closing windows by the highest watermark ever would reject every record for a year after a jump of a year. Instead a partition keeps about eight ranges that cover the windows whose rows have left it, and the others open again.
 
-The cost: a predicate that reads a field with many values leaves as many tombstones. A period cannot be reopened, and its new keys are rejected in the partitions that have its tombstone. Keys and windows that left before plan version 3 are not remembered.
+The cost: a predicate that reads a field with many values leaves as many tombstones, and past their limit [the bug is open](bug-final-key-ranges-reject-open-keys.md). A period cannot be reopened, and its new keys are rejected in the partitions that have its tombstone. Keys and windows that left before plan version 3 are not remembered.
 
 `FinalTotalsTest` and `ClosedWindowsTest` show it.

@@ -136,7 +136,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | README, bug 44 | A restore of all but one stopped domain serves old totals | open | reproduced: known-bugs/restore_beside_stopped_domain.py; proof in [bug 44](bug-044-reads-after-restore.md) |
 | README, bug-011, bug-012 | `send --assign-ids` misses edited files | partly fixed | Concatenation is refused, and so is an insertion into a file of cb435ba5 whose originals are retained ([bug 11](bug-011-assigned-ids-moved-rows.md)). Without originals nothing is left to compare with ([bug 12](bug-012-billed-twice-around-upgrade.md)): known-bugs/assigned_ids_of_earlier_release.py. An unplanned file with one copy lost and the other unreachable: not tried. |
 | README, bug-013 | A large unordered file gets late rows | partly fixed | 1,717,628 of 3 million late; now 0 of 1 million and of 4 million. Open once its windows take a quarter of the free state memory: known-bugs/unordered_file_exceeds_hold.py. [bug 13](bug-013-send-makes-rows-late.md) |
-| README, bug-028 | A narrower finalizeWhen reopens a key | partly fixed, open | Moved thresholds and single reopened keys are [fixed](bug-tombstones-reject-new-keys.md). Keys that left before 0.3.0 left no trace on the workers, and [restart](bug-keys-removed-by-earlier-releases.md) in a unit test |
+| README, bug-028 | A narrower finalizeWhen reopens a key | partly fixed, open | Fixed within 128 KiB of tombstones per partition. Beyond them [two attempts failed](bug-final-key-ranges-reject-open-keys.md): known-bugs/reopened_key_restarts.py. Keys that left before 0.3.0 left no trace on the workers, and [restart](bug-keys-removed-by-earlier-releases.md) in a unit test |
 | README, bug-030 | The scan cannot find all shared state | open | The same script: five charges for equal input, no alarm. Determinism is undecidable. [bug 30](bug-030-scan-misses-shared-state.md) |
 | README, bug-034 | State expires while only one site is refused | fixed, within bounds | Count 1 instead of 121 on processes; now 121. Open beyond watermark_max_lag or during a memory alarm. [bug 34](bug-034-refused-input-expires-state.md) |
 | reports lead | An export's name is not synced | fixed | [entry](bug-export-name-not-synced.md) |

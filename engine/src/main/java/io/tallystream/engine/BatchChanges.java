@@ -14,7 +14,6 @@ import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
 
 /** Tracks the rows that a batch touches, collects its output, and evicts the keys that are done. */
 final class BatchChanges {
@@ -43,7 +42,6 @@ final class BatchChanges {
   private final Columns finalOutput;
   private final StateRow stateRow;
   private final KeyTombstones tombstones;
-  private final RowHashTable evictedKey;
 
   /** The output rows that expiry or a function overwrote in this batch. */
   private final Columns resetOutput;
@@ -64,8 +62,8 @@ final class BatchChanges {
     changedOutput = new Columns(layout.outputSchema, 0);
     finalOutput = new Columns(layout.outputSchema, 0);
     resetOutput = new Columns(layout.outputSchema, 0);
-    evictedKey = new RowHashTable(layout.tableSchema, layout.keyFieldCount);
-    stateRow = new StateRow(program, evictedKey.getRows());
+    stateRow =
+        new StateRow(program, new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows());
   }
 
   ChangeRecorder getRecorder() {
@@ -123,15 +121,15 @@ final class BatchChanges {
     RowStore rows = state.table.getRows();
     int count = keys.getRowCount();
     if (rows.getRowCount() > firstNewRow) {
-      IntConsumer addFinalRow =
+      tombstones.findCoveredKeys(
+          state.lookups,
+          keys,
           index -> {
             if (rowIndexes[index] >= firstNewRow) {
               finalRows.reserveRows(rows.getRowCount(), 1);
               finalRows.addRow(rowIndexes[index]);
             }
-          };
-      tombstones.findCoveredKeys(state.lookups, keys, addFinalRow);
-      openKeyRanges(state, context).findCoveredKeys(keys, addFinalRow);
+          });
     }
     if (!keepsFinalOutput) {
       return;
@@ -184,18 +182,14 @@ final class BatchChanges {
     } finally {
       monitor.finishStep();
     }
-    applyLookupChanges(
-        state, tombstones.takeChanges(state.lookups, openKeyRanges(state, operatorContext)));
+    List<LookupChange> addedTombstones = tombstones.takeChanges(state.lookups);
+    if (!addedTombstones.isEmpty()) {
+      applyLookupChanges(state, addedTombstones);
+      applyLookupChanges(state, KeyTombstones.createEvictions(state.lookups));
+    }
     applyLookupChanges(state, EvictedKeys.createChanges(program, state.lookups, finalOutput));
     rows.compactStrings();
     touchedRows.clear();
-  }
-
-  private FinalKeyRanges openKeyRanges(StateTables state, OperatorContext context) {
-    return new FinalKeyRanges(
-        state.lookups,
-        program.versionNumber,
-        key -> keepsFinalOutput && matchesEvictedKey(key, state.table.getRows(), context));
   }
 
   private void applyLookupChanges(StateTables state, List<LookupChange> changes) {
@@ -346,22 +340,6 @@ final class BatchChanges {
     } catch (Exception | AssertionError exception) {
       // No record is at fault, and keeping the key loses nothing.
       return false;
-    }
-  }
-
-  /** Tests the predicate on one key with empty state, and moves the view back to {@code rows}. */
-  private boolean matchesEvictedKey(Columns key, RowStore rows, OperatorContext context) {
-    evictedKey.findOrAddRows(key, new int[1]);
-    stateRow.setRows(evictedKey.getRows());
-    CallMonitor monitor = CallMonitor.getCurrent();
-    monitor.startStep(STEP_NAME, stateRow, null, context);
-    try {
-      return matchesPredicate(0) && stateRow.wasOnlyKeyRead();
-    } finally {
-      monitor.finishStep();
-      stateRow.setRows(rows);
-      evictedKey.removeRow(0);
-      evictedKey.getRows().compactStrings();
     }
   }
 

@@ -12,9 +12,12 @@ import io.tallystream.protocol.proto.LookupChange;
 import io.tallystream.table.RowHashTable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
@@ -28,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The first keys are stored exactly. To bound memory, later keys share one tombstone if they
  * agree in the fields that the predicate read; it has the minimum and maximum of each other field.
  * Tombstones with the same exact fields are the rows of an internal lookup table, whose name ends
- * with the fields' {@link StateRow#getReadKeyMask mask}. Keys that exceed the limit of all tables
- * go to {@link FinalKeyRanges}.
+ * with the fields' {@link StateRow#getReadKeyMask mask}. A tombstone covers only keys that the
+ * predicate matched when it was written. Past {@link #MAX_BYTES}, the oldest of these are evicted.
  */
 final class KeyTombstones {
   private static final String TABLE_PREFIX = "\0final_keys:";
@@ -39,6 +42,8 @@ final class KeyTombstones {
 
   private final List<Field> keyFields;
   private final SortedMap<Long, Columns> addedKeysByMask = new TreeMap<>();
+
+  /** The size of the exact keys and of the tombstones that the current batch adds. */
   private long usedBytes;
 
   KeyTombstones(List<Field> keyFields) {
@@ -46,7 +51,7 @@ final class KeyTombstones {
   }
 
   static boolean isTombstoneTable(String tableName) {
-    return tableName.startsWith(TABLE_PREFIX) || FinalKeyRanges.ownsTable(tableName);
+    return tableName.startsWith(TABLE_PREFIX);
   }
 
   /** Adds a tombstone for a row of {@code rows}, which start with the key fields. */
@@ -60,40 +65,65 @@ final class KeyTombstones {
   }
 
   /** Returns the changes of {@code lookups} that store the keys added since the last call. */
-  List<LookupChange> takeChanges(LookupTables lookups, FinalKeyRanges ranges) {
+  List<LookupChange> takeChanges(LookupTables lookups) {
     if (addedKeysByMask.isEmpty()) {
       return List.of();
     }
-    usedBytes = 0;
-    lookups
-        .getTables()
-        .forEach(
-            (name, lookup) -> {
-              if (name.startsWith(TABLE_PREFIX)) {
-                Columns rows = exportTable(lookup.current());
-                usedBytes +=
-                    IntStream.range(0, rows.getRowCount())
-                        .mapToLong(row -> countBytes(rows, row))
-                        .sum();
-              }
-            });
+    RowHashTable exactKeys = findTable(lookups, ALL_FIELDS);
+    usedBytes = exactKeys == null ? 0 : countBytes(exportTable(exactKeys));
     List<LookupChange> changes = new ArrayList<>();
-    Columns excessKeys = new Columns(new Schema(keyFields), 0);
     addedKeysByMask.forEach(
         (mask, keys) -> {
           Columns inexactKeys = new Columns(keys.getSchema(), 0);
           addChange(
               changes,
               ALL_FIELDS,
-              createTombstones(lookups, ALL_FIELDS, keys, MAX_EXACT_BYTES, inexactKeys));
+              createTombstones(
+                  lookups,
+                  ALL_FIELDS,
+                  keys,
+                  MAX_EXACT_BYTES,
+                  index -> inexactKeys.appendRow(keys, index)));
           addChange(
-              changes, mask, createTombstones(lookups, mask, inexactKeys, MAX_BYTES, excessKeys));
+              changes, mask, createTombstones(lookups, mask, inexactKeys, MAX_BYTES, unused -> {}));
         });
-    if (excessKeys.getRowCount() > 0) {
-      changes.addAll(ranges.createChanges(excessKeys));
-    }
     addedKeysByMask.clear();
     return changes;
+  }
+
+  /**
+   * Returns the changes that reduce the tombstones to {@link #MAX_BYTES}, by halving the largest
+   * tables. The latest rows stay, because a lower threshold or an earlier time reopens those first.
+   */
+  static List<LookupChange> createEvictions(LookupTables lookups) {
+    SortedMap<String, Columns> rowsByTableName = new TreeMap<>();
+    lookups
+        .getTables()
+        .forEach(
+            (name, lookup) -> {
+              if (isTombstoneTable(name) && !name.equals(TABLE_PREFIX + ALL_FIELDS)) {
+                rowsByTableName.put(name, exportTable(lookup.current()));
+              }
+            });
+    SortedMap<String, LookupChange> changesByTableName = new TreeMap<>();
+    while (rowsByTableName.values().stream().mapToLong(KeyTombstones::countBytes).sum()
+        > MAX_BYTES - MAX_EXACT_BYTES) {
+      Map.Entry<String, Columns> largest =
+          Collections.max(
+              rowsByTableName.entrySet(),
+              Comparator.comparingLong(entry -> countBytes(entry.getValue())));
+      Columns rows = largest.getValue();
+      Columns latestRows = new Columns(rows.getSchema(), 0);
+      IntStream.range((rows.getRowCount() + 1) / 2, rows.getRowCount())
+          .forEach(row -> latestRows.appendRow(rows, row));
+      largest.setValue(latestRows);
+      String name = largest.getKey();
+      int keyFieldCount =
+          Objects.requireNonNull(lookups.getTables().get(name)).current().getKeyFieldCount();
+      changesByTableName.put(
+          name, createMerge(name, latestRows, keyFieldCount).toBuilder().setMerge(false).build());
+    }
+    return List.copyOf(changesByTableName.values());
   }
 
   static LookupChange createMerge(String tableName, Columns rows, int keyFieldCount) {
@@ -107,7 +137,7 @@ final class KeyTombstones {
         .build();
   }
 
-  static Columns exportTable(RowHashTable table) {
+  private static Columns exportTable(RowHashTable table) {
     Columns rows = new Columns(table.getSchema(), table.getRowCount());
     table.getRows().exportRows(0, table.getRowCount(), rows);
     return rows;
@@ -130,6 +160,10 @@ final class KeyTombstones {
     if (tombstones.getRowCount() > 0) {
       changes.add(createMerge(TABLE_PREFIX + mask, tombstones, listFields(mask).length));
     }
+  }
+
+  private static long countBytes(Columns rows) {
+    return IntStream.range(0, rows.getRowCount()).mapToLong(row -> countBytes(rows, row)).sum();
   }
 
   /** Depends only on the row's values, so that every replay reaches a limit at the same key. */
@@ -164,11 +198,11 @@ final class KeyTombstones {
   }
 
   /**
-   * Returns the new and extended tombstones. Keys that exceed {@code maxBytes} go to {@code
-   * excessKeys}.
+   * Returns the new and extended tombstones. The index of each key that exceeds {@code maxBytes}
+   * goes to {@code onExcessKey}.
    */
   private Columns createTombstones(
-      LookupTables lookups, long mask, Columns keys, int maxBytes, Columns excessKeys) {
+      LookupTables lookups, long mask, Columns keys, int maxBytes, IntConsumer onExcessKey) {
     RowHashTable stored = findTable(lookups, mask);
     int[] exactFields = listFields(mask);
     int[] rangeFields = listFields(~mask);
@@ -192,7 +226,7 @@ final class KeyTombstones {
         if (stored != null && storedRows[index] != RowHashTable.ABSENT) {
           stored.getRows().exportRows(storedRows[index], 1, tombstones);
         } else if (usedBytes >= maxBytes) {
-          excessKeys.appendRow(keys, index);
+          onExcessKey.accept(index);
           continue;
         } else {
           tombstones.addRows(1);
@@ -211,7 +245,7 @@ final class KeyTombstones {
   /**
    * Makes the ranges in a row's last fields include a key, and returns whether any of them changed.
    */
-  static boolean extendRanges(
+  private static boolean extendRanges(
       Columns tombstones, int row, int[] rangeFields, Columns keys, int keyRow) {
     boolean changed = false;
     int minField = tombstones.getSchema().getFieldCount() - 2 * rangeFields.length;

@@ -65,7 +65,8 @@ public record Pipeline(
    *
    * <p>Such a key leaves the workers if the predicate matches it by its key fields alone, or if it
    * has no output. Any other key stays, because only its state shows that it is final. A key that
-   * has left with an output stays final, even if a later predicate does not match it.
+   * has left with an output stays final, even if a later predicate does not match it. A partition
+   * remembers only about 128 KiB of values for that, so read only key fields with few values.
    */
   public Pipeline finalizeWhen(Predicate<Row> predicate) {
     return withRetention(timeToLive, restartsOutput, Optional.of(predicate), false);
