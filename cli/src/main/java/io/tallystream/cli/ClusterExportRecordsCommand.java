@@ -1,5 +1,7 @@
 package io.tallystream.cli;
 
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.LocalCluster;
 import io.tallystream.cluster.LocalClusterStatus;
@@ -22,6 +24,9 @@ final class ClusterExportRecordsCommand implements Callable<Integer> {
   @Mixin private DirectoryOption directoryOption;
   @Mixin private ExportOptions exportOptions;
 
+  @Option(names = "--after-batch", paramLabel = "BATCH", description = "Also export the published batches after this one, whose totals are lost. They must be unreleased.")
+  private @Nullable Long afterBatch;
+
   @Override
   public Integer call() throws IOException {
     LocalCluster cluster = directoryOption.openCluster();
@@ -31,7 +36,7 @@ final class ClusterExportRecordsCommand implements Callable<Integer> {
               + directoryOption.directory);
     }
     exportOptions.exportRecords(
-        cluster.getConfig(), Optional.empty(), command.commandLine().getErr());
+        cluster.getConfig(), Optional.empty(), Optional.ofNullable(afterBatch), command.commandLine().getErr());
     return ExitCode.SUCCESS;
   }
 }

@@ -28,7 +28,7 @@ final class ExportOptions {
   private boolean skipMissing;
 
   RecordExporter.Summary exportRecords(
-      ClusterConfig config, Optional<HistoryStatus> leaderHistory, PrintWriter progress)
+      ClusterConfig config, Optional<HistoryStatus> leaderHistory, Optional<Long> afterBatch, PrintWriter progress)
       throws IOException {
     RecordExporter exporter = new RecordExporter(config, leaderHistory);
     List<String> missingNodes = exporter.listMissingNodes();
@@ -37,7 +37,7 @@ final class ExportOptions {
           "%s lacks the data directories of %s; copy them there, or pass --skip-missing"
               .formatted(config.dataRoot(), missingNodes));
     }
-    RecordExporter.Summary summary = exporter.exportRecords(outputDirectory);
+    RecordExporter.Summary summary = exporter.exportRecords(outputDirectory, afterBatch);
     progress.printf(
         "%s: %d records that no batch up to %d holds; `tally send` takes this file.%n",
         outputDirectory.resolve(RecordExporter.RECORDS_FILE),

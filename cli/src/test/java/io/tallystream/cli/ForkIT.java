@@ -512,6 +512,23 @@ class ForkIT {
     }
   }
 
+  @Test
+  void exportsPublishedBatchesAfterTheLedgerHasLostItsDisk() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster("--workers", 2, "--set", "checkpoint_interval_millis=3600000");
+      cluster.postCsvRows("worker-0", "1,1,0,01,2026-11-05T10:00:00Z,1,0\n");
+      cluster.waitForTotals("01", 1, 0, 1);
+      cluster.runClusterCommand("stop").requireSuccess();
+      runShell(cluster, "rm data/ledger-*/*");
+      Path output = directory.resolve("rescued");
+
+      assertThat(cluster.runClusterCommand("export-records", "--output", output, "--after-batch", 99).errors()).contains("last published");
+      cluster.runClusterCommand("export-records", "--output", output, "--after-batch", 0).requireSuccess();
+
+      assertThat(Files.readAllLines(output.resolve("records.csv")).stream().skip(1)).singleElement().asString().startsWith("1,1,0,01,");
+    }
+  }
+
   private void loadCycleDay(ClusterFixture cluster, int subscriberId, int cycleDay)
       throws Exception {
     Path file =

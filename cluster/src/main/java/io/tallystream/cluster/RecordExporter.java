@@ -137,14 +137,24 @@ public final class RecordExporter {
         .toList();
   }
 
-  /** Creates {@code outputDirectory} with the exported files, and syncs them. Call it once. */
-  public Summary exportRecords(Path outputDirectory) throws IOException {
+  /**
+   * Creates {@code outputDirectory} with the exported files, and syncs them. Call it once.
+   *
+   * @param afterBatch the last batch whose records are left out, if not the last published one
+   */
+  public Summary exportRecords(Path outputDirectory, Optional<Long> afterBatch) throws IOException {
+    if (afterBatch.isPresent() && (afterBatch.get() < metadata.getReleasedBatch() || afterBatch.get() > metadata.getIntentBatch())) {
+      throw new ConfigurationException(
+          "--after-batch=%d must be from the last released batch, %d, to the last published one, %d"
+              .formatted(afterBatch.get(), metadata.getReleasedBatch(), metadata.getIntentBatch()));
+    }
     if (Files.exists(outputDirectory)) {
       throw new ConfigurationException(
           "output=%s exists; choose a new directory".formatted(outputDirectory));
     }
     OwnerOnlyFiles.createDirectories(outputDirectory);
-    long publishedBatch = readAuditTrails(outputDirectory);
+    long auditedBatch = readAuditTrails(outputDirectory);
+ long publishedBatch = afterBatch.orElse(auditedBatch);
     BlockExporter blocks = exportBlocks(publishedBatch, outputDirectory);
     RecordIdSet correctedIds = abandoned.removeCorrectedIds(blocks::isCorrected);
     correctedIds.addRuns(blocks.listCorrectedRuns());

@@ -46,7 +46,7 @@ class RecordExporterTest {
 
     BillingHold hold =
         new RecordExporter(config, Optional.empty())
-            .exportRecords(directory.resolve("export"))
+            .exportRecords(directory.resolve("export"), Optional.empty())
             .resolution()
             .getHold();
 
