@@ -32,3 +32,8 @@ A worker that accepted input without a leader stopped asking, and so missed a la
 
 Input without a leader waited for every ledger node, although another had a copy of each shard. One domain of ledger nodes may now be missing, as for workers.
 Answers are evaluated a second after the request, so that a restored node cannot win by answering first (`acceptsInputWithoutLeaderAndOneLedgerNode`).
+
+## A false suspicion of a restore
+
+In simulator seed 8115, a new leader that reached no worker reported that the workers lack blocks, and advised a restore. While workers of several domains are silent, the alarm now names them instead
+(`ForkTest.namesUnreachableWorkersInsteadOfSuspectingARestore`).

@@ -1,16 +1,16 @@
 package io.tallystream.cli;
 
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import io.tallystream.cluster.ClusterException;
 import io.tallystream.cluster.LocalCluster;
 import io.tallystream.cluster.LocalClusterStatus;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code tally cluster export-records}. */
@@ -24,7 +24,11 @@ final class ClusterExportRecordsCommand implements Callable<Integer> {
   @Mixin private DirectoryOption directoryOption;
   @Mixin private ExportOptions exportOptions;
 
-  @Option(names = "--after-batch", paramLabel = "BATCH", description = "Also export the published batches after this one, whose totals are lost. They must be unreleased.")
+  @Option(
+      names = "--after-batch",
+      paramLabel = "BATCH",
+      description =
+          "Also export the published batches after this one, whose totals are lost. They must be unreleased.")
   private @Nullable Long afterBatch;
 
   @Override
@@ -36,7 +40,10 @@ final class ClusterExportRecordsCommand implements Callable<Integer> {
               + directoryOption.directory);
     }
     exportOptions.exportRecords(
-        cluster.getConfig(), Optional.empty(), Optional.ofNullable(afterBatch), command.commandLine().getErr());
+        cluster.getConfig(),
+        Optional.empty(),
+        Optional.ofNullable(afterBatch),
+        command.commandLine().getErr());
     return ExitCode.SUCCESS;
   }
 }

@@ -53,7 +53,8 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
             .formatted(fork.batch()),
         progress);
     RecordExporter.Summary summary =
-        exportOptions.exportRecords(config, Optional.of(fork), /* afterBatch= */ Optional.empty(), progress);
+        exportOptions.exportRecords(
+            config, Optional.of(fork), /* afterBatch= */ Optional.empty(), progress);
     ForkResolution resolution = summary.resolution();
     recovery.resolveFork(fork.historyNumber(), resolution);
     progress.println("The fork is resolved. Send the exported records; each id is billed once.");

@@ -28,7 +28,10 @@ final class ExportOptions {
   private boolean skipMissing;
 
   RecordExporter.Summary exportRecords(
-      ClusterConfig config, Optional<HistoryStatus> leaderHistory, Optional<Long> afterBatch, PrintWriter progress)
+      ClusterConfig config,
+      Optional<HistoryStatus> leaderHistory,
+      Optional<Long> afterBatch,
+      PrintWriter progress)
       throws IOException {
     RecordExporter exporter = new RecordExporter(config, leaderHistory);
     List<String> missingNodes = exporter.listMissingNodes();

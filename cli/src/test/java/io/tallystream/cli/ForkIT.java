@@ -522,10 +522,19 @@ class ForkIT {
       runShell(cluster, "rm data/ledger-*/*");
       Path output = directory.resolve("rescued");
 
-      assertThat(cluster.runClusterCommand("export-records", "--output", output, "--after-batch", 99).errors()).contains("last published");
-      cluster.runClusterCommand("export-records", "--output", output, "--after-batch", 0).requireSuccess();
+      assertThat(
+              cluster
+                  .runClusterCommand("export-records", "--output", output, "--after-batch", 99)
+                  .errors())
+          .contains("last published");
+      cluster
+          .runClusterCommand("export-records", "--output", output, "--after-batch", 0)
+          .requireSuccess();
 
-      assertThat(Files.readAllLines(output.resolve("records.csv")).stream().skip(1)).singleElement().asString().startsWith("1,1,0,01,");
+      assertThat(Files.readAllLines(output.resolve("records.csv")).stream().skip(1))
+          .singleElement()
+          .asString()
+          .startsWith("1,1,0,01,");
     }
   }
 

@@ -143,7 +143,9 @@ public final class RecordExporter {
    * @param afterBatch the last batch whose records are left out, if not the last published one
    */
   public Summary exportRecords(Path outputDirectory, Optional<Long> afterBatch) throws IOException {
-    if (afterBatch.isPresent() && (afterBatch.get() < metadata.getReleasedBatch() || afterBatch.get() > metadata.getIntentBatch())) {
+    if (afterBatch.isPresent()
+        && (afterBatch.get() < metadata.getReleasedBatch()
+            || afterBatch.get() > metadata.getIntentBatch())) {
       throw new ConfigurationException(
           "--after-batch=%d must be from the last released batch, %d, to the last published one, %d"
               .formatted(afterBatch.get(), metadata.getReleasedBatch(), metadata.getIntentBatch()));
@@ -154,7 +156,7 @@ public final class RecordExporter {
     }
     OwnerOnlyFiles.createDirectories(outputDirectory);
     long auditedBatch = readAuditTrails(outputDirectory);
- long publishedBatch = afterBatch.orElse(auditedBatch);
+    long publishedBatch = afterBatch.orElse(auditedBatch);
     BlockExporter blocks = exportBlocks(publishedBatch, outputDirectory);
     RecordIdSet correctedIds = abandoned.removeCorrectedIds(blocks::isCorrected);
     correctedIds.addRuns(blocks.listCorrectedRuns());

@@ -232,6 +232,17 @@ class ForkTest extends ScenarioTestBase {
     run.finishRun();
   }
 
+  @SeededTest
+  void namesUnreachableWorkersInsteadOfSuspectingARestore(long seed) {
+    startCluster(seed);
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.WORKER));
+    faults.killNodes(List.of(getLeader())).endFault();
+
+    assertThat(waitForAlarm("Started ")).contains("compared with worker-0");
+    outage.endFault();
+    run.finishRun();
+  }
+
   /** Until the two return, the other nodes have the same disks as after an ordinary restart. */
   @SeededTest
   void answersNoReadWithoutTwoWorkersThatWereLostAtTheBackup(long seed) {

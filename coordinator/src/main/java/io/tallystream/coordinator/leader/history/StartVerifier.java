@@ -87,7 +87,12 @@ final class StartVerifier {
       context.alarms.clearAlarm(HISTORY_UNVERIFIED, "");
       return;
     }
-    if (isVerified()) {
+    // Missing data suggests a restore only if the workers of all domains but one have reported.
+    List<WorkerView> silentWorkers =
+        state.workers.getWorkers().stream()
+            .filter(worker -> !worker.isLive() || !agreeingWorkers.contains(worker.name))
+            .toList();
+    if (isVerified() && WorkerRegistry.countDomains(silentWorkers) <= 1) {
       context.alarms.raiseAlarm(
           LINEAGE_UNVERIFIED,
           "",
@@ -96,11 +101,12 @@ final class StartVerifier {
       return;
     }
     Stream<String> awaitedNames =
-        hasComparedWorkers()
+        hasComparedWorkers() && !isVerified()
             ? state.shards.getShards().stream()
                 .filter(shard -> !shard.isFenced())
                 .map(shard -> shard.name)
-            : listAwaitedWorkers().stream().map(worker -> worker.name);
+            : (isVerified() ? silentWorkers : listAwaitedWorkers())
+                .stream().map(worker -> worker.name);
     context.alarms.raiseAlarm(
         HISTORY_UNVERIFIED,
         "",
