@@ -67,6 +67,7 @@ final class SharedStateAnalysis extends MethodAnalysis {
 
   private final CallGraph graph;
   private final List<MethodNode> functions;
+  private final boolean suppliersAreFactories;
 
   /** The functions and the methods that they call. */
   private final Set<MethodNode> functionCode;
@@ -79,6 +80,7 @@ final class SharedStateAnalysis extends MethodAnalysis {
 
   private SharedStateAnalysis(CallGraph graph, List<ClassNode> classes) {
     this.graph = graph;
+    suppliersAreFactories = SupplierAnalysis.hasOnlyFactories(graph, classes);
     functions = graph.listFunctions();
     functionCode = graph.findTransitiveCallees(functions);
     functionCode.addAll(functions);
@@ -192,7 +194,8 @@ final class SharedStateAnalysis extends MethodAnalysis {
   /** Refuses a change of a shared {@code receiver}, and returns the value of {@code call}. */
   private @Nullable BasicValue analyzeLibraryCall(
       MethodInsnNode call, BasicValue receiver, @Nullable BasicValue result) {
-    if (!SHARED.equals(receiver) && !SHARED_ELEMENTS.equals(receiver)) {
+    if ((!SHARED.equals(receiver) && !SHARED_ELEMENTS.equals(receiver))
+        || (suppliersAreFactories && call.owner.equals(SupplierAnalysis.SUPPLIER_NAME))) {
       return result;
     }
     String name = call.owner + "." + call.name;

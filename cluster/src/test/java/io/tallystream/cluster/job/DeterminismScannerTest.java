@@ -31,6 +31,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -394,6 +395,68 @@ class DeterminismScannerTest {
           }
         };
     assertThatCode(() -> checkJob(job)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void acceptsChangesToAnObjectThatASharedSupplierCreates() {
+    Job job =
+        new FilterJob() {
+          private static final Supplier<Charge> CHARGE_FACTORY = Charge::new;
+          private static final Supplier<List<Long>> LIST_FACTORY = ArrayList::new;
+          private final List<Supplier<long[]>> arrayFactories =
+              List.of(
+                  () -> {
+                    long[] cents = new long[1];
+                    cents[0] = 5;
+                    return cents;
+                  });
+
+          @Override
+          boolean keepRow(Row row) {
+            Charge charge = CHARGE_FACTORY.get();
+            List<Long> keys = LIST_FACTORY.get();
+            keys.add(row.getLong(KEY));
+            charge.cents += keys.stream().findFirst().orElseGet(() -> charge.cents);
+            return ++arrayFactories.get(0).get()[0] > charge.cents;
+          }
+        };
+    assertThatCode(() -> checkJob(job)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void refusesChangesToAnExistingObjectThatASupplierReturns() {
+    assertRefusedAsNewCode(
+        "shared between calls",
+        new FilterJob() {
+          private static final Charge TOTAL = new Charge();
+          private final List<Supplier<Charge>> suppliers =
+              List.of(Charge::new, () -> TOTAL.cents < 5 ? TOTAL : new Charge());
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++suppliers.get(1).get().cents > 2;
+          }
+        },
+        new FilterJob() {
+          private final List<Supplier<Charge>> suppliers =
+              List.of(Charge::new, Optional.of(new Charge())::get);
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++suppliers.get(1).get().cents > 2;
+          }
+        },
+        new FilterJob() {
+          private record ChargeHolder(Charge get) implements Supplier<Charge> {}
+
+          private final List<Supplier<Charge>> suppliers =
+              List.of(Charge::new, new ChargeHolder(new Charge()));
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++suppliers.get(1).get().cents > 2;
+          }
+        });
   }
 
   @Test
