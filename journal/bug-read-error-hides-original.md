@@ -4,6 +4,6 @@ Found by a model's reading of the search for originals, and reproduced on a simu
 
 A search took each block from the queue of unindexed ones once. If that read failed, the worker later listed the block again, but never found its frames. With no other copy indexed, an equal resend became an `unverified_duplicate`.
 
-A block is now queued again when a read of it succeeds. While every copy is unreadable, the original still counts as not retained.
+A block is now queued again when a read of it succeeds. A [second fix](bug-read-error-unindexes-originals.md) waits while every copy is unreadable.
 
 `BlockStorageTest.findsOriginalWhoseReadFailedDuringAnEarlierSearch` shows it.

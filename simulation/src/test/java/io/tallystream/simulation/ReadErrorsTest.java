@@ -8,6 +8,7 @@ import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.model.WindowedUsageModel;
 import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.worker.context.StorageSettings;
+import java.util.Collections;
 import java.util.List;
 
 /** Reads that fail with an I/O error, for a while or on a bad sector, lose nothing. */
@@ -51,6 +52,22 @@ class ReadErrorsTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void keepsFileWithBadSectorAfterRepair(long seed) {
+    startCluster(seed);
+    List<String> names = restartWithBadSectors(getWorker(0));
+
+    long plannedBatch = run.getHistory().getPlannedBatch();
+    run.waitUntil("a release", () -> run.getHistory().getReleasedBatch() >= plannedBatch);
+    faults.killNodes(List.of(getWorker(0))).endFault();
+    simulator.runFor(40_000);
+
+    // Earlier files may have a summary, which lists all their records.
+    assertThat(getWorker(0).getHost().getDisk().listFiles()).contains(Collections.max(names));
+    waitForAlarm("Reads fail on worker-0");
+    run.finishRun();
+  }
+
+  @SeededTest
   void keepsMetadataLogThatNoCoordinatorCouldRead(long seed) {
     startCluster(seed);
     List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
@@ -71,23 +88,29 @@ class ReadErrorsTest extends ScenarioTestBase {
   void repairsBadSectorsThatTwoDomainsFindInTurn(long seed) {
     startCluster(seed);
     for (SimulatedNode worker : List.of(getWorker(0), getWorker(1))) {
-      ActiveFault outage = faults.killNodes(List.of(worker));
-      recordDamage(worker);
-      SimulatedDisk disk = worker.getHost().getDisk();
-      List<String> names = disk.listFiles();
-      disk.setUnreadablePages(
-          (name, pageIndex) -> names.contains(name) && name.startsWith("block-") && pageIndex == 0);
-      simulator.runFor(1_000);
-      outage.endFault();
-
-      run.waitForBatches(5);
-      run.waitUntil("fully_replicated", cluster::isFullyReplicated);
-      cluster.getDamagedDomains().clear();
-      simulator.runFor(2_000);
+      restartWithBadSectors(worker);
     }
     faults.killNodes(cluster.listNodes(Role.WORKER)).endFault();
     run.waitForBatches(5);
     run.waitUntil("fully_replicated", cluster::isFullyReplicated);
     run.finishRun();
+  }
+
+  /** Returns the names of the block files, once repair is complete. */
+  private List<String> restartWithBadSectors(SimulatedNode worker) {
+    ActiveFault outage = faults.killNodes(List.of(worker));
+    recordDamage(worker);
+    SimulatedDisk disk = worker.getHost().getDisk();
+    List<String> names =
+        disk.listFiles().stream().filter(name -> name.startsWith("block-")).toList();
+    disk.setUnreadablePages((name, pageIndex) -> names.contains(name) && pageIndex == 0);
+    simulator.runFor(1_000);
+    outage.endFault();
+
+    run.waitForBatches(5);
+    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    cluster.getDamagedDomains().clear();
+    simulator.runFor(2_000);
+    return names;
   }
 }

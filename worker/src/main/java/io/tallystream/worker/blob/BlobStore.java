@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -91,7 +92,8 @@ public final class BlobStore {
   /** The error of each record whose last read failed. The next one to be retried is first. */
   private final Map<StoredBlob, String> readErrors = new LinkedHashMap<>();
 
-  private Optional<String> scanError;
+  private final Optional<String> scanError;
+  private final Set<String> missingMarkerNames;
   private final Metric readErrorCount;
   private final Metric damageCount;
   private final Metric syncCount;
@@ -141,6 +143,7 @@ public final class BlobStore {
             recovery);
     recovery.deleteUnusedSummaries();
     scanError = recovery.findScanError();
+    missingMarkerNames = recovery.listMissingMarkers();
     log.listFileIds().forEach(files::addFile);
   }
 
@@ -163,14 +166,19 @@ public final class BlobStore {
   }
 
   /** Returns the error that kept the recovery from reading a whole file, if any did. */
-  public Optional<String> findScanError() {
+  private Optional<String> findScanError() {
     return scanError;
   }
 
-  /** Gives up the records that the recovery could not read; later starts do not look for them. */
-  public void clearScanError() {
-    scanError = Optional.empty();
-    files.unpinFiles();
+  /** Returns whether a bad sector may hide records that repair has not replaced. */
+  public boolean hasIncompleteScan() {
+    return !missingMarkerNames.isEmpty();
+  }
+
+  /** Stores that repair is complete. The files with bad sectors stay, and each start reads them. */
+  public void markScanRepaired() {
+    missingMarkerNames.forEach(markerName -> writeFile(markerName, () -> ByteSlice.EMPTY));
+    missingMarkerNames.clear();
   }
 
   /** Returns the error of an unreleased record that is unreadable, or else the scan's. */

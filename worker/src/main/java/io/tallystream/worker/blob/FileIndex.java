@@ -32,10 +32,6 @@ public final class FileIndex {
     filesById.computeIfAbsent(fileId, id -> new FileUsage()).pinned = true;
   }
 
-  void unpinFiles() {
-    filesById.values().forEach(file -> file.pinned = false);
-  }
-
   /** Notes that a copy of {@code record} was synced at {@code location}, and makes it current. */
   void addCopy(StoredBlob record, RecordLocation location) {
     FileUsage file = filesById.computeIfAbsent(location.fileId(), id -> new FileUsage());

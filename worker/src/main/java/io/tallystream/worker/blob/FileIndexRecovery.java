@@ -28,6 +28,7 @@ final class FileIndexRecovery implements RecordLog.Visitor {
   private final Metric damageCount;
   private final Metric summaryCount;
   private final Set<String> usedSummaryNames = new TreeSet<>();
+  private final Set<String> missingMarkerNames = new TreeSet<>();
   private @Nullable String scanError;
 
   FileIndexRecovery(
@@ -78,6 +79,15 @@ final class FileIndexRecovery implements RecordLog.Visitor {
     LOGGER.warn("The {} log has a bad sector: {}", logName, failure.getMessage());
     files.pinFile(fileId);
     scanError = failure.getMessage();
+    String markerName = FileSummary.getNamePrefix(logName) + fileId + "-repaired";
+    usedSummaryNames.add(markerName);
+    missingMarkerNames.add(markerName);
+  }
+
+  /** Returns the marker of each file with a bad sector whose repair no earlier start has seen. */
+  Set<String> listMissingMarkers() throws IOException {
+    disk.listFiles().forEach(missingMarkerNames::remove);
+    return missingMarkerNames;
   }
 
   Optional<String> findScanError() {

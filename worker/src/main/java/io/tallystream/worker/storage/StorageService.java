@@ -132,8 +132,7 @@ public final class StorageService implements WorkerStorage {
   @Override
   public StorageInventory applyCommands(StorageCommands commands) {
     if (commands.getRepairedStart().equals(ownSegment.toProto())) {
-      blocks.getStore().clearScanError();
-      checkpoints.getStore().clearScanError();
+      blocks.getStore().markScanRepaired();
     }
     blocks.releaseBlocks(commands.getReleasedBlocksList());
     for (CheckpointRef obsolete : commands.getObsoleteCheckpointsList()) {
@@ -190,7 +189,7 @@ public final class StorageService implements WorkerStorage {
                 UnreadableData.newBuilder()
                     .addAllBlocks(blocks.listUnreadableBlocks())
                     .addAllCheckpoints(checkpoints.listUnreadableCheckpoints())
-                    .setIncompleteScan(blocks.getStore().findScanError().isPresent())
+                    .setIncompleteScan(blocks.getStore().hasIncompleteScan())
                     .setError(error)
                     .build());
   }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,20 +153,31 @@ public final class InventoryReconciler {
   }
 
   /**
-   * Returns each segment's first single copies, if a round or a drain waits and can have targets.
+   * Returns each segment's first unplanned blocks in too few domains that a round or a drain
+   * awaits.
    */
   private Map<SegmentId, Span> listAwaitedSpans() {
-    List<WorkerView> live = state.workers.getWorkers().stream().filter(WorkerView::isLive).toList();
+    Collection<WorkerView> workers = state.workers.getWorkers();
+    int durableDomainCount = state.cluster.getDurableDomainCount();
     Map<SegmentId, Span> spans = new TreeMap<>();
-    if ((!pendingIdsByName.isEmpty() || live.stream().anyMatch(WorkerView::isDraining))
-        && WorkerRegistry.countDomains(live) >= state.cluster.getDurableDomainCount()) {
-      for (SegmentView segment : state.blocks.getSegments()) {
-        listSingleCopies(segment).stream()
-            .findFirst()
-            .ifPresent(span -> spans.put(segment.id, span));
-      }
+    if ((pendingIdsByName.isEmpty() && workers.stream().noneMatch(WorkerView::isDraining))
+        || WorkerRegistry.countDomains(workers.stream().filter(WorkerView::isLive).toList())
+            < durableDomainCount) {
+      return spans;
+    }
+    for (SegmentView segment : state.blocks.getSegments()) {
+      Stream.concat(
+              listSingleCopies(segment).stream(),
+              listUnplannedSpans(segment).stream()
+                  .filter(span -> span.replicas().stream().allMatch(WorkerView::isDraining)))
+          .findFirst()
+          .ifPresent(span -> spans.put(segment.id, span));
     }
     return spans;
+  }
+
+  private List<Span> listUnplannedSpans(SegmentView segment) {
+    return segment.listSpans(context.metadata.getPlannedBlocks().getBlocks(segment.id));
   }
 
   private Map<SegmentId, Long> findSegmentEnds() {
@@ -178,7 +190,7 @@ public final class InventoryReconciler {
 
   /** Returns the unplanned blocks that live workers hold, but in too few domains. */
   private List<Span> listSingleCopies(SegmentView segment) {
-    return segment.listSpans(context.metadata.getPlannedBlocks().getBlocks(segment.id)).stream()
+    return listUnplannedSpans(segment).stream()
         .filter(
             span -> {
               int domainCount = WorkerRegistry.countDomains(span.listLiveReplicas());

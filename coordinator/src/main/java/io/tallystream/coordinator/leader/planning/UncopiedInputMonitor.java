@@ -8,12 +8,12 @@ import io.tallystream.protocol.config.Timeouts;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Names a live worker whose unplanned blocks no other failure domain succeeds in copying. */
+/** Names a worker whose unplanned blocks no other failure domain succeeds in copying. */
 public final class UncopiedInputMonitor {
   public static final AlarmType INPUT_UNCOPIED =
       new AlarmType(
           "input_uncopied",
-          "Repair its links to the other workers, or free their disks. Otherwise stop it, keep its data directory, and run 'tally cluster remove-worker NAME'.");
+          "Start it, repair its links to the other workers, or free their disks. Otherwise stop it, keep its data directory, and run 'tally cluster remove-worker --accept-loss NAME'; that loses acknowledged records only if another worker has lost its copy.");
 
   private record UncopiedBlock(SegmentId segment, long index, String workerName) {}
 
@@ -32,7 +32,10 @@ public final class UncopiedInputMonitor {
     awaitedSpans.forEach(
         (segment, span) -> {
           UncopiedBlock block =
-              new UncopiedBlock(segment, span.start(), span.listLiveReplicas().get(0).name);
+              new UncopiedBlock(
+                  segment,
+                  span.start(),
+                  span.listLiveReplicas().stream().findFirst().orElse(span.replicas().get(0)).name);
           long firstMillis = previous.getOrDefault(block, nowMillis);
           firstMillisByBlock.put(block, firstMillis);
           if (nowMillis - firstMillis > Timeouts.LOSS_MILLIS) {

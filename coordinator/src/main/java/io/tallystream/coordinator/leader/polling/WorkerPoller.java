@@ -217,7 +217,9 @@ public final class WorkerPoller {
     if (worker.isLive()) {
       addDeletions(worker, storage);
       StorageInventory inventory = worker.getReport().getStorage();
-      if (inventory.hasUnreadable() && worker.isReconciled() && state.repair.isComplete()) {
+      if (inventory.getUnreadable().getIncompleteScan()
+          && worker.isReconciled()
+          && state.repair.isComplete()) {
         storage.setRepairedStart(inventory.getOwnSegment());
       }
       poll.addAllWarmStates(warmStates.planCommands(worker));
