@@ -5,6 +5,16 @@ The reference workload takes 0.92 times 0.1's CPU and 53% of its disk bytes; hun
 "0.1" is `d602759` with the newer benchmark harness. Each series ran on one otherwise idle 32-core virtual machine, with the versions alternating. Every run was exact.
 The criterion, fixed beforehand, was the ratio of the medians of the nodes' cores: at most 1.05 with 0.1% of resends, and 1.15 with 4%.
 
+```sh
+bin/tally bench benchmarks/workloads/tuvara.json --json --override '{"retransmit_share": 0.001, "phases": [
+  {"duration_s": 22.5, "records_per_s": 4000000, "subscriber_order": "sweep", "warmup": true},
+  {"duration_s": 12.5, "records_per_s": 2000000, "warmup": true},
+  {"duration_s": 45, "records_per_s": 2000000}]}'
+bin/tally bench benchmarks/workloads/restart-all.json --json
+```
+
+The measured 45 s contain much of the JIT compilers' work, which ends, and less than one cycle of checkpoints or ledger merges.
+
 | series | resends | 0.1, cores | new, cores | ratio of medians | new: disk; network bytes per record |
 |---|---|---|---|---|---|
 | `93eecef` | 0.1% | 2.08, 2.21, 2.32 | 2.40, 2.33, 2.58 | **1.09** | 77; 56 |

@@ -48,3 +48,7 @@ The status is now allowed for rejects alone, under a small budget and after a di
 
 The pause before `WatermarkFollowsSenders` now begins once no worker is blocked in its main function ([seed 9100169](rare-seeds.md#after-the-last-fix)). The simulator knows that time, so the product cannot excuse itself.
 Every seed still checks one batch, with the same bound and pause. `WatermarkProgressTest.waitsForSlowStartupAfterAllWorkersRestart` requires that the watermark stands during such a startup, and follows in every batch afterwards.
+
+## Two planted bugs that later rules hid
+
+At `63ec91c2`, `bin/plant-bugs` caught 61 of 63. Each of the other two removes one rule where a fix has since added a second: a started worker also refuses input until its history is verified (`unconfirmed-membership`), and the leader reports no published batch to a worker with an outdated attempt (`attempts-survive-replan`). Each patch now removes both rules. No simulator test fails without the first rule alone.

@@ -1,0 +1,52 @@
+# What the fixes of 0.3.0 cost
+
+The reference workload costs the same as at `cb435ba5`. 300 workers take 3 to 14% more CPU, and after a restart of all nodes, input resumes about a second later.
+
+Each series alternated the two versions, three times, on an otherwise idle 32-core AMD EPYC virtual machine with a shared host. All 18 runs had exact totals for 90 million keys, and none was discarded. Each cell lists the runs in order.
+
+## The reference workload
+
+`tuvara.json` unchanged, at `63ec91c2`.
+
+| measure | `cb435ba5` | new |
+|---|---|---|
+| cores | 2.30, 2.27, 2.18 | 2.25, 2.56, 2.27 |
+| of the coordinators | 0.21, 0.20, 0.19 | 0.24, 0.27, 0.24 |
+| acknowledgement p99, ms | 70, 73, 70 | 71, 73, 71 |
+| visible p99, ms | 1,213, 1,198, 1,168 | 1,180, 1,223, 1,175 |
+| bytes per record to disk; between nodes | 47; 38 | 47; 38 |
+
+## Faults
+
+`tuvara-faults.json` with 100 s after the warm-up, at `8d11e71e`. At 40 s a worker is killed, at 60 s the leader, at 80 s the leader is paused for 5 s, and at 100 s all nodes are killed and restarted. A stall includes the batch interval.
+
+| measure, s | `cb435ba5` | new |
+|---|---|---|
+| stall, worker killed | 1.4, 1.4, 1.4 | 1.4, 1.4, 1.4 |
+| stall, leader killed | 1.1, 1.2, 1.1 | 1.1, 1.1, 1.1 |
+| stall, leader paused | 1.6, 1.6, 1.6 | 1.5, 1.7, 1.5 |
+| stall, all nodes restarted | 7.3, 7.5, 8.1 | 6.6, 7.8, 6.9 |
+| longest time without an acknowledgement | 1.5, 1.3, 1.6 | **2.7, 2.7, 2.4** |
+
+Started workers now rule out a partial restore before they accept input, which probably explains the last row.
+
+## 300 workers
+
+`workers-300.json` with 100 s after the warm-up, at `8bbe7029`. Its four faults are at 50, 70, 90 and 110 s.
+
+| measure | `cb435ba5` | new |
+|---|---|---|
+| start, s | 31, 25, 23 | 33, 24, 27 |
+| cores | 11.2, 8.4, 8.2 | **11.5, 8.9, 9.3** |
+| of the coordinators | 0.74, 0.54, 0.54 | 0.85, 0.66, 0.73 |
+| peak resident memory, GB | 57, 54, 53 | 58, 56, 57 |
+| acknowledgement p99, ms | 652, 264, 260 | 758, 265, 268 |
+| visible p99, faults included, ms | 9,191, 1,547, 1,558 | 11,479, 1,578, 1,957 |
+| longest stall, ms | 5,597, 1,688, 1,705 | 3,350, 1,730, 2,552 |
+| seconds that the virtual CPUs waited for the host | 885, 86, 37 | 970, 35, 116 |
+
+The host was busy during the first pair, and both versions were still catching up when the measurement began. The extra CPU was not profiled.
+
+## Not measured
+
+Later commits, the peak rate, Kafka, PostgreSQL and the spool. Each `bug-*` file names what its fix makes wait or refuses.
