@@ -51,4 +51,4 @@ Every seed still checks one batch, with the same bound and pause. `WatermarkProg
 
 ## Two planted bugs that later rules hid
 
-At `63ec91c2`, `bin/plant-bugs` caught 61 of 63. Each of the other two removes one rule where a fix has since added a second: a started worker also refuses input until its history is verified (`unconfirmed-membership`), and the leader reports no published batch to a worker with an outdated attempt (`attempts-survive-replan`). Each patch now removes both rules. No simulator test fails without the first rule alone.
+At `63ec91c2`, `bin/plant-bugs` caught 61 of 63. Each of the other two removes one rule where a fix has since added a second: a started worker also refuses input until its history is verified (`unconfirmed-membership`), and the leader reports no published batch to a worker with an outdated attempt (`attempts-survive-replan`). Each patch now removes both rules. With only the first removed, 3,000 seeds and the scenario pass.
