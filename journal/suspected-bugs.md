@@ -7,19 +7,19 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | docs 11, journal 23 | The id index grows for ever | open | By reading: exact deduplication of any later resend must remember every stream. Alarms at 32% and 40% of the heap; the limit there lowers the rate and is no hard bound. |
 | docs 12 | Final rows are never deleted, and fill the coordinators' disks | limit | With 200 MB disks, `disk_space_low` was raised throughout, and all three coordinators exited; in a second run, the ledger raised `ledger_storage_failing`. Reads stopped and input continued. After larger disks and a start, all 1.5 million rows were exported, with the right sum. There is no archive or erasure |
 | docs 13 | Expired keys with output stay, so key churn fills the heap | a limit | With 3 heaps of 176 MiB, `state_memory_full` refused input after 290,000 keys; all were billed and no worker failed. Larger heaps, one restart at a time, ended it, and the first key's total continued. Dropping the keys would restart totals |
-| docs 14 | A partition's output for one batch can exceed the heap | open | Computed strings: 100,000 records that jump from 2 to 30,000 bytes stalled their batch under `job_error` for the 45 s observed, with no exit (known-bugs/sudden_expansion.py). No fix attempted: a planned batch cannot be divided. Not reproduced for rejects: 513 million records of one key with invalid times, on 512 MiB heaps |
+| docs 14 | A partition's output for one batch can exceed the heap | partly fixed, open | 100,000 computed strings that jump from 2 to 30,000 bytes stalled their batch under `job_error` for the 45 s observed, with no exit. [Fixed](bug-sudden-expansion.md) for `withString` outside the key; open for the others (known-bugs/sudden_expansion.py). Not reproduced for rejects: 513 million records of one key with invalid times, on 512 MiB heaps |
 | docs 15 | `manifest_invalid` stops publication for good | not reproduced | Runs and resends that end at sequence 2^63-1 were billed exactly, and ids out of range got 400. By reading, frames and `max_batch_records` keep each run within the check's bounds, so it takes a defect; `export-records` is the way out |
-| docs 16 | Batches of a nondeterministic job are published before a sample differs | open | known-bugs/hidden_counter_publishes.py. The gate's three timeouts: by reading, unchanged |
+| docs 16, bug 30 | Batches of a nondeterministic job are published if the scan and the sample miss it | partly fixed, open | A counter in a `ThreadLocal` is [now refused](bug-030-scan-misses-shared-state.md); a list in one is not (known-bugs/hidden_counter_publishes.py). Determinism is undecidable. The gate's three timeouts: by reading, unchanged |
 | docs 18 | A resend whose original is gone cannot be verified | open | The causes within the retention are fixed ([bug 88](bug-088-equal-resends-unverified.md)). Beyond it, by reading: nothing is left to compare with on a finite disk; the record stays an open reject. |
-| docs 20, docs 49, journal 4 | Reject counter, conflict alarm, damage in a log's last group | fixed | [bug 96](bug-096-alarms-and-counters.md) |
-| docs 21 | `audit reconcile` keeps 0.1's wrong counts for a `flatMap` record that several partitions rejected | open | By reading the changelog only: 0.1.0 stored only sums and deleted the rejects, so they cannot be recounted. Totals are right. The command now explains a negative count; a low positive one cannot be recognized. `EarlierPlanVersionsTest` shows the sums |
+| docs 20, docs 49, journal 4 | Reject counter, conflict alarm, damage in a log's last group | partly fixed, open | [bug 96](bug-096-alarms-and-counters.md). Damage to the last write before a crash is still not counted |
+| docs 21 | `audit reconcile` keeps 0.1's wrong counts for a `flatMap` record that several partitions rejected | open | By reading, 0.1.0 stored only sums and deleted the rejects, so they [cannot be recounted](bug-keys-removed-by-earlier-releases.md). Totals are right. The command now explains a negative count; a low positive one cannot be recognized. `EarlierPlanVersionsTest` shows the sums |
 | docs 22 | A Kafka rewind over a message that 0.1 rejected and the user corrected | fixed, with a remainder | A new group billed 1,000 for 500; now 500, also with a registry prefix. [entry](bug-kafka-rewind-across-upgrade.md). Ran it: a correction sent only after the reread still counts twice (README). A group taken over by cb435ba5 uses the same code; not run. |
 | docs 23 | A 0.1 JAR joins an absent key as 0, and keys that 0.1 expired restart | the first refuted, the second open | Both seen on a cluster upgraded from 0.1 (rate 0; count 1, not 2). The first is specified. For the second, [no fix was built](bug-keys-removed-by-earlier-releases.md) |
 | docs 24, journal 5 | An unclean election is missed at a transaction marker | refuted | Three brokers; committed and aborted last transaction, stopped and running source: reread from 0, totals exact (3 runs). |
 | docs 24, journal 5 | A topic recreated behind a broker with stale metadata bills twice | not reproduced | One of two brokers cut from the controller; 10 sources, running or started during the cut: exact, each with the alarm. By reading it needs the admin client on the stale broker and the consumer on the other, which was not forced. |
 | docs 24, journal 5 | A recreated topic raises no alarm without the state directory | fixed | [entry](bug-kafka-recreated-topic-without-state.md) |
 | docs 25 | `--missing-ids=offset` bills a producer's retry twice; `--allow-compaction` loses keyed messages | open, by design | By reading. Both are refused by default, and the options say what is lost. A retry without an id equals a second event; Kafka compacts before the source reads. |
-| docs 26 | Sending past a failed future moves the cursor | fixed | Cursor 3 after send 2 failed. Same journal file. |
+| docs 26 | Sending past a failed future moves the cursor | fixed | Cursor 3 after send 2 failed. [entry](bug-repeated-send-and-passed-cursor.md) |
 | docs 26 | A spool directory deleted whole looks new | open, no fix possible | Ran it: empty cursor, no loss reported. All of the client's state is in it, so it equals a first start. README "Limits". |
 | docs 27 | Repeating sendRecords after a timeout or close bills twice | open, no fix possible | Billed 2 for 1, in Java and Python. [entry](bug-repeated-send-and-passed-cursor.md). A repetition cannot be told from equal new usage: keeping the ids dropped 9 of 10 new records, and was reverted. known-bugs/repeated_call_bills_twice.py |
 | docs 28 | `ledger follow --cursor` through a filter skips rows | fixed for shell pipelines | The copy had 2 of 5 batches; now refused. [entry](bug-follow-cursor-behind-filter.md). A direct reader that buffers or forwards (ssh) cannot be seen: a pipe has no acknowledgement. |
@@ -29,13 +29,13 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | docs 33 | A spreadsheet drops zeros or rounds ids of a reject export | fixed | LibreOffice billed another key; ids cut to 15 digits billed twice. [entry](bug-spreadsheet-changes-corrections.md). Ordinary input files and older exports have no original to compare with. |
 | docs 34 | `audit record` cannot name the batch after manifests expire | refuted | As a wrong answer: with ledger_audit_bytes=0 and 3,000 batches it exits 1 with "was accepted and is not an open reject; its outcome is past the audit retention". The retention limit stays |
 | docs 35, journal 3 | Bit rot under a running worker leaves `fully_replicated` true, and the next discarded disk loses data | open | Real processes: no loss with three workers, or with the ledger intact; with two workers and the only ledger node emptied, `checkpoint_missing`, and the old directories restore all totals. No loss after `tally cluster scrub`, but damage can follow any check. [entry](bug-lost-unplanned-block-no-alarm.md) |
-| docs 35 | Losing all copies of an unplanned block raises no alarm | fixed | For a leader that saw the block; simulated leader only. Same journal file |
-| docs 37 | After a full restart, input waits for a majority of the coordinators | fixed | Input now waits for the ledger instead, and `RepairTest` is as at cb435ba5. [bug 46](bug-046-restored-workers-acknowledge.md) |
-| docs 39 | On Java 20 and later, an endless job call keeps a core busy | partly fixed, open | [Fixed for the job's own code](bug-endless-call-on-java-20.md), by a unit test on Java 25; open for loops inside the JDK |
-| docs 40 | A sudden rise in `flatMap` output rejects valid records | open | 257,992 of 300,000 became open `output_limit` rejects; none was lost (known-bugs/sudden_expansion.py). No fix attempted for rows, which need a streaming shuffle; some computed strings [are fixed](bug-sudden-expansion.md) |
-| docs 41 | A ledger that takes over 1 s a batch throttles input on idle nodes | fixed | [Entry](bug-slow-ledger-throttles-input.md). Its second part, one limited site holding a gateway's others, is a limit in docs/client.md; not run |
-| docs 42 | On a local cluster, every user of the machine can send and read | limit | True, but a limit that docs/security.md states; TLS prevents it |
-| docs 43 | Certificates cannot rotate with overlap; a node that was down accepts a revoked credential | limit | Stated limits. Old and new credentials both worked; `revoke` ended both, and one issued afterwards worked. See journal 38 for the node. Renewal by restart and a new authority: by reading |
+| docs 35 | Losing all copies of an unplanned block raises no alarm | fixed | For a leader that saw the block; simulated leader only. [entry](bug-lost-unplanned-block-no-alarm.md) |
+| docs 37 | After a full restart, input waits for a majority of the coordinators | open | It needs no leader, but that majority and a copy of each shard must answer, to rule out a partial restore. [bug 46](bug-046-restored-workers-acknowledge.md) |
+| docs 39, journal 20 | On Java 20 and later, an endless job call keeps a core busy | partly fixed, open | [Fixed for the job's own code](bug-endless-call-on-java-20.md), by a unit test on Java 25; open for loops inside the JDK. An allocating thread was not tried |
+| docs 40, journal 33 | Valid records are rejected as `output_limit` or as poison | open | After a sudden rise in `flatMap` output, 257,992 of 300,000 became open rejects; none was lost (known-bugs/sudden_expansion.py). [No fix was attempted](bug-sudden-expansion.md). A finite call over 100 ms after three poison calls: a rule in docs/job-api.md, not run |
+| docs 41, journal 22 | A ledger that takes over 1 s a batch throttles input on idle nodes | fixed | [Entry](bug-slow-ledger-throttles-input.md). Its second part, one limited site holding a gateway's others, is a limit in docs/client.md; not run. Nor was a cold start on 2 CPUs |
+| docs 42, journal 39 | On a local cluster, every user of the machine can send and read | limit | True, but a limit that docs/security.md states; TLS prevents it |
+| docs 43, journal 38 | Certificates cannot rotate with overlap; a node that was down accepts a revoked credential | limit | Stated limits. Old and new credentials both worked; `revoke` ended both, and one issued afterwards worked. A restarted worker acknowledged the revoked site while the coordinator was paused, and for three requests after it resumed; then 401. Renewal by restart and a new authority: by reading |
 | docs 44 | A remote PostgreSQL is not authenticated by default | fixed for TLS clusters | By reading, with a unit test. [entry](bug-postgresql-unauthenticated-server.md) |
 | docs 46 to 48 | False statements of the dashboard | fixed | Chromium on real clusters, also with TLS. No links to other coordinators were added. [bug 98](bug-098-dashboard-false-statements.md) |
 | docs 50 | No start without `sun.misc.Unsafe`; no `TCP_USER_TIMEOUT` without epoll | limit | A limit: Java 25 runs by default, and fails at once only with `--sun-misc-unsafe-memory-access=deny`; docs/operations.md now says so. With native transport off, billing resumed 0.4 s after the ledger's route had been blackholed for 60 s |
@@ -47,8 +47,6 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | journal 15 | Correction ids collide for sequences from 2^38 | open | By reading: needs 64 bits of hashes to agree; no derivation from 126 to 102 bits avoids it. |
 | journal 17 | Output over 2 GB for one partition or worker never publishes | not tried | By reading it holds, and docs/job-api.md states it. Small heaps stall earlier; see docs 14 |
 | journal 19 | Heaps are exhausted despite admission | open (partly fixed) | A backlog's new keys: [entry](bug-outage-backlog-exceeds-state-limit.md). Computed strings: open, see docs 14. A burst of keys: [entry](bug-new-keys-exhaust-workers.md). With heaps of 160, 500 and 500 MiB, none was exhausted, also while a large one was down. The small one kept `state_memory_full` raised although the others had room, until its heap was raised |
-| journal 20 | On Java 20 and later, a looping job thread is abandoned | partly fixed, open | See docs 39. An allocating thread was not tried |
-| journal 22 | A fixed cost over 1 s a batch pins input at the minimum rate | open | See docs 41. The cold start on 2 CPUs was not tried |
 | journal 24 | Poison records in nearly every batch miss the liveness limit | fixed | Simulator only; [entry](bug-replans-wait-for-polls.md). The real-process figure (1,000 poison records in 171 s) was not remeasured. |
 | journal 25 | `fully_replicated` never comes while replicas keep refusing blocks | refuted | Reproduces in the simulator, but the status is right and comes once input pauses; `cluster restart` would wait under such load (by reading). [entry](loosened-checks.md) |
 | journal 26 | Waiting sites fill the host's TCP memory | not tried | Needs 40,000 sites in overload, and would affect everything on the host |
@@ -58,13 +56,10 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | journal 30 | Lookups collapse at 1,000 a second beside scans | not tried | Needs 30 million keys in a partition and idle cores; docs/ledger.md states the limit |
 | journal 31 | Health checks cannot see a hung compute pool | not tried | No way found to hang only the pool of an unchanged process. Three endless calls on two compute threads did not stop billing |
 | journal 32 | A site that picks two paused workers waits 30 s | limit | True, but a limit that docs/client.md states: 1 of 10 sends took 34 s with two of four workers paused, and all were acknowledged. client-failover.md shows the handshake storm that it prevents. The 8.8 s after a machine's loss was not tried |
-| journal 33 | Valid records are rejected as `output_limit` or as poison | open | See docs 40. A finite call over 100 ms after three poison calls: a rule in docs/job-api.md, not run |
 | journal 34 | Disks damaged in turn make resends unverified (seed 100600013) | fixed | By bug 88's repair; ReusedIdsTest fails without it. Simulator only. |
-| journal 36 | A backfill sent stream by stream goes late | open | Over HTTP, 49 of the second stream's 60 records were listed as late. Documented; no watermark can wait for a stream that nobody has announced |
-| journal 36 | A backfill sent stream by stream goes late | open | known-bugs/backfill_by_stream_is_late.py: 47 late rejects; none in the control |
+| journal 36 | A backfill sent stream by stream goes late | open | known-bugs/backfill_by_stream_is_late.py: 47 late rejects; none in the control. [No fix is possible](bug-backfill-by-stream.md) |
 | journal 37 | `audit record` cannot tell billed from filtered | refuted | By reading, as a wrong answer: it says `billed_or_filtered`. Its other two parts are docs 21 and bug 91 |
-| journal 38 | A node that missed a revocation accepts the credential | limit | True, but a limit that docs/security.md states. A restarted worker acknowledged the revoked site while the coordinator was paused, and for three requests after it resumed; then 401 |
-| journal 39 | Local users can send and read; lean workers do not relocate the class archive | limit | See docs 42. The second is by reading a deliberate trade-off of lean workers (class-data-archive.md), and breaks no promise |
+| journal 39 | Lean workers do not relocate the class archive | limit | By reading, a [deliberate trade-off](class-data-archive.md) that breaks no promise |
 | journal 40 | A flood of site ids starves honest sites | fixed | For sites that have sent before (GapRateLimiterTest; [entry](bug-site-ids-exhaust-ledger.md)). A site that never sent cannot be told from an invented one. |
 | journal 41 | With hundreds of workers, a slow disk delays output for over the promised 5 s | not tried | Plausible by reading: from 250 workers, the probe interval and the slow threshold are 2 s each |
 | journal 42 | A leader with a broken link is elected again and again | fixed | simulator: seed 27 of 150, re-elected twice; [entry](bug-leader-with-broken-link.md) |
@@ -72,7 +67,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | journal 44 | Few seeds ran after the last fix | open | Each run of a few thousand new seeds has still found a stall or a wrong check. |
 | journal 45 | Races, TLS, real files, Kafka and PostgreSQL are never simulated | open | Still true of the simulator. Independent, model-run tests ran each on real processes, with partitions, full disks and power losses under a spool. |
 | journal 46, 47 | Some protocols have no model check, and some rules only scripted tests | not tried |  |
-| journal 48 | Loosened checks of the watermark, removed workers and unverified duplicates | open | The first two are stricter; any limited disk or retention still excuses every unverified duplicate. [entry](loosened-checks.md) |
+| journal 48 | Loosened checks of the watermark, removed workers and unverified duplicates | partly fixed | All three are stricter. An overflowed frame index, or a block that a limited worker deleted too early, still excuses an unverified duplicate. [entry](loosened-checks.md) |
 | journal 49 | Checks changed after failing seeds | fixed | Two tightened, one right. [entry](loosened-checks.md) |
 | journal 50 | Narrowed faults hide bugs | refuted | By reading; [entry](loosened-checks.md) |
 | journal 51 | The long soak and 300 machines ran only on 0.1 | not tried |  |
@@ -82,14 +77,14 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | billing lead | Very many final rows in a partition crash the ledger | fixed | [entry](bug-final-rows-exhaust-ledger.md). With 400 MiB, the export ended the node at 10 million rows and it exited again at 12 million; now 24 million are exported. Not covered: the PostgreSQL sink, and a hot copy's seed still holds a partition's stored rows |
 | billing lead | `audit record` exceeds its read timeout | fixed | [entry](bug-audit-record-times-out.md). 150 million rejects on a slowed JVM: timeout before, the right answer after 121 s now |
 | bug 22 | A subscriber is billed while its cycle day is changed, deleted or added | fixed | [bug 22](bug-022-cycle-day-periods.md); also for closed periods, on real processes |
-| bug 34 | State expires while one site is refused beyond watermark_max_lag | open | known-bugs/limited_site_shifts_expiry.py: the site's count is 1 instead of 61 |
+| bug 34 | State expires while only one site is refused | partly fixed, open | The site's count was 1 instead of 121, and beyond `watermark_max_lag` 1 instead of 61; both are right now. Other sites' sessions are prolonged (known-bugs/limited_site_shifts_expiry.py), and a memory alarm still expires the keys. [bug 34](bug-034-refused-input-expires-state.md) |
 | bug 52 | A relocated copy's blocks are billed by the original | refuted | 0 connections, exact totals |
 | bug 54 | A revocation is lost if all data is restored and hosts/ is not installed again | open | by reading: no node then has it; both scripts of 54 pass |
 | bug 81 | Restart or stop acts on the wrong cluster, or hangs | refuted | its three scripts pass; the journal leaves nothing open; systemd not tried |
-| bug 88, remainder | A lost worker's originals are not repaired at the retention limit; the capacity is 0 before the first maintenance | fixed | [bug 88](bug-088-equal-resends-unverified.md), in a unit test. The second is refuted by reading: the capacity starts at `retained_block_bytes` |
+| bug 88, storage lead | A lost worker's originals are not repaired at the retention limit; the capacity is 0 before the first maintenance | fixed | [bug 88](bug-088-equal-resends-unverified.md), in a unit test. The second is refuted by reading: the capacity starts at `retained_block_bytes`. One simulated copy right after a restart kept the originals |
 | bugs 89, 93, 97 and 99, remainders | A power loss resends acknowledged frames; imitated corrections; a first connection waits for its lookup; U+FFFD in CSV | limit | By reading: each is a resend, a delay or a refusal that names its cause |
 | bug 91, remainder | A returning copy whose later rejects differ may hold a carried reject twice | partly fixed | Reproduced on the simulated ledger. It is counted once, but still listed twice; [bug 91](bug-091-returning-copy-doubles-rejects.md) |
-| bug 92, remainder | A hot copy that starts late loses its row history to an emptied holder | fixed | Reproduced, then 200 on real processes; three narrower cases remain, by reading. [bug 92](bug-092-cold-start-discards-row-history.md) |
+| bug 92, remainder | A hot copy that starts late loses its row history to an emptied holder | partly fixed, open | Reproduced, then 200 on real processes; two narrower cases were fixed in the simulator. Open for a copy that lacks released batches: known-bugs/lagging_copy_loses_row_history.py. [bug 92](bug-092-cold-start-discards-row-history.md) |
 | bug-009 | HTTP uploads without an answer or length | refuted | The journal leaves nothing open; a JSON POST without a length got 411. |
 | bug-014 | A running client accepts another cluster at a learned address | fixed | Java and Python each sent a record there. [bug 14](bug-014-spool-sends-to-former-cluster.md). A restarted spool is unprotected until a configured receiver answers (by reading). |
 | bug-035 | A record misdated to the present advances its stream | open | By reading: the same input as a stream that has caught up |
@@ -115,7 +110,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | jobs and known, Elsewhere | Abandoned version in screening; apostrophes in records.csv; replan's time limits; keys named batch; concurrent loads; replan refused after a load | fixed earlier | By reading [bug 48](bug-048-abandoned-version-and-releases.md), 010, 024, 039, 021, 069 |
 | jobs lead | `restartWhen` replaced by `finalizeWhen` | refuted | `FinalTotalsTest`, no real processes: a key that has left is rejected if the new predicate matches its key fields, and otherwise restarts, as `restartWhen` had declared |
 | known, Leads | Reads show restored totals while the current workers recover long logs | refuted | 5 million unreleased records, all nodes started together: no read was answered (one run) |
-| jobs lead | The sample has no flatMap limit | fixed | Unit test; the same journal file |
+| jobs lead | The sample has no flatMap limit | fixed | Unit test; [entry](bug-replaced-versions-keep-buffers.md) |
 | jobs lead | U+FFFF crashes `job load` | fixed | By reading: already ended by [bug 8](bug-008-csv-dropped-rows-and-spaces.md) |
 | jobs leads | Pending watermark passes a new stream; clock jump reopens a final key; stopped call poisons others; upgrade changes a window's field | fixed earlier | Their scripts of bugs 33, 28, 31 and 32 pass |
 | ledger Elsewhere 9, 10 | The count of `ledger dismiss`; `last_stream_id` and `next_sequence` with frames at different workers | refuted | Real processes: 7 of 7 dismissed (no concurrent correction); next_sequence 20 after a late 0..9 at another worker |
@@ -135,10 +130,8 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | README, bug 37 | A former ledger node serves old totals | open | Reproduced with coordinators on old disks: known-bugs/former_ledger_beside_restored_log.py. No stale read when it returns to its replacement, nor to two restarted, leaderless coordinators (one run each); a rebooted former machine not tried |
 | README, bug 44 | A restore of all but one stopped domain serves old totals | open | reproduced: known-bugs/restore_beside_stopped_domain.py; proof in [bug 44](bug-044-reads-after-restore.md) |
 | README, bug-011, bug-012 | `send --assign-ids` misses edited files | partly fixed | Concatenation is refused, and so is an insertion into a file of cb435ba5 whose originals are retained ([bug 11](bug-011-assigned-ids-moved-rows.md)). Without originals nothing is left to compare with ([bug 12](bug-012-billed-twice-around-upgrade.md)): known-bugs/assigned_ids_of_earlier_release.py. An unplanned file with one copy lost and the other unreachable: not tried. |
-| README, bug-013 | A large unordered file gets late rows | partly fixed | 1,717,628 of 3 million late; now 0 of 1 million and of 4 million. Open once its windows take a quarter of the free state memory: known-bugs/unordered_file_exceeds_hold.py. [bug 13](bug-013-send-makes-rows-late.md) |
+| README, bug-013 | A large unordered file gets late rows | partly fixed | 1,717,628 of 3 million late; now 0 of 1 million and of 4 million. A file whose windows cannot fit is refused. Open if they cannot be estimated, or other state leaves too little free: known-bugs/unordered_file_exceeds_hold.py. [bug 13](bug-013-send-makes-rows-late.md) |
 | README, bug-028 | A narrower finalizeWhen reopens a key | partly fixed, open | Fixed within 128 KiB of tombstones per partition. Beyond them [two attempts failed](bug-final-key-ranges-reject-open-keys.md): known-bugs/reopened_key_restarts.py. Keys that left before 0.3.0 left no trace on the workers, and [restart](bug-keys-removed-by-earlier-releases.md) in a unit test |
-| README, bug-030 | The scan cannot find all shared state | open | The same script: five charges for equal input, no alarm. Determinism is undecidable. [bug 30](bug-030-scan-misses-shared-state.md) |
-| README, bug-034 | State expires while only one site is refused | fixed, within bounds | Count 1 instead of 121 on processes; now 121. Open beyond watermark_max_lag or during a memory alarm. [bug 34](bug-034-refused-input-expires-state.md) |
 | reports lead | An export's name is not synced | fixed | [entry](bug-export-name-not-synced.md) |
 | reports lead | A client uses only a name's first address | fixed | [entry](bug-endpoint-with-several-addresses.md) |
 | reports lead | A ledger node whose every write fails raises no alarm | fixed | [entry](bug-failing-ledger-disk-has-no-alarm.md) |
@@ -153,4 +146,3 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | stress lead | A revocation list above 16 MiB prevents every later `revoke` | fixed | [entry](bug-large-revocation-blocks-later-ones.md). With heaps of 256 MiB it began at 800,000 sites |
 | stress lead | A site's client still trusts a revoked worker | limit | A limit, which docs/security.md states only since this check. A revoked worker answered 503 to every upload. By reading, someone with its key and its address could pose as a worker |
 | user-leads | A restore to before a Kafka group's first commit bills a mirror twice | refuted | Reread from offset 100; 110 of 110. |
-| storage lead | A drain's copy that ends before a restarted worker has measured its disk deletes all its originals | not reproduced | One simulated copy right after the restart kept them. By reading, the capacity is 0 until the first maintenance step. |
