@@ -13,3 +13,9 @@ An independent, model-run test of this fix showed that the wait never ends if th
 **Cost.** A close takes two or three batch intervals longer, and fails while workers of two failure domains are silent.
 
 **Test.** `PeriodTotalsIT.closeIncludesEveryAcknowledgedRecord`.
+
+## Unreported input
+
+An independent, model-run check of storage paused one holder of 100 unplanned records, and emptied the other's disk. The close succeeded during `input_unreported`, and the records became adjustments.
+It had used the delay that is meant for `send`, which trusts a restarted worker's disk. It now uses the one of `/v1/history`, and so waits whenever the watermark does. That includes a harmless restart beside a dead worker whose [fence](bug-restart-beside-dead-worker.md) was not complete, which the leader cannot tell from a loss.
+The test is `JobClientTest.waitsForUnreportedInputBeforeAClose`.

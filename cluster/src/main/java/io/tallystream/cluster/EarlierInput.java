@@ -13,7 +13,7 @@ public final class EarlierInput {
    * Returns whether all input that was acknowledged before the call is planned within {@code
    * timeout} and three batch intervals.
    *
-   * @param readDelayMillis gets the leader's {@code TimeStatus.planningDelayMillis}
+   * @param readDelayMillis gets how long an acknowledged record may have been unplanned
    */
   public static boolean waitUntilPlanned(
       ClusterConfig config, Duration timeout, Supplier<Optional<Long>> readDelayMillis) {

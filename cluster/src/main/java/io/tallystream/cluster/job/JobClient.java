@@ -16,6 +16,7 @@ import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.metering.BuiltInJobs;
 import io.tallystream.metering.PeriodTotalsJob;
+import io.tallystream.protocol.HistoryProgress;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.config.NodeSpec;
@@ -116,12 +117,17 @@ public final class JobClient {
       }
       return;
     }
-    if (!EarlierInput.waitUntilPlanned(
-        config, timeout, () -> Optional.ofNullable(getTimeStatus().planningDelayMillis()))) {
+    if (!EarlierInput.waitUntilPlanned(config, timeout, this::readPlanningDelayMillis)) {
       throw new ClusterException(
           "acknowledged records may still be without a batch after %d s, and the final totals would lack them; see 'tally cluster status', raise --timeout, or make them adjustments with --skip-pending (nothing was closed)"
               .formatted(timeout.toSeconds()));
     }
+  }
+
+  /** Unlike the delay of the {@link TimeStatus}, this one covers unreported input. */
+  private Optional<Long> readPlanningDelayMillis() {
+    return tryCallLeader("/v1/history?" + HistoryProgress.DELAY_NAME + "=true", null)
+        .map(history -> history.path(HistoryProgress.DELAY_NAME).asLong(Long.MAX_VALUE));
   }
 
   /** Closes the periods that start on or before {@code lastStart}, and returns the batch. */
@@ -244,20 +250,8 @@ public final class JobClient {
 
   private JsonNode callLeader(String path, byte @Nullable [] body, String timeoutOutcome) {
     List<JsonNode> answers = new ArrayList<>();
-    List<NodeSpec> coordinators = config.spec().getNodes(Role.COORDINATOR);
     if (!Polling.waitUntil(
-        timeout,
-        () -> {
-          int firstIndex = leaderIndex;
-          for (int offset = 0; offset < coordinators.size(); offset++) {
-            int index = (firstIndex + offset) % coordinators.size();
-            if (exchangeJson(coordinators.get(index), path, body).map(answers::add).isPresent()) {
-              leaderIndex = index;
-              return true;
-            }
-          }
-          return false;
-        })) {
+        timeout, () -> tryCallLeader(path, body).map(answers::add).isPresent())) {
       throw new ClusterException(
           body == null
               ? "no leader answered within %d s".formatted(timeout.toSeconds())
@@ -265,6 +259,21 @@ public final class JobClient {
                   .formatted(timeout.toSeconds(), timeoutOutcome));
     }
     return answers.get(0);
+  }
+
+  /** Asks each coordinator at most once. */
+  private Optional<JsonNode> tryCallLeader(String path, byte @Nullable [] body) {
+    List<NodeSpec> coordinators = config.spec().getNodes(Role.COORDINATOR);
+    int firstIndex = leaderIndex;
+    for (int offset = 0; offset < coordinators.size(); offset++) {
+      int index = (firstIndex + offset) % coordinators.size();
+      Optional<JsonNode> answer = exchangeJson(coordinators.get(index), path, body);
+      if (answer.isPresent()) {
+        leaderIndex = index;
+        return answer;
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns the body of a 200, or nothing if the node is unavailable; throws for a refusal. */

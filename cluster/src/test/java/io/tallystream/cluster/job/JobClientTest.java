@@ -1,6 +1,7 @@
 package io.tallystream.cluster.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -14,6 +15,7 @@ import io.tallystream.engine.JobVersions;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.metering.CycleDayChanges;
 import io.tallystream.metering.PeriodTotalsJob;
+import io.tallystream.protocol.HistoryProgress;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.ControlCommand;
@@ -26,6 +28,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -44,7 +47,9 @@ class JobClientTest {
   private final AtomicInteger followerRequestCount = new AtomicInteger();
   private HttpServer follower;
   private HttpServer server;
+  private ClusterConfig config;
   private JobClient client;
+  private volatile long historyDelayMillis;
 
   @BeforeEach
   void startLeader(@TempDir Path directory) throws IOException {
@@ -79,7 +84,7 @@ class JobClientTest {
                             .getPort(),
                         2))
             .toList();
-    ClusterConfig config =
+    config =
         new ClusterConfig(
             template.file(),
             template.spec().withNodes(nodes),
@@ -141,6 +146,19 @@ class JobClientTest {
         .containsExactly(262_144, 0, 0, 37_856);
   }
 
+  /** The time status has a short delay throughout, because it trusts restarted workers' disks. */
+  @Test
+  void waitsForUnreportedInputBeforeAClose() {
+    LocalDate lastStart = LocalDate.of(2025, 1, 1);
+    client.waitForEarlierInput(lastStart);
+
+    historyDelayMillis = Long.MAX_VALUE;
+
+    assertThatThrownBy(
+            () -> new JobClient(config, Duration.ofSeconds(1)).waitForEarlierInput(lastStart))
+        .hasMessageContaining("nothing was closed");
+  }
+
   /** The upgrade is planned in batch 3, behind the stalled batch 2. */
   @Test
   void repeatsUpgradeThatIsBehindStalledBatch() throws IOException {
@@ -170,7 +188,8 @@ class JobClientTest {
                   List.of(),
                   List.of(),
                   true);
-          case TimeRoutes.TIME_PATH -> Map.of("plan_time_millis", 0);
+          case TimeRoutes.TIME_PATH -> Map.of("plan_time_millis", 0, "planning_delay_millis", 0);
+          case "/v1/history" -> Map.of(HistoryProgress.DELAY_NAME, historyDelayMillis);
           case JobRoutes.COMMANDS_PATH, DismissalRoute.PATH -> {
             commands.add(ControlCommand.parseFrom(exchange.getRequestBody()));
             yield Map.of("batch", 2);
