@@ -11,7 +11,7 @@ A log is intact if it has caught up, or if its start recovered entries and detec
 
 ## Why no committed entry is lost
 
-- A committed entry is on a majority. The intact peers are a majority too, so one of them has it.
+- A committed entry is on at least half of the members. The intact peers are a majority, so one of them has it.
 - The gate still needs an answer from every peer, and its floor is the highest last entry of those that have its committed mark. A peer without the mark has no committed entry that this member lacks.
 - The member helps to elect, or becomes, only a candidate at or above the floor. By Raft's rule for comparing logs, that candidate has the entry.
 - A vote behind the bad sector is covered by raising the term, as for any [old disk](metadata-log.md).
@@ -22,3 +22,9 @@ Answering probes with an empty position would also have ended the wait, but a la
 
 `UnreadableLogTest` shows it: four cases fail without the fix, and two others fail if the gate opens without the majority.
 `cluster status` now gives a cause and a next step whenever no leader answers (`LeaderDiagnosisTest`).
+
+## Two coordinators
+
+An independent, model-run check of the fix found that one bad page still stopped a pair of coordinators, where one peer is no majority. A pair commits only on both members, so the gate now also opens if all peers are intact (`electsLeaderIfTheLongestLogHasAnUnreadableTail`).
+
+Accepting half of the members was tried first, and is unsafe: MicroRaft commits on half of an even group of four or more. With that rule, `keepsUnreadableEntryThatHalfOfTheMembersCommitted` elected a leader although no readable log had the committed entry.

@@ -418,13 +418,15 @@ public final class RaftMetadataLog implements MetadataLog {
   }
 
   /**
-   * Returns whether peers with intact logs are a majority, so that one of them has each committed
-   * entry. If none has this member's committed mark, their disks are stale.
+   * Returns whether peers with intact logs are a majority or all peers, so that one of them has
+   * each committed entry. Half of four or more members do not suffice: MicroRaft commits on the
+   * other half. If none has this member's committed mark, their disks are stale.
    */
   private boolean canDiscardUnreadableEntries() {
     List<RaftProbeResponse> intactPeers =
         responsesByPeer.values().stream().filter(RaftProbeResponse::getLogIntact).toList();
-    return 2 * intactPeers.size() > group.memberNames().size()
+    int memberCount = group.memberNames().size();
+    return (2 * intactPeers.size() > memberCount || intactPeers.size() == memberCount - 1)
         && intactPeers.stream().anyMatch(RaftProbeResponse::getContainsMark);
   }
 

@@ -33,7 +33,7 @@ class UnreadableLogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 5})
+  @ValueSource(ints = {2, 3, 4, 5})
   void electsLeaderIfTheLongestLogHasAnUnreadableTail(int memberCount) {
     SimulatedGroup group = SimulatedGroup.startGroup(2, memberCount);
     group.waitForCommits(10);
@@ -77,6 +77,30 @@ class UnreadableLogTest {
     follower.killProcess();
     setUnreadablePages(follower, pageIndex -> false);
     follower.restartProcess();
+    assertRecovery(group);
+  }
+
+  /** MicroRaft commits on two of four members, so the other two need not have the entry. */
+  @Test
+  void keepsUnreadableEntryThatHalfOfTheMembersCommitted() {
+    SimulatedGroup group = SimulatedGroup.startGroup(3, 4);
+    stopAppending(group);
+    SimulatedHost leader = group.getLeader();
+    List<SimulatedHost> holders = List.of(leader, group.listFollowers().get(0));
+    group.listFollowers().subList(1, 3).forEach(SimulatedHost::cutPower);
+    int committedCount = group.checker.getCommittedCount();
+    appendTail(group, leader);
+    assertThat(group.checker.getCommittedCount()).isEqualTo(committedCount + 2);
+    holders.forEach(SimulatedHost::cutPower);
+    holders.forEach(host -> setUnreadablePages(host, pageIndex -> pageIndex >= TAIL_PAGE_INDEX));
+
+    group.hosts.forEach(SimulatedHost::restartProcess);
+    group.simulator.runFor(10_000);
+
+    assertThat(group.findLeader()).isEmpty();
+    holders.forEach(SimulatedHost::killProcess);
+    holders.forEach(host -> setUnreadablePages(host, pageIndex -> false));
+    holders.forEach(SimulatedHost::restartProcess);
     assertRecovery(group);
   }
 
