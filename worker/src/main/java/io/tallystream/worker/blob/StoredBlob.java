@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A handle to one record of a {@link BlobStore}. It stays valid when the record is moved. */
 public final class StoredBlob {
+  /** The {@link #releaseMillis} of a block before its release. */
+  public static final long UNRELEASED_MILLIS = Long.MAX_VALUE;
+
   public final ByteSlice key;
   public final int payloadLength;
 
@@ -17,8 +20,11 @@ public final class StoredBlob {
   /** Whether no guarantee depends on the record any more, so that it needs no scrub. */
   public boolean released;
 
-  /** The monotonic time of a block's release, which may precede this start of the worker. */
-  public long releaseMillis;
+  /**
+   * The monotonic time of a block's release, which may precede this start of the worker. Read by
+   * compute tasks.
+   */
+  public volatile long releaseMillis = UNRELEASED_MILLIS;
 
   /** Whether the last read failed with an I/O error. The record is kept and read again. */
   public boolean readFailed;

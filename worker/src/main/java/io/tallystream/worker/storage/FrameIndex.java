@@ -34,6 +34,22 @@ final class FrameIndex {
 
   private record FoundFrame(long blockOrdinal, FrameRange records) {}
 
+  /** Orders blocks from the oldest. A snapshot, since another thread may release the block. */
+  private record EvictionKey(long releaseMillis, long ordinal) {
+    static final EvictionKey MIN = new EvictionKey(Long.MIN_VALUE, Long.MIN_VALUE);
+    static final Comparator<EvictionKey> ORDER =
+        Comparator.comparingLong(EvictionKey::releaseMillis)
+            .thenComparingLong(EvictionKey::ordinal);
+
+    EvictionKey(StoredBlob block) {
+      this(block.releaseMillis, block.ordinal);
+    }
+
+    boolean isReleased() {
+      return releaseMillis != StoredBlob.UNRELEASED_MILLIS;
+    }
+  }
+
   private final long maxBytes;
   private final RowHashTable streams = new RowHashTable(STREAM_SCHEMA, 2);
   private final List<FrameList> framesByStreamRow = new ArrayList<>();
@@ -49,8 +65,11 @@ final class FrameIndex {
   @SuppressWarnings("UnusedVariable")
   private long prefetchSum;
 
-  /** Older blocks were dropped to stay within {@link #maxBytes}. */
-  private long minOrdinal;
+  /** The newest released block that was dropped to stay within {@link #maxBytes}. */
+  private EvictionKey maxEvictedReleasedKey = EvictionKey.MIN;
+
+  /** Likewise for unreleased blocks. One bound for both would exclude every later release. */
+  private EvictionKey maxEvictedUnreleasedKey = EvictionKey.MIN;
 
   FrameIndex(long maxBytes) {
     this.maxBytes = maxBytes;
@@ -59,7 +78,9 @@ final class FrameIndex {
 
   /** Returns whether the block is newer than any that the index had no room for. */
   boolean acceptsBlock(StoredBlob block) {
-    return block.ordinal >= minOrdinal;
+    EvictionKey key = new EvictionKey(block);
+    EvictionKey maxEvictedKey = key.isReleased() ? maxEvictedReleasedKey : maxEvictedUnreleasedKey;
+    return EvictionKey.ORDER.compare(key, maxEvictedKey) > 0;
   }
 
   boolean containsBlock(StoredBlob block) {
@@ -199,20 +220,32 @@ final class FrameIndex {
 
   /** Drops the deleted blocks, and then the oldest until a quarter of the limit is free. */
   private void compactIndex() {
-    removeDroppedBlocks();
+    if (blocksByOrdinal.values().removeIf(block -> !block.isReadable())) {
+      removeDroppedFrames();
+    }
     while (!blocksByOrdinal.isEmpty() && estimateHeapBytes() > maxBytes / 4 * 3) {
-      long[] ordinals = blocksByOrdinal.keySet().longStream().sorted().toArray();
-      minOrdinal = ordinals[ordinals.length / 4] + 1;
+      List<EvictionKey> keys =
+          blocksByOrdinal.values().stream()
+              .map(EvictionKey::new)
+              .sorted(EvictionKey.ORDER)
+              .toList();
+      keys.subList(0, keys.size() / 4 + 1).forEach(this::evictBlock);
       evictionCount++;
-      removeDroppedBlocks();
+      removeDroppedFrames();
     }
     compactionBytes = Math.min(maxBytes, Math.max(MIN_COMPACTION_BYTES, 2 * estimateHeapBytes()));
   }
 
-  private void removeDroppedBlocks() {
-    if (!blocksByOrdinal.values().removeIf(block -> !block.isReadable() || !acceptsBlock(block))) {
-      return;
+  private void evictBlock(EvictionKey key) {
+    blocksByOrdinal.remove(key.ordinal());
+    if (key.isReleased()) {
+      maxEvictedReleasedKey = key;
+    } else {
+      maxEvictedUnreleasedKey = key;
     }
+  }
+
+  private void removeDroppedFrames() {
     framesByStreamRow.replaceAll(this::copyIndexedFrames);
     framesByBucket.replaceAll((bucket, frames) -> copyIndexedFrames(frames));
     framesByBucket.values().removeIf(frames -> frames.getByteCount() == 0);

@@ -90,6 +90,45 @@ class FrameIndexTest {
     assertThat(index.findFrames(ids, 10)).extracting(FrameRange::streamId).containsExactly(4_970L);
   }
 
+  /** Repair appends the newest blocks first. */
+  @Test
+  void dropsTheEarliestReleasesWhateverTheirOrderInTheLog() {
+    FrameIndex index = new FrameIndex(20_000);
+    for (int ordinal = 0; ordinal < 5_000; ordinal++) {
+      StoredBlob block = createBlock(ordinal);
+      if (ordinal > 0) {
+        block.releaseMillis = -ordinal;
+      }
+      RunList runs = new RunList();
+      runs.addRun(1, 7, ordinal, 1, 0);
+      if (index.acceptsBlock(block)) {
+        index.addBlock(block, ByteStrings.toSlice(runs.encodeRuns()));
+      }
+    }
+
+    RunList ids = new RunList();
+    ids.addRun(1, 7, 0, 2, 0);
+    ids.addRun(1, 7, 4_999, 1, 0);
+    assertThat(index.findFrames(ids, 10))
+        .extracting(FrameRange::blockIndex)
+        .containsExactly(0L, 1L);
+  }
+
+  @Test
+  void acceptsLaterReleasesAfterDroppingUnreleasedBlocks() {
+    FrameIndex index = new FrameIndex(20_000);
+    RunList runs = new RunList();
+    runs.addRun(1, 7, 0, 1, 0);
+    for (int ordinal = 0; ordinal < 5_000; ordinal++) {
+      index.addBlock(createBlock(ordinal), ByteStrings.toSlice(runs.encodeRuns()));
+    }
+    StoredBlob released = createBlock(5_000);
+    released.releaseMillis = 1;
+
+    assertThat(index.acceptsBlock(createBlock(0))).isFalse();
+    assertThat(index.acceptsBlock(released)).isTrue();
+  }
+
   @Test
   void findsOneFrameStreamsInFortyBytesEach() {
     FrameIndex index = new FrameIndex(40 * 100_000);
