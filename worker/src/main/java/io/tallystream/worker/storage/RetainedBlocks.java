@@ -60,7 +60,7 @@ final class RetainedBlocks {
       Comparator.<StoredBlob>comparingLong(record -> record.releaseMillis)
           .thenComparingLong(record -> record.ordinal);
 
-  private record Expiry(long end, long updateMillis) {}
+  private record Expiry(long end, long updateMillis, long capacityBytes) {}
 
   private static final class RetainedSegment {
     final NavigableMap<Long, StoredBlob> recordsByIndex = new TreeMap<>();
@@ -220,6 +220,10 @@ final class RetainedBlocks {
   /** Deletes the oldest blocks until the rest fit the settings and {@code spareDiskBytes}. */
   void runMaintenance(long spareDiskBytes) {
     capacityBytes = Math.min(maxBytes, spareDiskBytes);
+    if (hasCapacity()) {
+      // Repair restores what a disk shortage deleted. The factor ignores a fluctuating capacity.
+      expiries.values().removeIf(expiry -> expiry.capacityBytes() < capacityBytes / 2);
+    }
     expireOldestBlocks();
     bytesGauge.set(store.getReleasedBytes());
     if (Math.min(unlistedBytes, store.getReleasedBytes()) > maxUnlistedBytes) {
@@ -259,7 +263,7 @@ final class RetainedBlocks {
     long end = Math.max(getExpiredEnd(segment), index + 1);
     long nowMillis = context.getMonotonicMillis();
     expiries.remove(segment);
-    expiries.put(segment, new Expiry(end, nowMillis));
+    expiries.put(segment, new Expiry(end, nowMillis, capacityBytes));
     while (expiries.size() > MAX_EXPIRED_SEGMENT_COUNT
         && nowMillis - expiries.values().iterator().next().updateMillis()
             > MIN_EXPIRY_REPORT_MILLIS) {

@@ -19,6 +19,7 @@ import io.tallystream.protocol.proto.StorageMessage;
 import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
+import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.worker.TestSite;
 import io.tallystream.worker.TestWorker;
 import io.tallystream.worker.TestWorkers;
@@ -446,6 +447,32 @@ class BlockStorageTest {
                 : target.getInventory().getExpiredBlocksList())
         .contains(copied);
     assertThat(target.getMetric("retained_block_bytes")).isBetween(95_000L, 100_000L);
+  }
+
+  @Test
+  void repairsBlocksThatADiskShortageDeletedOnceTheSpaceIsBack() {
+    TestWorkers cluster =
+        new TestWorkers(1, "abc", Map.of(StorageSettings.DISK_RESERVE_BYTES, 1_000_000));
+    TestWorker worker = cluster.getWorker(0);
+    cluster.connectSite(0).sendAcknowledgedFrames(20, 200);
+    cluster.simulator.runFor(100);
+    cluster.workers.forEach(TestWorker::releaseAllBlocks);
+    BlockInterval blocks = worker.getInventory().getRetainedBlocks(0);
+    SimulatedDisk disk = worker.host.getDisk();
+    disk.setCapacityBytes(disk.getUsedBytes() + 1_000_000);
+    cluster.simulator.runFor(4_000);
+    assertThat(worker.getInventory().getExpiredBlocksList()).containsExactly(blocks);
+
+    disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+    cluster.simulator.runFor(4_000);
+    worker.applyCommands(
+        StorageCommands.newBuilder()
+            .addRetainedBlockCopies(
+                BlockCopyCommand.newBuilder().setBlocks(blocks).setSource("worker-2")));
+    cluster.simulator.runFor(3_000);
+
+    assertThat(worker.getInventory().getExpiredBlocksList()).isEmpty();
+    assertThat(worker.getInventory().getRetainedBlocksList()).containsExactly(blocks);
   }
 
   @Test
