@@ -15,3 +15,12 @@ Letting a worker end the fence by itself would cost no availability, but a disk 
 **What remains.** Time still waits if the second worker lost its disk, or failed before the fence was complete: the two may then really have had the only copies. By reading, the fence is trusted wrongly if a worker runs on an empty directory that no leader sees, acknowledges with the fenced worker alone, and then gets its former directory back.
 
 **Tests.** In `UnreportedInputTest`: `advancesTimeAfterRestartsBesideWorkerThatDiedEarlier`, `countsNoCopyOnFencedWorkerUntilTheLeaderReachesIt` and `keepsFencedWorkerIfAnotherHasLostTheFence`.
+
+## A fence beside a full disk
+
+An independent, model-run check of storage cut one of three workers off from the leader alone, and filled another's disk. All input was refused, and no election started, because `LeaderWatchdog` counted the full worker as a usable domain.
+
+A worker's reply to a probe now says whether it refuses replicas, and the followers also depose a leader that reaches too few of those that accept them. Its successor reaches the fenced worker and ends the fence through the log, so the argument above is unchanged, and billing resumes too.
+Ending the fence without an election was not built: the leader could still plan nothing, and restarting the full worker beside a dead one would stop time again. If no coordinator reaches the fenced worker, the cost above remains.
+
+`PartialFaultsTest.deposesLeaderThatReachesOneOfTwoWorkersWithDiskSpace` fails without the fix.

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets a follower depose a leader that has its quorum but does not answer the probes of a ledger
  * node, of two workers, which may hold the only copies of a block, or of one without which no block
- * has copies in enough live domains. Those nodes tell the other coordinators; a node that is down
+ * gets copies in enough live domains. Those nodes tell the other coordinators; a node that is down
  * sends nothing, and causes no election.
  */
 final class LeaderWatchdog {
@@ -98,10 +98,17 @@ final class LeaderWatchdog {
         workers.get().stream()
             .filter(worker -> links.getSilenceMillis(worker.getName()) < maxReportGapMillis)
             .toList();
-    return hasDurableDomainCount(liveWorkers.stream())
-        && !hasDurableDomainCount(
+    return needsReportingWorkerAmong(liveWorkers)
+        || needsReportingWorkerAmong(
             liveWorkers.stream()
-                .filter(worker -> !reportMillisByNode.containsKey(worker.getName())));
+                .filter(worker -> !links.isRefusingReplicas(worker.getName()))
+                .toList());
+  }
+
+  private boolean needsReportingWorkerAmong(List<WorkerMember> members) {
+    return hasDurableDomainCount(members.stream())
+        && !hasDurableDomainCount(
+            members.stream().filter(worker -> !reportMillisByNode.containsKey(worker.getName())));
   }
 
   private boolean hasDurableDomainCount(Stream<WorkerMember> members) {

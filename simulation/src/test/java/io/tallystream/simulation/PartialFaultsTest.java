@@ -9,6 +9,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.workload.TrafficProfile;
 import io.tallystream.worker.context.StorageSettings;
@@ -180,6 +181,26 @@ class PartialFaultsTest extends ScenarioTestBase {
     assertThat(getLeader()).isNotSameAs(leader);
     fault.endFault();
     outage.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
+  void deposesLeaderThatReachesOneOfTwoWorkersWithDiskSpace(long seed) {
+    shape.setWorkerCount(3);
+    startCluster(seed);
+    ActiveFault fault = faults.separateHosts(List.of(getLeader().getHost()), listWorkerHosts(0, 1));
+    simulator.runFor(seed % 2 == 0 ? 15_000 : 0); // With and without a fence around worker 0.
+    SimulatedDisk disk = getWorker(1).getHost().getDisk();
+    disk.setCapacityBytes(disk.getUsedBytes() + (1 << 20));
+    simulator.runFor(15_000);
+    int acknowledgedCount = getAcknowledgedCount();
+
+    simulator.runFor(10_000);
+
+    assertThat(getAcknowledgedCount()).isGreaterThan(acknowledgedCount);
+    run.waitForBatches(5);
+    fault.endFault();
+    disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
     run.finishRun();
   }
 

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * Measures how long messages to each peer wait, with a probe that is queued behind them and that
@@ -53,6 +54,7 @@ public final class LinkMonitor {
     long waitingSinceMillis = NOT_WAITING;
     long transferredBytes;
     boolean moving;
+    boolean refusesReplicas;
 
     /** The connection that the last probe took. */
     int connectionNumber;
@@ -72,6 +74,7 @@ public final class LinkMonitor {
   private final List<String> coordinators;
   private final List<String> ledgerNodes;
   private final Map<Priority, Map<String, Link>> linksByPriority = new EnumMap<>(Priority.class);
+  private BooleanSupplier refusesReplicas = () -> false;
   private long tickCount;
   private long lastTickMillis;
   private long resumedMillis;
@@ -155,6 +158,17 @@ public final class LinkMonitor {
     return link == null ? 0 : link.getOpenWaitMillis(getActiveMillis());
   }
 
+  /** Sets the source of {@code refuses_replicas} in this node's replies. */
+  public void setReplicaRefusalSupplier(BooleanSupplier refusesReplicas) {
+    this.refusesReplicas = refusesReplicas;
+  }
+
+  /** Returns whether the last reply of {@code peer} had {@code refuses_replicas}. */
+  public boolean isRefusingReplicas(String peer) {
+    Link link = getLinks(Priority.PUBLICATION).get(peer);
+    return link != null && link.refusesReplicas;
+  }
+
   /** Sends a probe that carries {@code byteCount} bytes in each direction. */
   public void sendLoad(String peer, int byteCount) {
     sendProbe(
@@ -191,7 +205,10 @@ public final class LinkMonitor {
     Priority priority = getProbePriority(probe.getBackground());
     if (!probe.getReply()) {
       LinkProbe.Builder reply =
-          probe.toBuilder().setReply(true).setRunningMillis(getRunningMillis());
+          probe.toBuilder()
+              .setReply(true)
+              .setRunningMillis(getRunningMillis())
+              .setRefusesReplicas(refusesReplicas.getAsBoolean());
       messenger.sendMessage(sender, priority, Envelope.newBuilder().setLinkProbe(reply).build());
       return;
     }
@@ -200,6 +217,7 @@ public final class LinkMonitor {
     // Any other reply is repeated, or is meant for an earlier start of this node.
     if (link != null && sentMillis >= link.waitingSinceMillis && sentMillis <= link.probedMillis) {
       long nowMillis = getActiveMillis();
+      link.refusesReplicas = probe.getRefusesReplicas();
       link.finishedWait.addSample(
           Math.min(nowMillis - Math.max(sentMillis, link.busyMillis), probe.getRunningMillis()),
           nowMillis);

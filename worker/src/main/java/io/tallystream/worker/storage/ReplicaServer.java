@@ -57,10 +57,17 @@ final class ReplicaServer {
   }
 
   void handleProbe(String sender) {
-    boolean available =
-        acceptsBlocksFrom(sender, /* writerLogFull= */ false)
-            && blocks.getStore().getSyncLagMillis() <= maxSyncLagMillis;
-    sendStatus(sender, ReplicaStatus.newBuilder().setAvailable(available));
+    sendStatus(sender, ReplicaStatus.newBuilder().setAvailable(isAvailableTo(sender)));
+  }
+
+  /** Returns whether a drain or the disk keeps this worker from storing any writer's replicas. */
+  boolean refusesReplicas() {
+    return !isAvailableTo(context.node().name());
+  }
+
+  private boolean isAvailableTo(String writer) {
+    return acceptsBlocksFrom(writer, /* writerLogFull= */ false)
+        && blocks.getStore().getSyncLagMillis() <= maxSyncLagMillis;
   }
 
   /**

@@ -102,7 +102,10 @@ public final class StorageService implements WorkerStorage {
   /** Starts to measure the logs and links, and lets replication avoid degraded workers. */
   public WorkerHealth startHealthReports() {
     return new WorkerHealth(
-        context, List.of(blocks.getStore(), checkpoints.getStore()), replicator::avoidPeers);
+        context,
+        List.of(blocks.getStore(), checkpoints.getStore()),
+        replicator::avoidPeers,
+        replicaServer::refusesReplicas);
   }
 
   public BlockLog getBlockLog() {

@@ -18,6 +18,7 @@ import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,8 @@ public final class WorkerHealth {
   WorkerHealth(
       WorkerContext context,
       List<BlobStore> stores,
-      Consumer<List<String>> degradedWorkersListener) {
+      Consumer<List<String>> degradedWorkersListener,
+      BooleanSupplier refusesReplicas) {
     this.context = context;
     this.stores = stores;
     this.degradedWorkersListener = degradedWorkersListener;
@@ -57,6 +59,7 @@ public final class WorkerHealth {
     links =
         LinkMonitor.start(
             context.getEventLoop(), context.cluster(), Role.WORKER, context.messenger());
+    links.setReplicaRefusalSupplier(refusesReplicas);
     diskWait = new RecentPeak(intervals.getRetentionMillis());
     commandsMillis = context.getMonotonicMillis();
     context.getEventLoop().scheduleRepeating(intervals.probeMillis(), this::runTick);
