@@ -15,9 +15,9 @@ now also asks the leader whether it has accepted the correction that 0.1 derived
 epoch with an invalid message, and such a message waits while no leader answers. A reject of 0.1 that is corrected only after such a group has read its message
 again still counts twice. See `FrameEncoderTest.rejectsAMessageAsAWholeAgainIfItsRejectOfVersion1IsCorrected`.
 
-An independent, model-run check saw that this wait also delays the consumer's valid messages, and that each retry raised `undecodable_messages_total`. The source now holds
-only the frames that a correction can have billed, and every commit behind them, and goes on. It stops fetching at 16 MiB of those, and asks again once a leader has answered its history thread.
-See `FrameEncoderTest.holdsOnlyTheRecordsOfInvalidMessagesUntilALeaderAnswers`, the test before it, and `OffsetCommitterTest.commitsNothingBehindHeldFramesUntilABatchFollowsThem`.
+An independent, model-run check saw that this wait also delays the consumer's valid messages, and that each retry raised `undecodable_messages_total`. A message now counts
+once the leader has answered. The delay remains open: sending the later messages first [made records late](bug-kafka-held-records-late.md).
+`FrameEncoderTest.encodesAnInvalidMessageWithoutALeader` is expected to fail, and is reported as skipped.
 
 An independent, model-run test of the clients billed 1,000 bytes for 500 with a schema registry's prefix: 0.1 rejected that message, and it is valid now, so the source did not ask. It now asks for these too, and remembers the range of offsets without corrections.
 See `FrameEncoderTest.billsNoMessageWithARegistryPrefixWhoseRejectOfVersion1IsCorrected`.

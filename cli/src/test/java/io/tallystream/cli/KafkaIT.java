@@ -368,6 +368,30 @@ class KafkaIT {
   }
 
   @Test
+  void refusesARegistryPrefixWithASiteCredential(@TempDir Path directory) throws Exception {
+    kafka.broker.createTopic("prefixed", 1, Map.of());
+    kafka.sendMessages(
+        "prefixed",
+        "\0\0\0\0\1" + KafkaFixture.formatRecord("8", "\"site_id\":7,\"stream_id\":1,\"sequence\":0,"));
+    try (ClusterFixture secured = new ClusterFixture(directory.resolve("cluster"))) {
+      secured.createTlsCluster();
+      Tally.runTally("credentials", "issue", "-d", secured.directory, "--site=7").requireSuccess();
+      Tally.Result result =
+          Tally.runTally(
+              "kafka",
+              "-d",
+              secured.directory,
+              "--topic=prefixed",
+              "--group=prefixed",
+              "--credential=" + secured.directory.resolve("credentials/site/7.pem"),
+              "--until-caught-up",
+              "--bootstrap-server=" + kafka.broker.address);
+      assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
+      assertThat(result.errors()).contains("pass a gateway credential");
+    }
+  }
+
+  @Test
   void nodesHaveNoKafkaClientOrHarnessOnTheirClasspath() throws IOException {
     long pid = kafka.cluster.openCluster().findProcess("worker-0").orElseThrow().pid();
     assertThat(Files.readString(Path.of("/proc/" + pid + "/cmdline")))

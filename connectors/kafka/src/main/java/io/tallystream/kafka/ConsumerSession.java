@@ -43,7 +43,6 @@ final class ConsumerSession implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration TOPIC_CHECK_INTERVAL = Duration.ofMillis(500);
-  private static final long MAX_HELD_BYTES = 16 << 20;
   private static final String REPAIR_ADVICE =
       "repair the broker's log or set the group's offset past the batch, as in docs/kafka.md";
 
@@ -154,10 +153,7 @@ final class ConsumerSession implements AutoCloseable {
 
   /** Returns false, having sent nothing, if the topics have changed. */
   private boolean pollOnce() throws InterruptedException {
-    if (encoder.getHeldBytes() > 0) {
-      List<Frame> frames = encoder.releaseHeldFrames();
-      pendingOffsets.sendHeldFrames(frames, encoder.getHeldBytes() == 0, committer.getKnownBatch());
-    }
+    encoder.retryCorrectionCheck();
     pendingOffsets.collectAcknowledged();
     applyDeferral();
     ConsumerRecords<byte[], byte[]> messages;
@@ -192,6 +188,10 @@ final class ConsumerSession implements AutoCloseable {
       for (TopicPartition partition : messages.nextOffsets().keySet()) {
         sendSelectedSites(partition, messages);
       }
+    }
+    if (encoder.isAwaitingLeader()) {
+      LOG.warn(
+          "The consumer is paused at an invalid message, or one with a registry prefix, until a leader answers POST /v1/accepted-ids");
     }
     return true;
   }
@@ -254,9 +254,7 @@ final class ConsumerSession implements AutoCloseable {
             seekToCursor(partition);
           }
           // A paused consumer keeps its partitions while the cluster is unavailable.
-          if (deferral.isFull()
-              || encoder.getHeldBytes() >= MAX_HELD_BYTES
-              || state.getCursor().getOffset() >= state.getEndOffset()) {
+          if (deferral.isFull() || encoder.isAwaitingLeader() || state.getCursor().getOffset() >= state.getEndOffset()) {
             consumer.pause(List.of(partition));
             stalls.resetPartition(partition);
           } else {
@@ -273,7 +271,8 @@ final class ConsumerSession implements AutoCloseable {
       messageCount += encodeMessages(partition, messages);
       positions.put(partition, getState(partition).getCursor().copyCursor());
     }
-    pendingOffsets.sendFrames(takeFrames(), positions, messageCount, committer.getKnownBatch());
+    pendingOffsets.sendFrames(
+        encoder.takeFrames(), positions, messageCount, committer.getKnownBatch());
   }
 
   private void sendSelectedSites(TopicPartition partition, ConsumerRecords<byte[], byte[]> messages)
@@ -282,7 +281,7 @@ final class ConsumerSession implements AutoCloseable {
     PartitionCursor start = state.getCursor().copyCursor();
     boolean catchingUp = state.isCatchingUp();
     int messageCount = encodeMessages(partition, messages);
-    List<Frame> frames = takeFrames();
+    List<Frame> frames = encoder.takeFrames();
     if (catchingUp) {
       frames.removeIf(frame -> !deferral.getSiteIds().contains(frame.siteId()));
     } else if (deferral.isDropping()
@@ -294,14 +293,6 @@ final class ConsumerSession implements AutoCloseable {
         Map.of(partition, state.getTrailingCursor().copyCursor()),
         catchingUp ? 0 : messageCount,
         committer.getKnownBatch());
-  }
-
-  private List<Frame> takeFrames() {
-    if (encoder.getHeldBytes() > 0 && pendingOffsets.addBarrier()) {
-      LOG.warn(
-          "Invalid messages, those with a registry prefix, and the commits wait until a leader answers POST /v1/accepted-ids");
-    }
-    return encoder.takeFrames();
   }
 
   /** Moves the partition's cursor past the messages that it encodes, and returns their number. */
@@ -337,8 +328,8 @@ final class ConsumerSession implements AutoCloseable {
         && encoder.addMessage(cursor, records.get(count))) {
       count++;
     }
-    boolean lacksId = count < records.size() && records.get(count).offset() < endOffset;
-    long offset = lacksId ? records.get(count).offset() : endOffset;
+    boolean refused = count < records.size() && records.get(count).offset() < endOffset;
+    long offset = refused ? records.get(count).offset() : endOffset;
     Optional<Integer> leaderEpoch = cursor.getPosition().leaderEpoch();
     if (count > 0) {
       cursor.setLastMessage(records.get(count - 1));
@@ -346,11 +337,11 @@ final class ConsumerSession implements AutoCloseable {
     }
     cursor.advanceTo(
         offset == next.offset() ? next : new OffsetAndMetadata(offset, leaderEpoch, ""));
-    if (lacksId) {
+    if (refused && !encoder.isAwaitingLeader()) {
       blockPartition(
           partition,
           "the record has no stream_id and sequence. Give records ids, or choose --missing-ids=reject, or --missing-ids=offset, which bills a record twice if it is produced twice");
-    } else if (intact.corrupt() && offset < state.getEndOffset()) {
+    } else if (!refused && intact.corrupt() && offset < state.getEndOffset()) {
       handleCorruption(
           partition,
           "no batch holds this offset; if the topic was once compacted, pass --allow-compaction");

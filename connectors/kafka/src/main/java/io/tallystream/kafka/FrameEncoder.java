@@ -14,15 +14,14 @@ import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.runtime.Metrics.Metric;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Turns messages into frames. The ids depend only on the message, not on the poll that read it. */
 final class FrameEncoder {
@@ -30,7 +29,6 @@ final class FrameEncoder {
   private static final int MAX_REASON_LENGTH = Placeholder.MAX_REASON_BYTES / 3;
 
   private static final int ID_FIELD_COUNT = 3;
-  private static final long FRAME_OVERHEAD_BYTES = 256;
 
   private static final Pattern CONTROL_CHARACTERS = Pattern.compile("\\p{Cc}");
 
@@ -43,12 +41,7 @@ final class FrameEncoder {
   /** A schema registry's serializer writes a zero byte and a schema id before the JSON. */
   private static final int REGISTRY_PREFIX_BYTES = 5;
 
-  /** The frames with own ids of a message that a correction of version 1 may have billed. */
-  private record HeldMessage(long siteId, long streamId, long offset, List<Frame> frames) {
-    long estimateMemoryBytes() {
-      return frames.stream().mapToLong(frame -> FRAME_OVERHEAD_BYTES + frame.body().length()).sum();
-    }
-  }
+  private record OffsetId(long siteId, long streamId, long offset) {}
 
   private final Schema inputSchema;
   private final KafkaOptions options;
@@ -60,9 +53,9 @@ final class FrameEncoder {
   private final Columns ids;
   private final int siteField;
   private final List<Frame> placeholders = new ArrayList<>();
-  private final List<Frame> encodedFrames = new ArrayList<>();
-  private final Deque<HeldMessage> heldMessages = new ArrayDeque<>();
-  private long heldBytes;
+
+  /** The message for which no leader has answered whether a correction has billed it. */
+  private @Nullable OffsetId uncheckedId;
 
   FrameEncoder(
       Schema inputSchema,
@@ -83,24 +76,24 @@ final class FrameEncoder {
 
   /**
    * Adds the next message of the partition that {@code cursor} follows. Returns false, and adds
-   * nothing, if {@link MissingIds#STOP} applies to it.
+   * nothing, if {@link MissingIds#STOP} applies to it or {@link #isAwaitingLeader} is true afterwards.
    */
   boolean addMessage(PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
-    if (message.value() == null) {
+    if (isAwaitingLeader()) {
+      return false; // Later records would advance the watermark past the unchecked message.
+    } else if (message.value() == null) {
       return true; // A tombstone holds no record.
     }
     // Version 1 rejected an invalid message as a whole. Other ids would bill it beside its
     // correction.
     boolean version1 = cursor.wasReadByVersion1(message.offset());
-    boolean awaitsLeader = false;
     if (!version1 && hasRegistryPrefix(message.value())) {
       // For version 1, this message was invalid.
       Optional<Boolean> corrected = checkCorrected(cursor, message);
-      version1 = corrected.orElse(false);
-      awaitsLeader = corrected.isEmpty();
-    }
-    if (awaitsLeader) {
-      encodedFrames.addAll(encodeAddedMessages());
+      if (corrected.isEmpty()) {
+        return false;
+      }
+      version1 = corrected.get();
     }
     MissingIds missingIds = version1 ? MissingIds.OFFSET : options.missingIds();
     byte[] value = version1 ? message.value() : removeRegistryPrefix(message.value());
@@ -108,9 +101,6 @@ final class FrameEncoder {
     try {
       reader.readMessage(value, rows);
       if (hasOwnIds(rows, firstRow)) {
-        if (awaitsLeader) {
-          holdAddedMessage(cursor, message);
-        }
         return true;
       } else if (missingIds == MissingIds.STOP) {
         rows.truncateRows(firstRow);
@@ -126,9 +116,7 @@ final class FrameEncoder {
       Optional<Boolean> rejectsWhole =
           version1 ? Optional.of(true) : checkCorrected(cursor, message);
       if (rejectsWhole.isEmpty()) {
-        encodedFrames.addAll(encodeAddedMessages());
-        addInvalidMessage(cursor, message, value, invalid);
-        holdAddedMessage(cursor, message);
+        return false;
       } else if (rejectsWhole.get()) {
         rejectUnderOffsetId(cursor, message, describeError(message, value, invalid));
       } else {
@@ -141,61 +129,6 @@ final class FrameEncoder {
 
   /** Returns the frames of the messages that were added since the last call. */
   List<Frame> takeFrames() {
-    List<Frame> frames = encodeAddedMessages();
-    frames.addAll(0, encodedFrames);
-    encodedFrames.clear();
-    frames.sort(ID_ORDER);
-    return frames;
-  }
-
-  /**
-   * Returns the size of the frames that await a leader; no offset is committable unless it is 0.
-   */
-  long getHeldBytes() {
-    return heldBytes;
-  }
-
-  /** Asks the leader again, and returns the held frames that no correction has billed. */
-  List<Frame> releaseHeldFrames() {
-    List<Frame> frames = new ArrayList<>();
-    while (!heldMessages.isEmpty()) {
-      HeldMessage held = heldMessages.element();
-      Optional<Boolean> corrected =
-          corrections.checkCorrected(held.siteId(), held.streamId(), held.offset());
-      if (corrected.isEmpty()) {
-        break;
-      } else if (!corrected.get()) {
-        frames.addAll(held.frames());
-      }
-      heldBytes -= heldMessages.remove().estimateMemoryBytes();
-    }
-    return frames;
-  }
-
-  private Optional<Boolean> checkCorrected(
-      PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
-    return corrections.checkCorrected(
-        cursor.getSiteId(), cursor.getStreamId(message.leaderEpoch()), message.offset());
-  }
-
-  /** {@code message} is the only one that was added since {@link #encodeAddedMessages}. */
-  private void holdAddedMessage(PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
-    List<Frame> heldFrames = new ArrayList<>();
-    for (Frame frame : encodeAddedMessages()) {
-      (frame.siteId() == cursor.getSiteId() ? encodedFrames : heldFrames).add(frame);
-    }
-    if (!heldFrames.isEmpty()) {
-      heldMessages.add(
-          new HeldMessage(
-              cursor.getSiteId(),
-              cursor.getStreamId(message.leaderEpoch()),
-              message.offset(),
-              heldFrames));
-      heldBytes += heldMessages.getLast().estimateMemoryBytes();
-    }
-  }
-
-  private List<Frame> encodeAddedMessages() {
     List<Frame> frames = new ArrayList<>(placeholders);
     RecordReader.Chunk chunk =
         RunGrouper.groupRows(rows, inputSchema, SiteMessage.MAX_FRAME_RECORDS);
@@ -209,9 +142,34 @@ final class FrameEncoder {
               run.firstRow(),
               run.rowCount()));
     }
+    frames.sort(ID_ORDER);
     placeholders.clear();
     rows.clear();
     return frames;
+  }
+
+  /** Returns whether {@link #addMessage} refuses all messages until a leader answers. */
+  boolean isAwaitingLeader() {
+    return uncheckedId != null;
+  }
+
+  /** Repeats the request that no leader has answered, if any. */
+  void retryCorrectionCheck() {
+    if (uncheckedId != null) {
+      checkCorrected(uncheckedId);
+    }
+  }
+
+  private Optional<Boolean> checkCorrected(
+      PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
+    return checkCorrected(
+        new OffsetId(cursor.getSiteId(), cursor.getStreamId(message.leaderEpoch()), message.offset()));
+  }
+
+  private Optional<Boolean> checkCorrected(OffsetId id) {
+    Optional<Boolean> corrected = corrections.checkCorrected(id.siteId(), id.streamId(), id.offset());
+    uncheckedId = corrected.isEmpty() ? id : null;
+    return corrected;
   }
 
   /**

@@ -127,9 +127,11 @@ public final class KafkaSource implements AutoCloseable {
             inspector::readLogStart,
             metrics);
     history = new HistoryTracker(target.clusterId(), target.historyReader());
-    idCounter = new GatedIdCounter(target.idCounter(), history);
+    boolean coversAllSites = !hasSiteCredential(target.clientOptions());
+    storesMarkers = coversAllSites;
+    idCounter =
+        coversAllSites ? new GatedIdCounter(target.idCounter(), history) : KafkaSource::refuseIdCount;
     markers = new TopicMarkers(options.group(), auditor, idCounter, target.clientOptions());
-    storesMarkers = !hasSiteCredential(target.clientOptions());
     boolean leaderAnswered = history.refreshSnapshot();
     if (auditor.mayReadMirror()) {
       HistoryTracker.Snapshot snapshot = history.getSnapshot();
@@ -239,6 +241,14 @@ public final class KafkaSource implements AutoCloseable {
     }
     markers.close();
     inspector.close();
+  }
+
+  /** The leader answers 403 to a site's credential, and assuming a count could bill twice. */
+  private static OptionalLong refuseIdCount(
+      long siteId, long streamId, long firstSequence, long count) {
+    throw new KafkaException(
+        "an invalid message, or one with a registry prefix, needs a credential that covers its topic's site_id=%d; pass a gateway credential as --credential"
+            .formatted(siteId));
   }
 
   private static boolean hasSiteCredential(ClientOptions options) {

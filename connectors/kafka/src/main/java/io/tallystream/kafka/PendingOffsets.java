@@ -9,11 +9,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends frames, and holds back each position until everything that was sent before it is
@@ -52,10 +50,6 @@ final class PendingOffsets {
   /** Acknowledged after it. */
   private Send acknowledged = new Send();
 
-  /** Stands for frames that are not sent yet, and so holds back every later position. */
-  private @Nullable Send barrier;
-
-  private CompletableFuture<?> releasedOutcome = CompletableFuture.completedFuture(null);
   private long awaitingSinceNanos;
 
   /** The batch of the first history requested after it, which may precede the acknowledgement. */
@@ -78,33 +72,6 @@ final class PendingOffsets {
     send.messageCount = messageCount;
     send.earlierBatch = frames.isEmpty() ? NO_BATCH : earlierBatch;
     sends.add(send);
-  }
-
-  /**
-   * Holds back later positions until the last {@link #sendHeldFrames}. Returns false if a barrier
-   * exists.
-   */
-  boolean addBarrier() {
-    if (barrier != null) {
-      return false;
-    }
-    barrier = new Send();
-    barrier.outcome = new CompletableFuture<>();
-    sends.add(barrier);
-    return true;
-  }
-
-  void sendHeldFrames(List<Frame> frames, boolean isLast, long earlierBatch)
-      throws InterruptedException {
-    Send send = Objects.requireNonNull(barrier);
-    if (!frames.isEmpty()) {
-      releasedOutcome = CompletableFuture.allOf(releasedOutcome, sender.sendFrames(frames));
-      send.earlierBatch = Math.max(send.earlierBatch, earlierBatch);
-    }
-    if (isLast) {
-      send.outcome = releasedOutcome;
-      barrier = null;
-    }
   }
 
   /** Adds a position that needs no frame. */

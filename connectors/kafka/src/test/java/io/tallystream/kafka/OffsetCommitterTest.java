@@ -78,18 +78,6 @@ class OffsetCommitterTest {
     assertThat(takeCommittable(7, 500)).containsOnlyKeys(PARTITION);
   }
 
-  @Test
-  void commitsNothingBehindHeldFramesUntilABatchFollowsThem() throws InterruptedException {
-    pending.addBarrier();
-    acknowledgeWithoutHistory();
-    pending.sendHeldFrames(List.of(), false, 8);
-    assertThat(takeCommittable(8, 0)).isEmpty();
-    pending.sendHeldFrames(List.of(Frame.createEmptyRange(1, 1, 1, 1)), true, 9);
-    assertThat(takeCommittable(9, 0)).isEmpty();
-    assertThat(takeCommittable(9, 0)).isEmpty();
-    assertThat(takeCommittable(10, 0)).containsOnlyKeys(PARTITION);
-  }
-
   private void acknowledgeWithoutHistory() throws InterruptedException {
     pending.sendFrames(
         List.of(Frame.createEmptyRange(1, 1, 0, 1)), Map.of(PARTITION, cursor), 1, 0);
