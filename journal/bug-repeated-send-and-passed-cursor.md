@@ -18,3 +18,6 @@ the failure to the sending thread. An agent that catches it and skips the record
 See `TallyClientTest.assignsNewIdsToAnUnchangedBatchAfterATimeout`, `SpoolAccidentTest.cursorDoesNotPassAFailedSend` and the test after it.
 
 An independent, model-run test showed that receiving the first failure also let the cursor pass the sends that were refused after it. `CursorFailures` now waits for every failure (`SpoolAccidentTest.cursorDoesNotPassASendThatFailedAfterTheReceivedFailure`).
+
+An independent, model-run test suspected that `findCursor` on any thread, such as one that logs progress, ends the block. `SpoolAccidentTest.cursorDoesNotPassAFailedSendAfterAnotherThreadHasReadIt` showed it.
+A thread whose send failed now stays blocked until it calls `findCursor` itself, or receives the failures. Other threads may send after any such call, so that a replacement thread can continue. An agent that spreads one cursor's sends over several threads is therefore not protected from its logging thread.

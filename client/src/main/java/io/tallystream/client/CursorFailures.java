@@ -14,10 +14,16 @@ final class CursorFailures {
   private final Set<SendException> unreceivedFailures =
       Collections.newSetFromMap(new WeakHashMap<>());
 
+  /** Those that have not read the cursor since one of their sends failed. */
+  private final Set<Thread> sendingThreads = Collections.newSetFromMap(new WeakHashMap<>());
+
+  private boolean cursorRead;
   private long unreceivedCount;
   private @Nullable SendException firstFailure;
 
-  void addFailure(SendException failure) {
+  void addFailure(SendException failure, Thread sendingThread) {
+    sendingThreads.add(sendingThread);
+    cursorRead = false;
     if (unreceivedCount == 0) {
       firstFailure = failure;
     }
@@ -28,8 +34,17 @@ final class CursorFailures {
     unreceivedCount -= unreceivedFailures.remove(failure) ? 1 : 0;
   }
 
-  boolean hasUnreceivedFailure() {
-    return unreceivedCount > 0;
+  void markCursorRead(Thread readingThread) {
+    cursorRead = true;
+    sendingThreads.remove(readingThread);
+    if (sendingThreads.isEmpty() || unreceivedCount == 0) {
+      clearFailures();
+    }
+  }
+
+  /** A thread that only logs the cursor does not make the sending thread continue from it. */
+  boolean isBlocked(Thread sendingThread) {
+    return unreceivedCount > 0 && (!cursorRead || sendingThreads.contains(sendingThread));
   }
 
   @Nullable SendException getFirstFailure() {
@@ -37,6 +52,7 @@ final class CursorFailures {
   }
 
   void clearFailures() {
+    sendingThreads.clear();
     unreceivedFailures.clear();
     unreceivedCount = 0;
     firstFailure = null;

@@ -57,7 +57,7 @@ public final class Spool implements Closeable {
   private final Set<Long> refusedSiteIds = new HashSet<>();
   private final List<Write> newWrites = new ArrayList<>();
   private final List<ReadEntry> newCompletions = new ArrayList<>();
-  private final List<SpoolEntry> newRefusals = new ArrayList<>();
+  private final List<SpoolStore.Refusal> newRefusals = new ArrayList<>();
   private Consumer<RefusedFrame> refusalListener = refused -> {};
   private SpoolStore.Summary summary;
   private String lastRefusalReason = "";
@@ -104,7 +104,7 @@ public final class Spool implements Closeable {
    * listener's acknowledgement means that the frame is synced to the site's disk.
    */
   public void storeFrame(Frame frame, FrameListener listener) {
-    storeEntry(List.of(frame), Cursor.NONE, listener);
+    storeEntry(List.of(frame), Cursor.NONE, listener, Thread.currentThread());
   }
 
   /**
@@ -113,8 +113,12 @@ public final class Spool implements Closeable {
    * @return false if the listener has been told of a failure at once
    */
   public boolean storeFrames(List<Frame> frames, @Nullable String cursor, FrameListener listener) {
+    return storeFrames(frames, cursor, listener, Thread.currentThread());
+  }
+
+  boolean storeFrames(List<Frame> frames, @Nullable String cursor, FrameListener listener, Thread sendingThread) {
     return storeEntry(
-        frames, cursor == null ? Cursor.NONE : new Cursor(++lastCursorVersion, cursor), listener);
+        frames, cursor == null ? Cursor.NONE : new Cursor(++lastCursorVersion, cursor), listener, sendingThread);
   }
 
   /**
@@ -124,6 +128,10 @@ public final class Spool implements Closeable {
    *     are still pending
    */
   public Optional<String> findCursor() {
+    return findCursor(Thread.currentThread());
+  }
+
+  Optional<String> findCursor(Thread readingThread) {
     SendException cursorFailure = cursorFailures.getFirstFailure();
     if (cursorFailure != null && !writeListeners.isEmpty()) {
       // The caller would send the records of those sends again.
@@ -132,7 +140,7 @@ public final class Spool implements Closeable {
               .formatted(writeListeners.size()),
           cursorFailure);
     }
-    cursorFailures.clearFailures();
+    cursorFailures.markCursorRead(readingThread);
     Optional<String> value = summary.cursor().findValue();
     if (value.isEmpty() && summary.losses().contains(SpoolStore.STATE_LOSS_MESSAGE)) {
       throw new SendException(
@@ -175,8 +183,8 @@ public final class Spool implements Closeable {
   }
 
   /** Fails the sends that have a cursor, until {@link #findCursor} or {@link #unblockCursor}. */
-  void blockCursor(SendException failure) {
-    cursorFailures.addFailure(failure);
+  void blockCursor(SendException failure, Thread sendingThread) {
+    cursorFailures.addFailure(failure, sendingThread);
   }
 
   /** Ends the block once the application has received {@code failure} and every other one. */
@@ -230,14 +238,14 @@ public final class Spool implements Closeable {
     return outcome;
   }
 
-  private boolean storeEntry(List<Frame> frames, Cursor cursor, FrameListener listener) {
+  private boolean storeEntry(List<Frame> frames, Cursor cursor, FrameListener listener, Thread sendingThread) {
     long nowMillis = Math.max(1, environment.getWallClockMillis());
     Write write = store.encodeWrite(new SpoolEntry(frames, cursor, nowMillis, ""));
-    String problem = findProblem(write);
+    String problem = findProblem(write, sendingThread);
     if (problem != null) {
       SendException failure = new SendException(problem);
       if (cursor.findValue().isPresent()) {
-        blockCursor(failure);
+        blockCursor(failure, sendingThread);
       }
       listener.handleFailure(failure);
       return false;
@@ -252,12 +260,12 @@ public final class Spool implements Closeable {
     return true;
   }
 
-  private @Nullable String findProblem(Write write) {
+  private @Nullable String findProblem(Write write, Thread sendingThread) {
     SendException cursorFailure = cursorFailures.getFirstFailure();
     if (cursorFailure != null
-        && cursorFailures.hasUnreceivedFailure()
+        && cursorFailures.isBlocked(sendingThread)
         && write.entry().cursor().findValue().isPresent()) {
-      return "the cursor would pass a send that failed; continue from findCursor() (failure: %s)"
+      return "the cursor would pass a send that failed; continue from findCursor(), called on the sending thread (failure: %s)"
           .formatted(cursorFailure.getMessage());
     }
     if (SpoolStore.getChargedBytes(write) > maxBytes) {
@@ -422,7 +430,7 @@ public final class Spool implements Closeable {
       refusedSiteIds.add(frame.siteId());
       refusalWarning.logWarning(() -> "site_id=%d: %s".formatted(frame.siteId(), reason));
       newRefusals.add(
-          new SpoolEntry(List.of(frame), Cursor.NONE, read.entry().storedMillis(), reason));
+          new SpoolStore.Refusal(read, new SpoolEntry(List.of(frame), Cursor.NONE, read.entry().storedMillis(), reason)));
       completeFrame();
       refusalListener.accept(new RefusedFrame(frame, reason));
     }

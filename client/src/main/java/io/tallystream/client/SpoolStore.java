@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +50,12 @@ final class SpoolStore implements Closeable {
   /** Bounds the rate of file creation. */
   private static final int MAX_ACKNOWLEDGED_BYTES = 256 << 10;
 
+  /** Bounds the number of files on a small disk. */
+  private static final int MIN_SEAL_BYTES = 64 << 10;
+
+  /** A refused frame of {@code source}, as an entry of the refused log. */
+  record Refusal(ReadEntry source, SpoolEntry entry) {}
+
   /** An entry and its encoding. */
   record Write(SpoolEntry entry, ByteSlice payload) {}
 
@@ -61,7 +69,7 @@ final class SpoolStore implements Closeable {
   record Request(
       List<Write> writes,
       List<ReadEntry> completions,
-      List<SpoolEntry> refusals,
+      List<Refusal> refusals,
       List<Endpoint> receivers,
       long readBytes,
       boolean flushing) {}
@@ -99,7 +107,11 @@ final class SpoolStore implements Closeable {
   private final SpoolLog refusedLog;
   private final List<Closeable> openFiles = new ArrayList<>();
   private final Deque<Write> waitingWrites = new ArrayDeque<>();
-  private final List<Write> waitingRefusals = new ArrayList<>();
+  private final Deque<Write> waitingRefusals = new ArrayDeque<>();
+
+  /** The source of each of {@link #waitingRefusals}, which stays incomplete meanwhile. */
+  private final Deque<ReadEntry> refusalSources = new ArrayDeque<>();
+
   private final List<ReadEntry> waitingCompletions = new ArrayList<>();
   private final Set<String> losses = new LinkedHashSet<>();
   private List<Endpoint> receivers;
@@ -195,7 +207,10 @@ final class SpoolStore implements Closeable {
   /** Deletes, appends and reads whatever is due. */
   Result runCycle(Request request) throws IOException {
     waitingWrites.addAll(request.writes());
-    request.refusals().forEach(refusal -> waitingRefusals.add(encodeWrite(refusal)));
+    for (Refusal refusal : request.refusals()) {
+      waitingRefusals.add(encodeWrite(refusal.entry()));
+      refusalSources.add(refusal.source());
+    }
     waitingCompletions.addAll(request.completions());
     int storedCount = 0;
     try {
@@ -206,6 +221,7 @@ final class SpoolStore implements Closeable {
     if (detached) {
       waitingWrites.clear();
       waitingRefusals.clear();
+      refusalSources.clear();
       completeEntries();
     }
     List<ReadEntry> reads = readEntries(waitingRefusals.isEmpty() ? request.readBytes() : 0);
@@ -297,15 +313,9 @@ final class SpoolStore implements Closeable {
   private int writeFiles(Request request) throws IOException {
     boolean hasRefusals = !waitingRefusals.isEmpty();
     boolean hasCompletions = !waitingCompletions.isEmpty();
-    if (hasRefusals) {
-      // They may use half of the reserve, because storing them lets the other frames' files go.
-      if (waitingRefusals.stream().mapToLong(SpoolStore::getChargedBytes).sum()
-          > disk.getUsableBytes() - RESERVED_DISK_BYTES / 2) {
-        diskFull = true;
-        return 0;
-      }
-      appendWrites(refusedLog, waitingRefusals);
-      waitingRefusals.clear();
+    if (!storeWaitingRefusals()) {
+      diskFull = true;
+      return 0;
     }
     completeEntries();
     boolean retainsActiveFile =
@@ -324,24 +334,67 @@ final class SpoolStore implements Closeable {
     return storedCount;
   }
 
+  /** Alternates with deleting the files that they complete. Returns false if some do not fit. */
+  private boolean storeWaitingRefusals() throws IOException {
+    while (!waitingRefusals.isEmpty()) {
+      // They may use half of the reserve, because storing them lets the other frames' files go.
+      List<Write> writes = takeWrites(waitingRefusals, disk.getUsableBytes() - RESERVED_DISK_BYTES / 2);
+      if (writes.isEmpty()) {
+        completeEntries();
+        if (!deleteFiles(mainLog.takeCompleteFiles(0), refusedLog.takeCompleteFiles(0))) {
+          return false;
+        }
+      } else {
+        appendWrites(refusedLog, writes);
+        writes.forEach(write -> refusalSources.remove());
+      }
+    }
+    return true;
+  }
+
   private void completeEntries() {
-    waitingCompletions.forEach(SpoolLog::completeEntry);
-    waitingCompletions.clear();
+    Set<ReadEntry> incompleteEntries = Collections.newSetFromMap(new IdentityHashMap<>());
+    incompleteEntries.addAll(refusalSources);
+    waitingCompletions.stream()
+        .filter(read -> !incompleteEntries.contains(read))
+        .forEach(SpoolLog::completeEntry);
+    waitingCompletions.retainAll(incompleteEntries);
   }
 
   private long measureFreeBytes() throws IOException {
-    return Math.min(maxBytes - mainLog.getByteCount(), disk.getUsableBytes() - RESERVED_DISK_BYTES);
+    // A file is deleted only after its refused frames are copied, which needs up to its size.
+    long maxFileBytes = Math.min(maxBytes / FILES_PER_FULL_SPOOL, 2 * measureSealBytes());
+    return Math.min(
+        maxBytes - mainLog.getByteCount(), disk.getUsableBytes() - RESERVED_DISK_BYTES - maxFileBytes);
+  }
+
+  /** Returns the size that ends a file or an append, for a disk below {@link #maxBytes}. */
+  private long measureSealBytes() throws IOException {
+    return Math.max(
+        MIN_SEAL_BYTES,
+        disk.getUsableBytes() / FILES_PER_FULL_SPOOL
+            + (mainLog.getByteCount() + refusedLog.getByteCount()) / FILES_PER_FULL_SPOOL);
+  }
+
+  /** Removes the oldest writes of {@code queue} that fit in {@code freeBytes} and one append. */
+  private List<Write> takeWrites(Deque<Write> queue, long freeBytes) throws IOException {
+    List<Write> writes = new ArrayList<>();
+    long sealBytes = queue.isEmpty() ? 0 : measureSealBytes();
+    long byteCount = 0;
+    while (!queue.isEmpty()
+        && byteCount < sealBytes
+        && byteCount + getChargedBytes(queue.element()) <= freeBytes) {
+      byteCount += getChargedBytes(queue.element());
+      writes.add(queue.remove());
+    }
+    return writes;
   }
 
   private int storeWaitingWrites() throws IOException {
-    List<Write> writes = new ArrayList<>();
     long freeBytes = waitingWrites.isEmpty() ? 0 : measureFreeBytes();
     boolean limitedByDisk = freeBytes < maxBytes - mainLog.getByteCount();
-    while (!waitingWrites.isEmpty() && getChargedBytes(waitingWrites.element()) <= freeBytes) {
-      freeBytes -= getChargedBytes(waitingWrites.element());
-      writes.add(waitingWrites.remove());
-    }
-    diskFull = limitedByDisk && !waitingWrites.isEmpty();
+    List<Write> writes = takeWrites(waitingWrites, freeBytes);
+    diskFull = limitedByDisk && writes.isEmpty() && !waitingWrites.isEmpty();
     if (writes.isEmpty()) {
       return 0;
     }
@@ -352,17 +405,23 @@ final class SpoolStore implements Closeable {
     return writes.size();
   }
 
-  private static void appendWrites(SpoolLog log, List<Write> writes) throws IOException {
+  private void appendWrites(SpoolLog log, List<Write> writes) throws IOException {
+    if (log.getEndPosition().offset() >= measureSealBytes()) {
+      log.sealFiles();
+    }
     log.appendEntries(
         writes.stream().map(Write::entry).toList(), writes.stream().map(Write::payload).toList());
   }
 
-  private void deleteFiles(List<Long> mainFileIds, List<Long> refusedFileIds) throws IOException {
+  /** Returns false if both lists are empty. */
+  private boolean deleteFiles(List<Long> mainFileIds, List<Long> refusedFileIds) throws IOException {
     if (!mainFileIds.isEmpty() || !refusedFileIds.isEmpty()) {
       saveState(true);
       mainLog.deleteFiles(mainFileIds);
       refusedLog.deleteFiles(refusedFileIds);
+      return true;
     }
+    return false;
   }
 
   private List<ReadEntry> readEntries(long maxReadBytes) throws IOException {

@@ -129,14 +129,16 @@ public final class TallyClient implements AutoCloseable {
 
   /**
    * Returns the cursor of the last send that reached the spool, in this or an earlier process.
-   * After a send with a cursor has failed, later ones fail until this is called, or until {@code
+   * After a send with a cursor has failed, later ones fail until the sending thread calls this, or until {@code
    * join} or {@code get} has thrown that failure to the sending thread.
    *
    * @throws SendException if the spool has lost its state, and with it any cursor
    * @throws IllegalStateException if the client has no spool
    */
   public Optional<String> findCursor() {
-    return environment.callOnEventLoop(requireSpool()::findCursor);
+    Spool openSpool = requireSpool();
+    Thread readingThread = Thread.currentThread();
+    return environment.callOnEventLoop(() -> openSpool.findCursor(readingThread));
   }
 
   /**
@@ -221,7 +223,7 @@ public final class TallyClient implements AutoCloseable {
    */
   public void flush(Duration timeout) throws InterruptedException, TimeoutException {
     List<CompletableFuture<?>> outcomes = new ArrayList<>();
-    pendingSends.forEach(send -> outcomes.add(send.outcome));
+    pendingSends.forEach(send -> outcomes.add(send.completionSignal));
     PendingSend drain = new PendingSend(1, 0, false);
     if (spool == null) {
       drain.handleAcknowledgement();
@@ -277,7 +279,8 @@ public final class TallyClient implements AutoCloseable {
     SendException invalid = checkRecords(records, 0, records.getRowCount());
     if (invalid != null) {
       if (cursor != null && terminalFailure == null) {
-        environment.getEventLoop().execute(() -> requireSpool().blockCursor(invalid));
+        Thread sendingThread = Thread.currentThread();
+        environment.getEventLoop().execute(() -> requireSpool().blockCursor(invalid, sendingThread));
       }
       return failSend(invalid);
     }
@@ -339,7 +342,7 @@ public final class TallyClient implements AutoCloseable {
   /** Returns false if the spool refuses the frames. */
   private boolean submitFrames(List<Frame> frames, @Nullable String cursor, PendingSend send) {
     if (spool != null) {
-      return spool.storeFrames(frames, cursor, send);
+      return spool.storeFrames(frames, cursor, send, send.sendingThread);
     }
     // The semaphore has applied the bound on the sending thread.
     frames.forEach(frame -> client.queueFrame(frame, send));
@@ -399,6 +402,11 @@ public final class TallyClient implements AutoCloseable {
   /** The frames of one call, or the wait of a flush for the spool. */
   private final class PendingSend implements FrameListener {
     private final CompletableFuture<@Nullable Void> outcome = new CompletableFuture<>();
+
+    /** Completes after the dependents of {@link #outcome}, which include the caller's future. */
+    private final CompletableFuture<@Nullable Void> completionSignal = new CompletableFuture<>();
+
+    private final Thread sendingThread = Thread.currentThread();
     private final int reservedBytes;
     private final boolean failsLaterFlushes;
     private int remainingFrameCount;
@@ -433,6 +441,7 @@ public final class TallyClient implements AutoCloseable {
     private void releaseBytes() {
       if (pendingSends.remove(this)) {
         freeBytes.release(reservedBytes);
+        completionSignal.complete(null);
       }
     }
   }

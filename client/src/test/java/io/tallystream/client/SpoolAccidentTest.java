@@ -222,6 +222,24 @@ class SpoolAccidentTest {
   }
 
   @Test
+  void cursorDoesNotPassAFailedSendAfterAnotherThreadHasReadIt() throws Exception {
+    try (TallyClient client = openClient()) {
+      var unused = client.sendRecords(7, createBatch(), "1".repeat(65_536));
+      FutureTask<?> cursorRead = new FutureTask<>(client::findCursor);
+      new Thread(cursorRead).start();
+      cursorRead.get();
+      assertThatThrownBy(client.sendRecords(7, createBatch(), "2")::join)
+          .hasMessageContaining("continue from findCursor()");
+
+      assertThat(client.findCursor()).isEmpty();
+      FutureTask<?> retry = new FutureTask<>(() -> client.sendRecords(7, createBatch(), "1").join());
+      new Thread(retry).start();
+      retry.get();
+      assertThat(client.findCursor()).contains("1");
+    }
+  }
+
+  @Test
   void refusesTheCursorAfterAFailureWhileEarlierSendsWaitForSpace() throws Exception {
     try (TallyClient client = openClient()) {
       client.sendRecords(7, createBatch(), "1".repeat(40_000)).join();

@@ -41,6 +41,7 @@ class SpoolTest {
   private SimulatedHost site;
   private SimulatedHost worker;
   private Spool spool;
+  private long maxSpoolBytes = MAX_BYTES;
   private long nextSequence;
   private long storedItemCount;
 
@@ -304,6 +305,33 @@ class SpoolTest {
         .returns(0L, ClientStatus::pendingRecordCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {16 << 20, 1 << 30})
+  void drainsAfterFillingItsDiskIfSomeFramesAreRefused(long maxBytes) {
+    maxSpoolBytes = maxBytes;
+    startHosts(1);
+    worker.killProcess();
+    site.getDisk().setCapacityBytes(4 << 20);
+    storeFrames(8000);
+    simulator.runFor(30_000);
+    assertThat(site.callOnEventLoop(spool::getStatus).lastProblem()).contains("disk is full");
+
+    receiver.responder =
+        frame ->
+            frame.firstSequence() % 2 == 0
+                ? new Refusal(frame.requestId(), RefusalCode.FORBIDDEN_SITE, "")
+                : FakeReceiver.acknowledgeFrame(frame);
+    worker.restartProcess();
+    assertThat(drainSpool()).isCompletedExceptionally();
+    site.killProcess();
+    restartSite();
+    assertThat(drainSpool()).isCompletedExceptionally();
+    assertThat(Set.copyOf(listReceivedSequences())).hasSize(8000);
+    assertThat(site.callOnEventLoop(spool::getStatus))
+        .returns(4000L, ClientStatus::refusedRecordCount)
+        .returns(0L, ClientStatus::pendingRecordCount);
+  }
+
   @Test
   void drainAwaitsOnlyEarlierFrames() {
     startHosts(1);
@@ -430,7 +458,7 @@ class SpoolTest {
     ClientOptions options =
         ClientOptions.forReceivers(List.of(configuredEndpoint)).withSchema(FakeReceiver.SCHEMA);
     try {
-      spool = new Spool(environment, new SiteClient(environment, options, 0), MAX_BYTES);
+      spool = new Spool(environment, new SiteClient(environment, options, 0), maxSpoolBytes);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -65,6 +65,17 @@ class TallyClientTest {
   }
 
   @Test
+  void completesEarlierFuturesBeforeFlushReturns() throws Exception {
+    try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
+      for (int index = 0; index < 2000; index++) {
+        CompletableFuture<?> outcome = client.sendRecords(7, createBatch(1));
+        client.flush(TIMEOUT);
+        assertThat(outcome.isDone()).as("send index=%d", index).isTrue();
+      }
+    }
+  }
+
+  @Test
   void sendsSpooledRecordsUnderTheirOriginalIdsAfterARestart(@TempDir Path directory)
       throws Exception {
     ClientOptions withSchema = options.withSchema(FakeReceiver.SCHEMA);
