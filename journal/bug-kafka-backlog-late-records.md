@@ -24,3 +24,6 @@ See `SourceBacklogsTest.waitsForASilentSourceWithABacklogAlsoUnderTheNextLeader`
 An independent, model-run check started a source whose group belonged to another cluster. It reported an unknown backlog before it refused, so the watermark waited for a
 group that could never be retired. The source now checks the owner of the offsets first. One that stops for another reason before it has caught up still holds the
 watermark, since its messages wait. See `KafkaIT.holdsNoWatermarkForAGroupOfAnotherCluster`.
+
+The short timeouts remain open. With real processes, a source was killed without a backlog and started 75 s later, while another site went on sending: 9 of 25 records were late, and none if the source kept running.
+The leader cannot tell that source from a retired one, and no fix was attempted. `SourceBacklogsTest.waitsForASourceThatDiesWithAShortBacklog` is expected to fail, and is reported as skipped.

@@ -372,7 +372,8 @@ class KafkaIT {
     kafka.broker.createTopic("prefixed", 1, Map.of());
     kafka.sendMessages(
         "prefixed",
-        "\0\0\0\0\1" + KafkaFixture.formatRecord("8", "\"site_id\":7,\"stream_id\":1,\"sequence\":0,"));
+        "\0\0\0\0\1"
+            + KafkaFixture.formatRecord("8", "\"site_id\":7,\"stream_id\":1,\"sequence\":0,"));
     try (ClusterFixture secured = new ClusterFixture(directory.resolve("cluster"))) {
       secured.createTlsCluster();
       Tally.runTally("credentials", "issue", "-d", secured.directory, "--site=7").requireSuccess();

@@ -116,9 +116,13 @@ public final class Spool implements Closeable {
     return storeFrames(frames, cursor, listener, Thread.currentThread());
   }
 
-  boolean storeFrames(List<Frame> frames, @Nullable String cursor, FrameListener listener, Thread sendingThread) {
+  boolean storeFrames(
+      List<Frame> frames, @Nullable String cursor, FrameListener listener, Thread sendingThread) {
     return storeEntry(
-        frames, cursor == null ? Cursor.NONE : new Cursor(++lastCursorVersion, cursor), listener, sendingThread);
+        frames,
+        cursor == null ? Cursor.NONE : new Cursor(++lastCursorVersion, cursor),
+        listener,
+        sendingThread);
   }
 
   /**
@@ -238,7 +242,8 @@ public final class Spool implements Closeable {
     return outcome;
   }
 
-  private boolean storeEntry(List<Frame> frames, Cursor cursor, FrameListener listener, Thread sendingThread) {
+  private boolean storeEntry(
+      List<Frame> frames, Cursor cursor, FrameListener listener, Thread sendingThread) {
     long nowMillis = Math.max(1, environment.getWallClockMillis());
     Write write = store.encodeWrite(new SpoolEntry(frames, cursor, nowMillis, ""));
     String problem = findProblem(write, sendingThread);
@@ -430,7 +435,9 @@ public final class Spool implements Closeable {
       refusedSiteIds.add(frame.siteId());
       refusalWarning.logWarning(() -> "site_id=%d: %s".formatted(frame.siteId(), reason));
       newRefusals.add(
-          new SpoolStore.Refusal(read, new SpoolEntry(List.of(frame), Cursor.NONE, read.entry().storedMillis(), reason)));
+          new SpoolStore.Refusal(
+              read,
+              new SpoolEntry(List.of(frame), Cursor.NONE, read.entry().storedMillis(), reason)));
       completeFrame();
       refusalListener.accept(new RefusedFrame(frame, reason));
     }

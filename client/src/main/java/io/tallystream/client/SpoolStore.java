@@ -338,7 +338,8 @@ final class SpoolStore implements Closeable {
   private boolean storeWaitingRefusals() throws IOException {
     while (!waitingRefusals.isEmpty()) {
       // They may use half of the reserve, because storing them lets the other frames' files go.
-      List<Write> writes = takeWrites(waitingRefusals, disk.getUsableBytes() - RESERVED_DISK_BYTES / 2);
+      List<Write> writes =
+          takeWrites(waitingRefusals, disk.getUsableBytes() - RESERVED_DISK_BYTES / 2);
       if (writes.isEmpty()) {
         completeEntries();
         if (!deleteFiles(mainLog.takeCompleteFiles(0), refusedLog.takeCompleteFiles(0))) {
@@ -365,7 +366,8 @@ final class SpoolStore implements Closeable {
     // A file is deleted only after its refused frames are copied, which needs up to its size.
     long maxFileBytes = Math.min(maxBytes / FILES_PER_FULL_SPOOL, 2 * measureSealBytes());
     return Math.min(
-        maxBytes - mainLog.getByteCount(), disk.getUsableBytes() - RESERVED_DISK_BYTES - maxFileBytes);
+        maxBytes - mainLog.getByteCount(),
+        disk.getUsableBytes() - RESERVED_DISK_BYTES - maxFileBytes);
   }
 
   /** Returns the size that ends a file or an append, for a disk below {@link #maxBytes}. */
@@ -414,7 +416,8 @@ final class SpoolStore implements Closeable {
   }
 
   /** Returns false if both lists are empty. */
-  private boolean deleteFiles(List<Long> mainFileIds, List<Long> refusedFileIds) throws IOException {
+  private boolean deleteFiles(List<Long> mainFileIds, List<Long> refusedFileIds)
+      throws IOException {
     if (!mainFileIds.isEmpty() || !refusedFileIds.isEmpty()) {
       saveState(true);
       mainLog.deleteFiles(mainFileIds);

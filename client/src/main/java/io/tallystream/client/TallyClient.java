@@ -129,8 +129,8 @@ public final class TallyClient implements AutoCloseable {
 
   /**
    * Returns the cursor of the last send that reached the spool, in this or an earlier process.
-   * After a send with a cursor has failed, later ones fail until the sending thread calls this, or until {@code
-   * join} or {@code get} has thrown that failure to the sending thread.
+   * After a send with a cursor has failed, later ones fail until the sending thread calls this, or
+   * until {@code join} or {@code get} has thrown that failure to the sending thread.
    *
    * @throws SendException if the spool has lost its state, and with it any cursor
    * @throws IllegalStateException if the client has no spool
@@ -280,7 +280,9 @@ public final class TallyClient implements AutoCloseable {
     if (invalid != null) {
       if (cursor != null && terminalFailure == null) {
         Thread sendingThread = Thread.currentThread();
-        environment.getEventLoop().execute(() -> requireSpool().blockCursor(invalid, sendingThread));
+        environment
+            .getEventLoop()
+            .execute(() -> requireSpool().blockCursor(invalid, sendingThread));
       }
       return failSend(invalid);
     }

@@ -232,7 +232,8 @@ class SpoolAccidentTest {
           .hasMessageContaining("continue from findCursor()");
 
       assertThat(client.findCursor()).isEmpty();
-      FutureTask<?> retry = new FutureTask<>(() -> client.sendRecords(7, createBatch(), "1").join());
+      FutureTask<?> retry =
+          new FutureTask<>(() -> client.sendRecords(7, createBatch(), "1").join());
       new Thread(retry).start();
       retry.get();
       assertThat(client.findCursor()).contains("1");

@@ -254,7 +254,9 @@ final class ConsumerSession implements AutoCloseable {
             seekToCursor(partition);
           }
           // A paused consumer keeps its partitions while the cluster is unavailable.
-          if (deferral.isFull() || encoder.isAwaitingLeader() || state.getCursor().getOffset() >= state.getEndOffset()) {
+          if (deferral.isFull()
+              || encoder.isAwaitingLeader()
+              || state.getCursor().getOffset() >= state.getEndOffset()) {
             consumer.pause(List.of(partition));
             stalls.resetPartition(partition);
           } else {

@@ -76,7 +76,8 @@ final class FrameEncoder {
 
   /**
    * Adds the next message of the partition that {@code cursor} follows. Returns false, and adds
-   * nothing, if {@link MissingIds#STOP} applies to it or {@link #isAwaitingLeader} is true afterwards.
+   * nothing, if {@link MissingIds#STOP} applies to it or {@link #isAwaitingLeader} is true
+   * afterwards.
    */
   boolean addMessage(PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
     if (isAwaitingLeader()) {
@@ -163,11 +164,13 @@ final class FrameEncoder {
   private Optional<Boolean> checkCorrected(
       PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
     return checkCorrected(
-        new OffsetId(cursor.getSiteId(), cursor.getStreamId(message.leaderEpoch()), message.offset()));
+        new OffsetId(
+            cursor.getSiteId(), cursor.getStreamId(message.leaderEpoch()), message.offset()));
   }
 
   private Optional<Boolean> checkCorrected(OffsetId id) {
-    Optional<Boolean> corrected = corrections.checkCorrected(id.siteId(), id.streamId(), id.offset());
+    Optional<Boolean> corrected =
+        corrections.checkCorrected(id.siteId(), id.streamId(), id.offset());
     uncheckedId = corrected.isEmpty() ? id : null;
     return corrected;
   }

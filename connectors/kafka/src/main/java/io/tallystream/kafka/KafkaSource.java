@@ -130,7 +130,9 @@ public final class KafkaSource implements AutoCloseable {
     boolean coversAllSites = !hasSiteCredential(target.clientOptions());
     storesMarkers = coversAllSites;
     idCounter =
-        coversAllSites ? new GatedIdCounter(target.idCounter(), history) : KafkaSource::refuseIdCount;
+        coversAllSites
+            ? new GatedIdCounter(target.idCounter(), history)
+            : KafkaSource::refuseIdCount;
     markers = new TopicMarkers(options.group(), auditor, idCounter, target.clientOptions());
     boolean leaderAnswered = history.refreshSnapshot();
     if (auditor.mayReadMirror()) {

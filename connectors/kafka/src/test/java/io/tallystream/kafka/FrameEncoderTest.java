@@ -131,7 +131,8 @@ class FrameEncoderTest {
     addMessage(0, 2, formatLine(2, "1") + formatLine(3, "true"));
     addMessage(0, 3, formatLine(4, "1"));
     assertThat(describeFrames())
-        .containsExactly("1/2 2+1 data", "1/2 3+1 reject", "1/2 4+1 data", "9/20000000000 1+1 reject");
+        .containsExactly(
+            "1/2 2+1 data", "1/2 3+1 reject", "1/2 4+1 data", "9/20000000000 1+1 reject");
   }
 
   @Test

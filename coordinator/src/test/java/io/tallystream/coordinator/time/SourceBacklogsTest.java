@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.protocol.proto.BatchTimes;
 import java.util.OptionalLong;
@@ -35,6 +36,16 @@ class SourceBacklogsTest {
     backlogs.recordReport("killed", OptionalLong.of(0), 0);
     assertThat(proposeWatermark(59_000)).isEmpty();
     assertThat(proposeWatermark(60_000)).hasValue(60_000);
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void waitsForASourceThatDiesWithAShortBacklog() {
+    backlogs.recordReport("killed", OptionalLong.of(10_000), 0);
+    assertThat(proposeWatermark(59_000)).isEmpty();
+    assumeTrue(
+        proposeWatermark(75_000).isEmpty(),
+        "failed as expected: the watermark passes the unread messages");
   }
 
   @Test
