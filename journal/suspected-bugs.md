@@ -126,7 +126,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | other leads | One unreachable broker stalls other partitions | limit | One run, with one of three brokers silent to the source for 90 s: another broker's partition waited 40 s once, for Kafka's timeouts, and then 1 s per message. Totals were exact. `lag_offsets` is -1 meanwhile. |
 | other leads | Huge Kafka messages | partly fixed | Valid ones of up to 142 MB were exact. Invalid ones [ended small workers](bug-source-errors-exhaust-workers.md). |
 | other leads | `send` beside a paused node | refuted | With and without `--assign-ids`, and a paused worker, follower or leader: 8 of 8 sends took at most 6 s, and were billed once. |
-| other leads | A wrapped `StackOverflowError` | not tried | |
+| other leads | A wrapped `StackOverflowError` | fixed earlier | By reading [bug 71](bug-071-poison-record-never-rejected.md) and its case in `ProcessSandboxTest` |
 | clients lead | `findCursor` from a logging thread ends the cursor's block | fixed | A unit test with a real spool [showed it](bug-repeated-send-and-passed-cursor.md) |
 | README, bug 37 | A former ledger node serves old totals | open | Reproduced with coordinators on old disks: known-bugs/former_ledger_beside_restored_log.py. No stale read when it returns to its replacement, nor to two restarted, leaderless coordinators (one run each); a rebooted former machine not tried |
 | README, bug 44 | A restore of all but one stopped domain serves old totals | open | reproduced: known-bugs/restore_beside_stopped_domain.py; proof in [bug 44](bug-044-reads-after-restore.md) |
