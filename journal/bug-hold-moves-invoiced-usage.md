@@ -12,4 +12,4 @@ A block with a rejected conflict is superseded, so that the conflict cannot take
 `conflicts.csv`, which `send` sends after `records.csv` once the leader has all of their ids. A conflict whose unpublished original was corrected was left out at first.
 It is sent now that a source error takes the original's id (`BlockExporterTest.exportsConflictWhoseOriginalWasCorrected`).
 
-`ForkIT.keepsUsageOnItsSideOfAnAbandonedClose` and `rejectsConflictsAgainAndPostponesCloseAfterUnbilledUsage` cover the two fixes.
+`ForkIT.keepsUsageOnItsSideOfAnAbandonedClose` and `postponesCloseAndConflictsWhileOriginalsMustBeResent` cover the two fixes.

@@ -8,6 +8,6 @@
 
 **Fix.** Without `--retroactive`, a new change whose date has begun is refused if the subscriber has totals in a period that reaches that date. Loading the same change again is still allowed.
 
-**What remains.** The check reads visible totals, so it misses a subscriber whose first record of those periods is planned while the command runs.
+The check reads visible totals, so it missed a subscriber whose first record of those periods was planned while the command ran. The [fix of bug 22](bug-022-cycle-day-periods.md) covers those.
 
 **Test.** `PeriodTotalsIT.noLoadBillsInAPeriodThatTheSubscriberNeverHad`.

@@ -67,7 +67,7 @@ Three of 10,000 seeds then failed at `8c86b7e`:
 - **100600501 is an error of the check.** `ForkPhase` waits for `fully_replicated` while input continues. The seed has three workers, `max_unsynced_block_bytes=1257` (the default is 96 MiB)
   and `block_sync_delay_millis=46`, so replicas keep refusing blocks: in a run with 40 s of that load, 409 of 411 refusals were at this limit. New blocks get two copies, and repair adds the third later.
   In each of the last 482 repair rounds some block lacked its third copy and repair found none without its second, so the status was right. With input stopped after those 40 s, `fully_replicated` followed in 3.3 s,
-  and the rest of the run, without the fork, passed every check: nothing was lost or counted twice. The check was [replaced](loosened-checks.md#three-checks-that-were-wrong). An operator whose replicas keep refusing blocks would wait in the same way.
+  and the rest of the run, without the fork, passed every check: nothing was lost or counted twice. The check was [replaced](loosened-checks.md#checks-that-were-wrong). An operator whose replicas keep refusing blocks would wait in the same way.
 
 ## Rules that random seeds do not test
 
