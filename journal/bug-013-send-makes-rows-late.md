@@ -25,3 +25,6 @@ Before it sends anything, `send` now estimates the state of the windows that the
 Still open: a filter or a computed key would require running the job in `send`, and an upper bound would refuse files that are billed correctly today. The refusal ignores the state that exists, because that includes the windows of an interrupted send of the same file. Both cases keep the warning.
 
 An independent, model-run test of the clients stopped two of three workers during a send. The survivor's usage doubled, the hold ended, and 5.4 of 6 million rows were late. Only the growth of the total state counts now (`WatermarkHoldTest.continuesWhenTheSameStateMovesToFewerWorkers`).
+
+An independent, model-run check found three faults of the estimate. It counted rows that were billed already, so 100,000 rows appended to 3 million were refused. It now omits as many leading rows of each bucket as the cluster has ids of it, which is exact for one growing stream; listing the ids could take a request per row. It counted 8 bytes for a string key, so a file with keys of 81 bytes was accepted and had 45,338 rejects; it now adds each sampled key's length.
+And its advice to sort failed for rows with ids: each sorted row opened a sequence gap, and the file advanced by 28 rows per second, as it does under format version 2. The advice now names the two limits to raise first. With those, with more heap, and with a sorted file without ids, all 3 million rows were billed. See `HoldMemoryCheckTest`.

@@ -83,7 +83,7 @@ public final class AcceptedIds {
   }
 
   /** Returns how many ids of {@code runs} are accepted, or nothing if no leader answers in time. */
-  private OptionalLong countAccepted(List<Run> runs, Duration timeout) {
+  OptionalLong countAccepted(List<Run> runs, Duration timeout) {
     return countIds(
         runs.stream()
             .map(

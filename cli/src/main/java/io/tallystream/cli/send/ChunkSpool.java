@@ -46,6 +46,7 @@ final class ChunkSpool implements Closeable {
   private long recordCount;
   private int chunkCount;
   private long gapCount;
+  private long stringByteCount;
   private long contentHash;
   private AssignedIds assignedIds = AssignedIds.NONE;
 
@@ -65,6 +66,10 @@ final class ChunkSpool implements Closeable {
   /** Returns the number of sequence gaps between the runs of one stream within each chunk. */
   long getGapCount() {
     return gapCount;
+  }
+
+  long getStringByteCount() {
+    return stringByteCount;
   }
 
   long getContentHash() {
@@ -112,6 +117,7 @@ final class ChunkSpool implements Closeable {
     output.writeInt(checksum);
     output.write(bytes.array(), bytes.offset(), bytes.length());
     recordCount += chunk.records().getRowCount();
+    stringByteCount += chunk.records().getStringByteCount();
     chunkCount++;
     return position;
   }

@@ -9,8 +9,8 @@ import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.api.job.Transform;
 import io.tallystream.api.job.Window;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -28,7 +28,10 @@ final class HeldWindowEstimator {
   private final int[] keyFields;
   private final long stateRowBytes;
   private final long nowMillis;
-  private final NavigableMap<Long, LongSet> samplesByWindowStart = new TreeMap<>();
+
+  /** Each window maps the hash of a sampled key to the bytes of its state. */
+  private final NavigableMap<Long, Long2LongMap> samplesByWindowStart = new TreeMap<>();
+
   private long maxSentMillis = Long.MIN_VALUE;
   private long peakBytes;
 
@@ -63,12 +66,13 @@ final class HeldWindowEstimator {
    * Adds the next chunk in the order of sending.
    *
    * @param minUnsentMillis the earliest event time of {@code records} and all later chunks
+   * @param acceptedCount the number of leading rows to omit, because resent rows add no state
    */
-  void addChunk(Columns records, long minUnsentMillis) {
+  void addChunk(Columns records, int acceptedCount, long minUnsentMillis) {
     getClosedWindows(minUnsentMillis).clear();
     long watermarkMillis = maxSentMillis;
     boolean requiresHold = false;
-    for (int row = 0; row < records.getRowCount(); row++) {
+    for (int row = acceptedCount; row < records.getRowCount(); row++) {
       long timeMillis = records.getLong(timeField, row);
       if (timeMillis >= TimeOptions.DEFAULTS.minEventTimeMillis() && timeMillis <= nowMillis) {
         requiresHold |= window.isClosed(sampleWindows(records, row), watermarkMillis);
@@ -76,44 +80,50 @@ final class HeldWindowEstimator {
       }
     }
     if (requiresHold) {
-      long sampleCount =
-          getClosedWindows(watermarkMillis).values().stream().mapToLong(LongSet::size).sum();
-      peakBytes = Math.max(peakBytes, sampleCount * SAMPLE_INTERVAL * stateRowBytes);
+      long sampleBytes =
+          getClosedWindows(watermarkMillis).values().stream()
+              .flatMapToLong(samples -> samples.values().longStream())
+              .sum();
+      peakBytes = Math.max(peakBytes, sampleBytes * SAMPLE_INTERVAL);
     }
   }
 
-  /** Returns the estimate, without the bytes of strings. It is 0 if no row needs the hold. */
+  /** Returns the estimate, without strings outside the key. It is 0 if no row needs the hold. */
   long getPeakBytes() {
     return peakBytes;
   }
 
-  /** Returns an upper bound of {@link #getPeakBytes} for {@code recordCount} records. */
-  long computeMaxBytes(long recordCount) {
-    return recordCount * window.getMaxWindowsPerRow() * stateRowBytes;
+  /** Returns an upper bound of {@link #getPeakBytes} for the records of {@code spool}. */
+  long computeMaxBytes(ChunkSpool spool) {
+    return (spool.getRecordCount() * stateRowBytes + spool.getStringByteCount())
+        * window.getMaxWindowsPerRow();
   }
 
   /** Samples the windows of {@code row}, and returns the start of the first. */
   private long sampleWindows(Columns records, int row) {
     long keyHash = KeyHash.PARTITION_SEED;
+    long stateBytes = stateRowBytes;
     for (int field : keyFields) {
-      keyHash =
-          records.getSchema().getField(field).type() == FieldType.STRING
-              ? KeyHash.combineBytes(keyHash, records.getUtf8(field, row))
-              : KeyHash.combineHash(keyHash, records.getLong(field, row));
+      if (records.getSchema().getField(field).type() == FieldType.STRING) {
+        keyHash = KeyHash.combineBytes(keyHash, records.getUtf8(field, row));
+        stateBytes += records.getUtf8(field, row).length();
+      } else {
+        keyHash = KeyHash.combineHash(keyHash, records.getLong(field, row));
+      }
     }
     long timeMillis = records.getLong(timeField, row);
     long startMillis = window.getLastStart(timeMillis);
     for (; startMillis > timeMillis - window.sizeMillis(); startMillis -= window.slideMillis()) {
       if (KeyHash.combineHash(keyHash, startMillis) % SAMPLE_INTERVAL == 0) {
         samplesByWindowStart
-            .computeIfAbsent(startMillis, absent -> new LongOpenHashSet())
-            .add(keyHash);
+            .computeIfAbsent(startMillis, absent -> new Long2LongOpenHashMap())
+            .put(keyHash, stateBytes);
       }
     }
     return startMillis + window.slideMillis();
   }
 
-  private NavigableMap<Long, LongSet> getClosedWindows(long watermarkMillis) {
+  private NavigableMap<Long, Long2LongMap> getClosedWindows(long watermarkMillis) {
     return samplesByWindowStart.headMap(
         Math.max(0, watermarkMillis) - window.sizeMillis() - window.latenessMillis(), true);
   }

@@ -42,6 +42,15 @@ final class IdAssigner {
     Comparison compareRecords(Chunk chunk) throws InterruptedException;
   }
 
+  interface MarkerWriter {
+    void storeMarkers() throws IOException, InterruptedException;
+  }
+
+  /** The ids under which to send a file, once {@code markerWriter} has run. */
+  record Assignment(AssignedIds ids, MarkerWriter markerWriter) {
+    static final Assignment NONE = new Assignment(AssignedIds.NONE, () -> {});
+  }
+
   private final IdStore store;
   private final RecordComparer comparer;
   private final SourceMarkers markers;
@@ -58,14 +67,14 @@ final class IdAssigner {
   }
 
   /**
-   * Stores the file's {@link SourceMarkers}, and returns the ids under which to send it.
+   * Selects the file's ids and {@link SourceMarkers}.
    *
-   * @throws MalformedDataException if the file is refused; no marker is then stored
+   * @throws MalformedDataException if the file is refused
    */
-  AssignedIds assignIds(@Nullable String sourceName, boolean allowsChangedRows)
+  Assignment assignIds(@Nullable String sourceName, boolean allowsChangedRows)
       throws IOException, InterruptedException {
     if (hash.getRowCount() == 0) {
-      return AssignedIds.NONE;
+      return Assignment.NONE;
     }
     StreamIdentity source =
         sourceName == null
@@ -132,16 +141,19 @@ final class IdAssigner {
       checkLastSentRow(stream, sentCount);
     }
 
-    // In this order, a send that is interrupted between two steps can be repeated.
-    if (!stream.equals(source)) {
-      markers.addAlias(source, stream);
-    }
-    if (acceptedCount < hash.getRowCount()) {
-      markers.addLastRow(stream, hash.getRowCount(), hashRow(hash.getRowCount() - 1));
-    }
-    markers.addContent(stream, hash.getRowCount(), hashRows(hash.getRowCount()));
-    markers.addRows(sample);
-    return new AssignedIds(stream, skippedCount);
+    return new Assignment(
+        new AssignedIds(stream, skippedCount),
+        () -> {
+          // In this order, a send that is interrupted between two steps can be repeated.
+          if (!stream.equals(source)) {
+            markers.addAlias(source, stream);
+          }
+          if (acceptedCount < hash.getRowCount()) {
+            markers.addLastRow(stream, hash.getRowCount(), hashRow(hash.getRowCount() - 1));
+          }
+          markers.addContent(stream, hash.getRowCount(), hashRows(hash.getRowCount()));
+          markers.addRows(sample);
+        });
   }
 
   /** Returns whether {@link #assignIds} could not check earlier rows of a file that has grown. */

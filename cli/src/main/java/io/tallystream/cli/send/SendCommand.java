@@ -7,6 +7,7 @@ import io.tallystream.cli.DirectoryOption;
 import io.tallystream.cli.ExitCode;
 import io.tallystream.cli.SenderOptions;
 import io.tallystream.cli.send.ChunkSpool.AssignedIds;
+import io.tallystream.cli.send.IdAssigner.Assignment;
 import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.cluster.ClusterException;
@@ -248,7 +249,6 @@ public final class SendCommand implements Callable<Integer> {
     SourceBacklogClient backlogClient =
         new SourceBacklogClient(
             config, new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential()));
-    double holdMemoryShare = checkHoldMemory(path, pipeline, spool, backlogClient);
     if (!keepHold && RecordExporter.isRecordsFile(path)) {
       // Only billing frees the log space that the export needs.
       endHold(config, /* keepsWindowsOpen= */ true);
@@ -258,15 +258,20 @@ public final class SendCommand implements Callable<Integer> {
       if (RecordExporter.isRecordsFile(path)) {
         sendCorrectedIds(config, sender, acceptedIds);
       }
-      AssignedIds ids =
+      Assignment assignment =
           hash == null
-              ? AssignedIds.NONE
+              ? Assignment.NONE
               : selectIds(
                   new IdAssigner(
                       createIdStore(acceptedIds, sender),
                       new ResendComparer(config, acceptedIds, sender, timeout),
                       hash,
                       spool));
+      AssignedIds ids = assignment.ids();
+      spool.startReading(ids);
+      double holdMemoryShare = checkHoldMemory(path, pipeline, spool, backlogClient, acceptedIds);
+      // The markers of a refused file would cause the refusal of its sorted version.
+      assignment.markerWriter().storeMarkers();
       spool.startReading(ids);
       OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
       spool.startReading(ids);
@@ -283,7 +288,11 @@ public final class SendCommand implements Callable<Integer> {
 
   /** An export is never refused, because a recovery depends on it. */
   private static double checkHoldMemory(
-      Path path, Pipeline pipeline, ChunkSpool spool, SourceBacklogClient backlogClient)
+      Path path,
+      Pipeline pipeline,
+      ChunkSpool spool,
+      SourceBacklogClient backlogClient,
+      AcceptedIds acceptedIds)
       throws IOException {
     boolean isExempt =
         pipeline.window().isEmpty()
@@ -294,7 +303,11 @@ public final class SendCommand implements Callable<Integer> {
     try {
       return memory.isEmpty()
           ? WatermarkHold.FREE_MEMORY_SHARE
-          : HoldMemoryCheck.selectMemoryShare(pipeline, spool, memory.get());
+          : HoldMemoryCheck.selectMemoryShare(
+              pipeline,
+              spool,
+              memory.get(),
+              runs -> acceptedIds.countAccepted(runs, Duration.ZERO).orElse(0));
     } catch (MalformedDataException refusal) {
       throw createRefusal(path, String.valueOf(refusal.getMessage()), refusal);
     }
@@ -325,9 +338,9 @@ public final class SendCommand implements Callable<Integer> {
         "corrected before a fork; " + RecordExporter.REJECTS_FILE + " has the original");
   }
 
-  private AssignedIds selectIds(IdAssigner assigner) throws IOException, InterruptedException {
+  private Assignment selectIds(IdAssigner assigner) throws IOException, InterruptedException {
     try {
-      AssignedIds ids = assigner.assignIds(sourceName, allowChangedRows);
+      Assignment assignment = assigner.assignIds(sourceName, allowChangedRows);
       if (assigner.hasUnverifiedRows()) {
         command
             .commandLine()
@@ -335,7 +348,7 @@ public final class SendCommand implements Callable<Integer> {
             .println(
                 "warning: rows that were sent without a hash cannot be compared with their originals; one that has moved to an unused position is billed again");
       }
-      return ids;
+      return assignment;
     } catch (MalformedDataException refusal) {
       throw new MalformedDataException(
           "%s: %s (nothing was billed)".formatted(file, refusal.getMessage()), refusal);

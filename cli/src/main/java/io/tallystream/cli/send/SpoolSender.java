@@ -72,7 +72,8 @@ final class SpoolSender implements AutoCloseable {
       hold.reportFinished();
       if (hold.mayHaveLateRows()) {
         progress.printLine(
-            "warning: the watermark stopped waiting for this file to protect the workers' memory, so rows that are out of time order may be rejected as late; check the rejects, and sort later files by event time");
+            "warning: the watermark stopped waiting for this file to protect the workers' memory, so rows that are out of time order may be rejected as late; check the rejects, and sort later files by event time (%s)"
+                .formatted(HoldMemoryCheck.SORTED_IDS_ADVICE));
       }
       return lastRuns;
     }

@@ -29,12 +29,47 @@ class HoldMemoryCheckTest {
   private static final Schema SCHEMA = Schema.of(TIME, KEY);
 
   private RecordStream source = Pipeline.readFrom(SCHEMA);
+  private Field keyField = KEY;
+  private String keyPrefix = "";
+  private long acceptedCount;
 
   @Test
   void refusesFileWhoseWindowsExceedHalfOfTheCapacity() {
     assertThatThrownBy(() -> selectShare(this::computeUnorderedTime, ROW_COUNT, 8 << 20))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("allow a file 4 MiB; sort it by event time");
+        .hasMessageContaining(
+            "allow a file 4 MiB; add workers or heap, or sort the unsent rows by event time")
+        .hasMessageContaining("max_site_openings_per_hour");
+  }
+
+  @Test
+  void omitsAcceptedRowsFromTheEstimate() throws IOException {
+    LongUnaryOperator timeByIndex =
+        index -> START_MILLIS + (index >= 390_000 && index % 2 == 0 ? 0 : index);
+    assertThatThrownBy(() -> selectShare(timeByIndex, ROW_COUNT, 8 << 20))
+        .isInstanceOf(MalformedDataException.class);
+
+    acceptedCount = 390_000;
+    assertThat(selectShare(timeByIndex, ROW_COUNT, 8 << 20)).isPositive();
+  }
+
+  @Test
+  void refusesUnorderedRowsAfterFewAcceptedRows() {
+    acceptedCount = 1_000;
+    assertThatThrownBy(() -> selectShare(this::computeUnorderedTime, ROW_COUNT, 8 << 20))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
+  @Test
+  void countsTheBytesOfStringKeys() throws IOException {
+    keyField = Field.ofString("key");
+    source = Pipeline.readFrom(Schema.of(TIME, keyField));
+    assertThat(selectShare(this::computeUnorderedTime, ROW_COUNT, 40 << 20))
+        .isEqualTo(HoldMemoryCheck.ESTIMATED_MEMORY_SHARE);
+
+    keyPrefix = "k".repeat(80);
+    assertThatThrownBy(() -> selectShare(this::computeUnorderedTime, ROW_COUNT, 40 << 20))
+        .isInstanceOf(MalformedDataException.class);
   }
 
   @Test
@@ -66,25 +101,40 @@ class HoldMemoryCheckTest {
     StringBuilder file = new StringBuilder("site_id,stream_id,sequence,time,key\n");
     for (int index = 0; index < ROW_COUNT; index++) {
       file.append(
-          "1,1," + index + "," + timeByIndex.applyAsLong(index) + "," + index % keyCount + "\n");
+          "1,1,"
+              + index
+              + ","
+              + timeByIndex.applyAsLong(index)
+              + ","
+              + keyPrefix
+              + index % keyCount
+              + "\n");
     }
+    Schema schema = Schema.of(TIME, keyField);
     RecordReader reader =
         new RecordReader(
             TextFormat.CSV,
             new ByteArrayInputStream(file.toString().getBytes(StandardCharsets.UTF_8)),
-            SCHEMA);
+            schema);
     Pipeline pipeline =
         source
-            .keyBy(KEY)
+            .keyBy(keyField)
             .aggregate(
                 Window.ofTumbling(TIME, Duration.ofSeconds(4), Duration.ZERO),
                 Aggregate.count("record_count"));
-    try (ChunkSpool spool = new ChunkSpool(SCHEMA)) {
+    try (ChunkSpool spool = new ChunkSpool(schema)) {
       while (spool.getRecordCount() < ROW_COUNT) {
         spool.writeChunk(reader.readChunk(50_000, SpoolWriter.MAX_RUN_LENGTH));
       }
       return HoldMemoryCheck.selectMemoryShare(
-          pipeline, spool, new ReportResponse(0, 0, capacityBytes));
+          pipeline,
+          spool,
+          new ReportResponse(0, 0, capacityBytes),
+          runs -> runs.stream().mapToLong(this::countAcceptedIds).sum());
     }
+  }
+
+  private long countAcceptedIds(RecordReader.Run run) {
+    return Math.min(run.rowCount(), Math.max(0, acceptedCount - run.firstSequence()));
   }
 }

@@ -232,9 +232,11 @@ class IdAssignerTest {
           chunk = reader.readChunk(2, 2)) {
         spool.writeChunk(chunk);
       }
-      AssignedIds ids =
+      IdAssigner.Assignment assignment =
           new IdAssigner(store, this::compareRecords, hash, spool)
               .assignIds(name, allowsChangedRows);
+      assignment.markerWriter().storeMarkers();
+      AssignedIds ids = assignment.ids();
       spool.startReading(ids);
       while (spool.hasNextChunk()) {
         Chunk chunk = spool.readChunk();
