@@ -109,12 +109,21 @@ final class IdAssigner {
       throw new MalformedDataException(
           "it has rows of a file that was sent with another first record, and would bill them again; restore that record, or give --source-name if all rows are new usage");
     }
-    if (sentCount > 0 && !allowsChangedRows && !startsWithSentRows(stream, sentCount)) {
-      checkChangedFile(
-          stream, sentCount, sourceName != null || 2 * markers.countRows(sample) > sample.size());
+    long acceptedCount = countAccepted(stream, hash.getRowCount());
+    boolean hasNewRows = acceptedCount < hash.getRowCount();
+    boolean isHashUnverified = markers.isUnverified(stream, sentCount);
+    boolean isChanged =
+        sentCount > 0 && !allowsChangedRows && !startsWithSentRows(stream, sentCount);
+    if (isChanged && sourceName == null) {
+      checkSameSource(sentCount, sample);
+    }
+    if (isChanged && hasNewRows && !(isHashUnverified && matchesOriginals(stream))) {
+      throw new MalformedDataException(
+          "it does not start with the %d rows that were sent before, so the %d at unused positions may be billed already; put new rows at the end, or give --allow-changed-rows if rows were only corrected in place"
+              .formatted(sentCount, hash.getRowCount() - acceptedCount));
     }
 
-    long usedCount = Math.max(sentCount, countAccepted(stream, hash.getRowCount()));
+    long usedCount = Math.max(sentCount, acceptedCount);
     if (usedCount > 0 && sourceName == null && !allowsChangedRows && appendsSentRows(usedCount)) {
       throw new MalformedDataException(
           "after its first %d rows, which were sent before, it has rows of another file that was sent, and would bill them again; remove those, or give --allow-changed-rows if they are new usage"
@@ -125,9 +134,9 @@ final class IdAssigner {
     long prefixCount = prefix.map(Prefix::rowCount).orElse(0L);
     long skippedCount =
         prefixCount > 0 && countAccepted(stream, prefixCount) == prefixCount ? prefixCount : 0;
-    long hashedCount = Math.max(sentCount, prefixCount);
-    long acceptedCount = countAccepted(stream, hash.getRowCount());
-    if (!allowsChangedRows && Math.max(hashedCount, acceptedCount) < hash.getRowCount()) {
+    // An unverified hash may be that of shifted rows, which its last row reveals.
+    long hashedCount = Math.max(isHashUnverified ? sentCount - 1 : sentCount, prefixCount);
+    if (!allowsChangedRows && hasNewRows && hashedCount < hash.getRowCount()) {
       long comparedCount = compareUnhashedRows(stream, hashedCount);
       if (comparedCount > 0 && countAccepted(stream, acceptedCount) == acceptedCount) {
         skippedCount = acceptedCount;
@@ -135,23 +144,34 @@ final class IdAssigner {
     }
 
     if (!allowsChangedRows
+        && !isChanged
+        && hasNewRows
         && sentCount > 0
-        && sentCount < hash.getRowCount()
-        && acceptedCount < hash.getRowCount()) {
+        && sentCount < hash.getRowCount()) {
       checkLastSentRow(stream, sentCount);
     }
 
+    boolean isFirstVersion = hasNewRows || hash.getRowCount() > sentCount;
+    boolean storesContent =
+        isFirstVersion || allowsChangedRows || (isChanged && isCorrectedInPlace(stream));
     return new Assignment(
         new AssignedIds(stream, skippedCount),
         () -> {
           // In this order, a send that is interrupted between two steps can be repeated.
+          long rowCount = hash.getRowCount();
           if (!stream.equals(source)) {
             markers.addAlias(source, stream);
           }
-          if (acceptedCount < hash.getRowCount()) {
-            markers.addLastRow(stream, hash.getRowCount(), hashRow(hash.getRowCount() - 1));
+          if (!hasNewRows && !allowsChangedRows && rowCount > Math.max(sentCount, prefixCount)) {
+            markers.addUnverified(stream, rowCount);
           }
-          markers.addContent(stream, hash.getRowCount(), hashRows(hash.getRowCount()));
+          if (isFirstVersion) {
+            markers.addLastRow(stream, rowCount, hashRow(rowCount - 1));
+          }
+          if (storesContent) {
+            markers.addContent(stream, rowCount, hashRows(rowCount));
+            markers.addContent(stream, rowCount - 1, hashRows(rowCount - 1));
+          }
           markers.addRows(sample);
         });
   }
@@ -162,8 +182,16 @@ final class IdAssigner {
   }
 
   /**
-   * A changed file that billed nothing has a content marker too, though its rows may have moved.
+   * Returns whether the last row, or every other row, is unchanged. An insertion or removal that
+   * shifts rows changes both.
    */
+  private boolean isCorrectedInPlace(StreamIdentity stream) throws IOException {
+    long lastPosition = hash.getRowCount() - 1;
+    return markers.readLastRowMatcher(stream, hash.getRowCount()).test(hashRow(lastPosition))
+        || markers.containsContent(stream, lastPosition, hashRows(lastPosition));
+  }
+
+  /** An insertion before the last row, sent at the old length, passes as that row's correction. */
   private void checkLastSentRow(StreamIdentity stream, long sentCount) throws IOException {
     LongPredicate isLastSentRow = markers.readLastRowMatcher(stream, sentCount);
     LongSummaryStatistics positions = new LongSummaryStatistics();
@@ -196,32 +224,71 @@ final class IdAssigner {
    */
   private long compareUnhashedRows(StreamIdentity stream, long startPosition)
       throws IOException, InterruptedException {
-    List<IdRange> usedRanges =
-        store.listAcceptedIds(
-            List.of(
-                new IdRange(
-                    stream.siteId(),
-                    stream.streamId(),
-                    startPosition,
-                    hash.getRowCount() - startPosition)));
-    if (!usedRanges.isEmpty() && hash.hasPadding()) {
+    List<IdRange> usedRanges = listUsedRanges(stream, startPosition);
+    if (usedRanges.isEmpty()) {
+      return 0;
+    }
+    if (hash.hasPadding()) {
       hasUnverifiedRows = true; // Unchanged rows would differ too.
       return 0;
-    } else if (!usedRanges.isEmpty()) {
-      // The last row reveals an insertion at the cost of one reject.
-      IdRange last = usedRanges.get(usedRanges.size() - 1);
-      compareRows(
-          stream,
-          List.of(
-              new IdRange(
-                  last.siteId(), last.streamId(), last.firstSequence() + last.count() - 1, 1)));
-      compareRows(stream, usedRanges);
+    }
+    // The last row reveals an insertion at the cost of one reject.
+    for (List<IdRange> ranges : separateLastId(usedRanges)) {
+      Comparison comparison = compareRows(stream, ranges);
+      hasUnverifiedRows |= comparison == Comparison.UNVERIFIED;
+      if (comparison == Comparison.DIFFERENT) {
+        throw new MalformedDataException(
+            "its earlier rows were sent without a hash, and differ from their originals, so those at unused positions may be billed already; put new rows at the end, or give --allow-changed-rows if no row has moved. 'tally ledger rejects --site %d' lists the differing rows"
+                .formatted(stream.siteId()));
+      }
     }
     return usedRanges.stream().mapToLong(IdRange::count).sum();
   }
 
-  private void compareRows(StreamIdentity stream, List<IdRange> ranges)
+  /** Returns whether the cluster finds each row at a used position equal to its original. */
+  private boolean matchesOriginals(StreamIdentity stream) throws IOException, InterruptedException {
+    List<IdRange> usedRanges = listUsedRanges(stream, 0);
+    if (usedRanges.isEmpty() || hash.hasPadding()) {
+      return false;
+    }
+    // The first original expires first, so a refusal rarely costs more than one reject.
+    List<IdRange> firstId =
+        List.of(
+            new IdRange(stream.siteId(), stream.streamId(), usedRanges.get(0).firstSequence(), 1));
+    if (compareRows(stream, firstId) != Comparison.EQUAL) {
+      return false;
+    }
+    for (List<IdRange> ranges : separateLastId(usedRanges)) {
+      if (compareRows(stream, ranges) != Comparison.EQUAL) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<IdRange> listUsedRanges(StreamIdentity stream, long startPosition) {
+    return store.listAcceptedIds(
+        List.of(
+            new IdRange(
+                stream.siteId(),
+                stream.streamId(),
+                startPosition,
+                hash.getRowCount() - startPosition)));
+  }
+
+  /** Returns the last id of {@code ranges}, and then all other ids. */
+  private static List<List<IdRange>> separateLastId(List<IdRange> ranges) {
+    List<IdRange> otherIds = new ArrayList<>(ranges);
+    IdRange last = otherIds.remove(ranges.size() - 1);
+    otherIds.add(
+        new IdRange(last.siteId(), last.streamId(), last.firstSequence(), last.count() - 1));
+    long lastSequence = last.firstSequence() + last.count() - 1;
+    return List.of(List.of(new IdRange(last.siteId(), last.streamId(), lastSequence, 1)), otherIds);
+  }
+
+  private Comparison compareRows(StreamIdentity stream, List<IdRange> ranges)
       throws IOException, InterruptedException {
+    Comparison result = Comparison.EQUAL;
     spool.startReading(AssignedIds.NONE);
     while (spool.hasNextChunk()) {
       Chunk chunk = spool.readChunk();
@@ -242,13 +309,13 @@ final class IdAssigner {
           selectedRuns.isEmpty()
               ? Comparison.EQUAL
               : comparer.compareRecords(new Chunk(chunk.records(), selectedRuns));
-      hasUnverifiedRows |= comparison == Comparison.UNVERIFIED;
       if (comparison == Comparison.DIFFERENT) {
-        throw new MalformedDataException(
-            "its earlier rows were sent without a hash, and differ from their originals, so those at unused positions may be billed already; put new rows at the end, or give --allow-changed-rows if no row has moved. 'tally ledger rejects --site %d' lists the differing rows"
-                .formatted(stream.siteId()));
+        return comparison;
+      } else if (comparison == Comparison.UNVERIFIED) {
+        result = comparison;
       }
     }
+    return result;
   }
 
   /**
@@ -260,18 +327,11 @@ final class IdAssigner {
         > countAccepted(prefix.identity(), hash.getRowCount());
   }
 
-  /** A changed file bills nothing if all of its ids are used: each changed row becomes a reject. */
-  private void checkChangedFile(StreamIdentity stream, long sentCount, boolean isSameSource) {
-    if (!isSameSource) {
+  private void checkSameSource(long sentCount, List<Long> sample) {
+    if (2 * markers.countRows(sample) <= sample.size()) {
       throw new MalformedDataException(
           "a file of %d rows with the same first record and other rows was sent before; give --source-name if this is another file, or --allow-changed-rows if it is that file and no row has moved"
               .formatted(sentCount));
-    }
-    long newCount = hash.getRowCount() - countAccepted(stream, hash.getRowCount());
-    if (newCount > 0) {
-      throw new MalformedDataException(
-          "it does not start with the %d rows that were sent before, so the %d at unused positions may be billed already; put new rows at the end, or give --allow-changed-rows if rows were only corrected in place"
-              .formatted(sentCount, newCount));
     }
   }
 

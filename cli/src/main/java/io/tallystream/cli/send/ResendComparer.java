@@ -7,6 +7,7 @@ import io.tallystream.cluster.Polling;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.node.AcceptedIdsRoute.ResendStatus;
 import io.tallystream.formats.RecordReader.Chunk;
+import io.tallystream.protocol.config.Timeouts;
 import java.time.Duration;
 
 /** Compares records by resending them and awaiting their verdicts, as a sender cannot read any. */
@@ -18,9 +19,10 @@ record ResendComparer(
     long siteId = chunk.runs().get(0).siteId();
     ResendStatus before = readStatus(siteId);
     sender.resendRecords(chunk);
+    // The verdict on a missing original waits for an unreachable worker.
     if (!EarlierInput.waitUntilPlanned(config, timeout, acceptedIds::readPlanningDelayMillis)
         || !Polling.waitUntil(
-            timeout.plusMillis(3 * config.spec().batchIntervalMillis()),
+            timeout.plusMillis(Timeouts.ORIGINAL_MILLIS + 3 * config.spec().batchIntervalMillis()),
             () -> !readStatus(siteId).pending())) {
       throw createTimeoutError();
     }

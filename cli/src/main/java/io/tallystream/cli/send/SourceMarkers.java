@@ -22,6 +22,7 @@ final class SourceMarkers {
   private static final long ALIAS_SITE_STREAM_ID = CorrectionIds.toStreamId(2);
   private static final long ALIAS_STREAM_STREAM_ID = CorrectionIds.toStreamId(3);
   private static final long LAST_ROW_STREAM_ID = CorrectionIds.toStreamId(5);
+  private static final long UNVERIFIED_STREAM_ID = CorrectionIds.toStreamId(6);
   private static final long HASH_MASK = (1L << CONTENT_HASH_BITS) - 1;
 
   private final IdStore store;
@@ -44,7 +45,18 @@ final class SourceMarkers {
     return findLastSequence(stream.siteId(), CONTENT_STREAM_ID).orElse(0) >>> CONTENT_HASH_BITS;
   }
 
-  /** Records the hash of the last row of a send that bills rows. */
+  /**
+   * Records that an earlier release billed the rows of a content marker, maybe in another order.
+   */
+  void addUnverified(StreamIdentity stream, long rowCount) throws InterruptedException {
+    addMarkers(List.of(new IdRange(stream.siteId(), UNVERIFIED_STREAM_ID, rowCount, 1)));
+  }
+
+  boolean isUnverified(StreamIdentity stream, long rowCount) {
+    return containsMarker(new IdRange(stream.siteId(), UNVERIFIED_STREAM_ID, rowCount, 1));
+  }
+
+  /** Records the hash of the last row of a send that bills rows or is the longest so far. */
   void addLastRow(StreamIdentity stream, long rowCount, long rowHash) throws InterruptedException {
     addMarkers(
         List.of(

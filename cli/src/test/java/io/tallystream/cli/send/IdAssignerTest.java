@@ -193,13 +193,76 @@ class IdAssignerTest {
     sendFile("a/b/c", "name", false);
     sendFile("a/x/b", "name", false);
     assertThatThrownBy(() -> sendFile("a/x/b/c", "name", false))
-        .hasMessageContaining("number 3 is now number 4");
+        .hasMessageContaining("does not start with the 3 rows");
     sendFile("a/b/c/x/c", "name", false);
     assertThat(billedValues).containsExactly("a", "b", "c", "x", "c");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "false,a/x/y/b,c",
+    "false,a/c/d/x,b",
+    "false,a/c/d a/c/d/x,b",
+    "false,a/b/c/x,d",
+    "true,a/x/b/c,d",
+    "true,a/c/d/x,b"
+  })
+  void refusesARowThatMovesToAnUnusedPositionInSeveralSends(
+      boolean isVersionTwo, String changedFiles, String movedValue) throws Exception {
+    if (isVersionTwo) {
+      addRecords(ContentHash.deriveFromName("name"), "a", "b", "c", "d");
+    } else {
+      sendFile("a/b/c/d", "name", false);
+    }
+    List<String> files = List.of(changedFiles.split(" ", -1));
+    for (String file : files) {
+      sendFile(file, "name", false);
+    }
+    String grownFile = files.get(files.size() - 1) + "/" + movedValue;
+    assertThatThrownBy(() -> sendFile(grownFile, "name", false))
+        .hasMessageContaining("put new rows at the end");
+    sendFile("a/b/c/d/x", "name", false);
+    assertThat(billedValues).containsExactly("a", "b", "c", "d", "x");
+  }
+
+  @Test
+  void billsAppendedRowsAfterACorrectionOfTheLastRow() throws Exception {
+    for (String file : List.of("a/b/c", "a/b/x", "a/b/x/d")) {
+      sendFile(file, "name", false);
+    }
+    assertThat(billedValues).containsExactly("a", "b", "c", "d");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a/x/c/d,a/b/c/d/e", "a/c/d,a/b/c/d/e", "a/x/c/d,a/x/c/d/e", "a/b/c/d,a/b/c/d/e"})
+  void billsAppendedRowsOfAResentFileOfVersionTwo(String resentFile, String grownFile)
+      throws Exception {
+    addRecords(ContentHash.deriveFromName("name"), "a", "b", "c", "d");
+    sendFile(resentFile, "name", false);
+    sendFile(grownFile, "name", false);
+    assertThat(billedValues).containsExactly("a", "b", "c", "d", "e");
+  }
+
+  @Test
+  void refusesAnInsertionIntoAResentFileWithoutOriginals() throws Exception {
+    addRecords(ContentHash.deriveFromName("name"), "a", "b");
+    originals.clear();
+    sendFile("a/b", "name", false);
+    assertThatThrownBy(() -> sendFile("a/x/b", "name", false))
+        .hasMessageContaining("does not start with the 2 rows");
+  }
+
+  @Test
+  void resendsEachRowWithoutAnOriginalOnce() throws Exception {
+    addRecords(ContentHash.deriveFromName("name"), "a", "b", "c");
+    originals.clear();
+    sendFile("a/b/c/d", "name", false);
+    assertThat(rejectCount).isEqualTo(3);
+  }
+
   private Comparison compareRecords(Chunk chunk) {
     if (originals.isEmpty()) {
+      rejectCount += chunk.runs().stream().mapToInt(Run::rowCount).sum();
       return Comparison.UNVERIFIED;
     }
     int earlierRejectCount = rejectCount;
