@@ -14,7 +14,7 @@ An independent, model-run check found that `audit gaps` listed the markers' site
 
 An independent, model-run test of the clients sent two files and then their concatenation, which billed 300 records for 200: it passed as the first file with appended rows. The appended rows of an unnamed file are now compared with the marked ones too. See `IdAssignerTest.refusesAConcatenationOfSentFiles`.
 
-An independent, model-run check appended 100 sent rows to 2 million, and they were billed again: the sample of the whole file had none of them. The appended rows now get their own sample, from another pass over the temporary file. That file lacks partial ids, which the hash covers, so such rows have only the first sample. See `IdAssignerTest.refusesASmallSentFileAppendedToALargeOne`.
+An independent, model-run check appended 100 sent rows to 2 million, and they were billed again: the sample of the whole file had none of them. The appended rows now get their own sample, from a temporary file of row hashes, which costs 8 bytes per row. The first fix hashed the spooled records, which lack partial ids, and so missed rows that had one. See `IdAssignerTest.refusesASmallSentFileAppendedToALargeOne` and `refusesASmallSentFileWithPartialIdsAppendedToALargeOne`.
 
 A file of format version 2 has no markers, so an insertion billed its last row again. Where no hash covers used positions and the file has unused ones, `send` now resends the old rows first, the last one alone before the others, and asks the leader whether any became a conflict. Refusing all such files would have stopped each growing file at the upgrade.
 That costs about four batch intervals per chunk, once per file. The first version also refused a file whose originals were gone or [had padding](bug-008-csv-dropped-rows-and-spaces.md). An independent, model-run check showed that this stopped files that only grow, so `send` now warns, and an insertion into such a file remains open. The leader tracks 4,093 buckets of sites, so another site's simultaneous conflict can refuse a file in error.

@@ -8,10 +8,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,12 +36,18 @@ public final class ContentHash {
    */
   public record Prefix(StreamIdentity identity, long rowCount) {}
 
+  /** Receives each row's hash, as {@link #listLeastRowHashes} samples it. */
+  public interface RowHashListener {
+    void addHash(long rowHash) throws IOException;
+  }
+
   private final RowDigest rowDigest = new RowDigest();
   private final RowDigest paddedPrefixDigest = new RowDigest();
-  private final NavigableMap<Long, Long> firstIndexesByRowHash = new TreeMap<>();
+  private final NavigableSet<Long> leastRowHashes = new TreeSet<>();
   private final Columns omittedId = new Columns(RecordReader.appendIdFields(Schema.of()), 1);
   private final LongSet knownSiteIds;
   private final RowReader reader;
+  private RowHashListener rowHashListener = rowHash -> {};
   private long rowCount;
   private boolean hasPadding;
   private @Nullable Prefix knownPrefix;
@@ -66,11 +71,16 @@ public final class ContentHash {
     return parseIdentity(ByteBuffer.wrap(hash)).truncateStreamId();
   }
 
+  public void setRowHashListener(RowHashListener listener) {
+    rowHashListener = listener;
+  }
+
   /** Adds the reader's latest row. */
   void addRow(Columns rows, int rowIndex) throws IOException {
     rowDigest.addRow(rows, rowIndex);
     StreamIdentity rowIdentity = parseIdentity(rowDigest.finishHash());
     sampleRow(rowIdentity.siteId());
+    rowHashListener.addHash(rowIdentity.siteId());
     rowCount++;
     for (int fieldIndex = 0;
         !hasPadding && fieldIndex < rows.getSchema().getFieldCount();
@@ -124,15 +134,7 @@ public final class ContentHash {
    * depend on the rows' positions.
    */
   public List<Long> listLeastRowHashes() {
-    return listLeastRowHashes(0);
-  }
-
-  /** Omits the hashes of rows that occur before {@code firstRowIndex}. */
-  public List<Long> listLeastRowHashes(long firstRowIndex) {
-    return firstIndexesByRowHash.entrySet().stream()
-        .filter(row -> row.getValue() >= firstRowIndex)
-        .map(Map.Entry::getKey)
-        .toList();
+    return List.copyOf(leastRowHashes);
   }
 
   /**
@@ -146,11 +148,10 @@ public final class ContentHash {
   }
 
   private void sampleRow(long rowHash) {
-    if (firstIndexesByRowHash.size() < MAX_SAMPLE_SIZE) {
-      firstIndexesByRowHash.putIfAbsent(rowHash, rowCount);
-    } else if (rowHash < firstIndexesByRowHash.lastKey()
-        && firstIndexesByRowHash.putIfAbsent(rowHash, rowCount) == null) {
-      firstIndexesByRowHash.pollLastEntry();
+    if (leastRowHashes.size() < MAX_SAMPLE_SIZE) {
+      leastRowHashes.add(rowHash);
+    } else if (rowHash < leastRowHashes.last() && leastRowHashes.add(rowHash)) {
+      leastRowHashes.pollLast();
     }
   }
 

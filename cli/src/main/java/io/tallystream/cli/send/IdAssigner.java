@@ -55,13 +55,20 @@ final class IdAssigner {
   private final RecordComparer comparer;
   private final SourceMarkers markers;
   private final ContentHash hash;
+  private final RowHashSpool rowHashes;
   private final ChunkSpool spool;
   private boolean hasUnverifiedRows;
 
-  IdAssigner(IdStore store, RecordComparer comparer, ContentHash hash, ChunkSpool spool) {
+  IdAssigner(
+      IdStore store,
+      RecordComparer comparer,
+      ContentHash hash,
+      RowHashSpool rowHashes,
+      ChunkSpool spool) {
     this.comparer = comparer;
     this.store = store;
     this.hash = hash;
+    this.rowHashes = rowHashes;
     this.spool = spool;
     markers = new SourceMarkers(store);
   }
@@ -353,16 +360,12 @@ final class IdAssigner {
     if (usedCount >= hash.getRowCount()) {
       return false;
     }
-    if (markers.countRows(hash.listLeastRowHashes(usedCount)) > 0) {
-      return true;
-    }
-    // That sample covers rows with a partial id, which the spool lacks, but can miss a short tail.
     NavigableSet<Long> sample = new TreeSet<>();
-    visitRows(
+    rowHashes.visitHashes(
         usedCount,
         hash.getRowCount(),
-        (rows, index) -> {
-          sample.add(hash.hashRecord(rows, index));
+        rowHash -> {
+          sample.add(rowHash);
           if (sample.size() > ContentHash.MAX_SAMPLE_SIZE) {
             sample.pollLast();
           }
@@ -370,7 +373,7 @@ final class IdAssigner {
     if (markers.countRows(List.copyOf(sample)) == 0) {
       return false;
     }
-    visitRows(0, usedCount, (rows, index) -> sample.remove(hash.hashRecord(rows, index)));
+    rowHashes.visitHashes(0, usedCount, sample::remove);
     return markers.countRows(List.copyOf(sample)) > 0;
   }
 

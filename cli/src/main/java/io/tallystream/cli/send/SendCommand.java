@@ -131,13 +131,19 @@ public final class SendCommand implements Callable<Integer> {
             .getConfig();
     Pipeline pipeline = JobLoader.loadJob(config.job()).pipeline();
     Schema schema = pipeline.getSchemas().inputSchema();
-    try (ChunkSpool spool = new ChunkSpool(schema)) {
+    try (ChunkSpool spool = new ChunkSpool(schema);
+        RowHashSpool rowHashes = new RowHashSpool()) {
       OptionalLong duplicateCount = OptionalLong.empty();
       if (checkOnly) {
         checkFile(
-            file, schema, spool, LongSet.of(), new CorrectionCheck(ids -> OptionalLong.empty()));
+            file,
+            schema,
+            spool,
+            rowHashes,
+            LongSet.of(),
+            new CorrectionCheck(ids -> OptionalLong.empty()));
       } else {
-        duplicateCount = sendFile(file, config, pipeline, spool);
+        duplicateCount = sendFile(file, config, pipeline, spool, rowHashes);
         if (!keepHold && RecordExporter.isRecordsFile(file)) {
           endHold(config, /* keepsWindowsOpen= */ false);
         }
@@ -163,8 +169,9 @@ public final class SendCommand implements Callable<Integer> {
       errors.printf("Send %s after the hold has ended.%n", conflictsFile);
       return;
     }
-    try (ChunkSpool spool = new ChunkSpool(pipeline.getSchemas().inputSchema())) {
-      sendFile(conflictsFile, config, pipeline, spool);
+    try (ChunkSpool spool = new ChunkSpool(pipeline.getSchemas().inputSchema());
+        RowHashSpool rowHashes = new RowHashSpool()) {
+      sendFile(conflictsFile, config, pipeline, spool, rowHashes);
       errors.printf(
           "%s: %d records acknowledged, which become rejects again.%n",
           conflictsFile, spool.getRecordCount());
@@ -178,6 +185,7 @@ public final class SendCommand implements Callable<Integer> {
       Path path,
       Schema schema,
       ChunkSpool spool,
+      RowHashSpool rowHashes,
       LongSet hashedSiteIds,
       CorrectionCheck corrections)
       throws IOException, InterruptedException {
@@ -186,6 +194,9 @@ public final class SendCommand implements Callable<Integer> {
         SpoolWriter writer = new SpoolWriter(spool, schema, RecordExporter.isConflictsFile(path))) {
       RecordReader reader = new RecordReader(input.detectFormat(), input.getContent(), schema);
       ContentHash hash = assignIds ? reader.allowMissingIds(hashedSiteIds) : null;
+      if (hash != null) {
+        hash.setRowHashListener(rowHashes::addHash);
+      }
       reader.setCorrectionListener(corrections::addCorrection);
       long recordCount = 0;
       for (Lines lines = reader.readLines(CHUNK_ROW_COUNT);
@@ -214,7 +225,7 @@ public final class SendCommand implements Callable<Integer> {
 
   /** Returns the number of records whose ids the cluster already had, if a leader answered. */
   private OptionalLong sendFile(
-      Path path, ClusterConfig config, Pipeline pipeline, ChunkSpool spool)
+      Path path, ClusterConfig config, Pipeline pipeline, ChunkSpool spool, RowHashSpool rowHashes)
       throws IOException, InterruptedException {
     ClientOptions options = senderOptions.createClientOptions(config);
     AcceptedIds acceptedIds = new AcceptedIds(config, options.credential());
@@ -233,6 +244,7 @@ public final class SendCommand implements Callable<Integer> {
             path,
             pipeline.getSchemas().inputSchema(),
             spool,
+            rowHashes,
             hashedSiteIds,
             new CorrectionCheck(ids -> acceptedIds.countIds(ids, Duration.ZERO)));
     if (RecordExporter.isConflictsFile(path)) {
@@ -266,6 +278,7 @@ public final class SendCommand implements Callable<Integer> {
                       createIdStore(acceptedIds, sender),
                       new ResendComparer(config, acceptedIds, sender, timeout),
                       hash,
+                      rowHashes,
                       spool));
       AssignedIds ids = assignment.ids();
       spool.startReading(ids);

@@ -39,6 +39,7 @@ class IdAssignerTest {
   private final List<String> billedValues = new ArrayList<>();
   private final Map<IdStore.IdRange, String> originals = new HashMap<>();
   private int rejectCount;
+  private String header = "value";
 
   @ParameterizedTest
   @NullSource
@@ -98,6 +99,22 @@ class IdAssignerTest {
     sendFile(largeFile, null, false);
     assertThatThrownBy(() -> sendFile(largeFile + "/e", null, false))
         .hasMessageContaining("rows of another file");
+  }
+
+  @Test
+  void refusesASmallSentFileWithPartialIdsAppendedToALargeOne() throws Exception {
+    header = "site_id,value";
+    String largeFile =
+        IntStream.range(0, 20_000).mapToObj(index -> "7," + index).collect(Collectors.joining("/"));
+    sendFile("7,0/7,1/7,2/7,3", null, false);
+    sendFile(largeFile, null, false);
+    for (String row : List.of("8,a", "8,b", "8,c")) {
+      sendFile(row, null, false);
+      assertThatThrownBy(() -> sendFile(largeFile + "/" + row, null, false))
+          .hasMessageContaining("rows of another file");
+    }
+    sendFile(largeFile + "/7,0/7,1/7,2/7,3", null, false);
+    assertThat(billedValues).hasSize(20_007);
   }
 
   @Test
@@ -281,7 +298,7 @@ class IdAssignerTest {
   private void sendFile(String file, @Nullable String name, boolean allowsChangedRows)
       throws IOException, InterruptedException {
     Schema schema = Schema.of(Field.ofString("value"));
-    byte[] text = ("value/" + file).replace('/', '\n').getBytes(UTF_8);
+    byte[] text = (header + "/" + file).replace('/', '\n').getBytes(UTF_8);
     RecordReader reader = new RecordReader(TextFormat.CSV, new ByteArrayInputStream(text), schema);
     ContentHash hash =
         reader.allowMissingIds(
@@ -289,14 +306,16 @@ class IdAssignerTest {
                 store.ids.stream()
                     .filter(id -> HashedSites.isHashedStream(id.siteId(), id.streamId()))
                     .mapToLong(IdStore.IdRange::siteId)));
-    try (ChunkSpool spool = new ChunkSpool(schema)) {
+    try (ChunkSpool spool = new ChunkSpool(schema);
+        RowHashSpool rowHashes = new RowHashSpool()) {
+      hash.setRowHashListener(rowHashes::addHash);
       for (Chunk chunk = reader.readChunk(2, 2);
           !chunk.runs().isEmpty();
           chunk = reader.readChunk(2, 2)) {
         spool.writeChunk(chunk);
       }
       IdAssigner.Assignment assignment =
-          new IdAssigner(store, this::compareRecords, hash, spool)
+          new IdAssigner(store, this::compareRecords, hash, rowHashes, spool)
               .assignIds(name, allowsChangedRows);
       assignment.markerWriter().storeMarkers();
       AssignedIds ids = assignment.ids();
