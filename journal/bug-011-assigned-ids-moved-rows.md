@@ -6,7 +6,7 @@ Independent, model-run tests of the clients and of the manual's admissions found
 
 Sending the overlap first and awaiting its verdicts would fail once the originals are gone. Requiring `--source-name` would stop every existing caller.
 
-The cost: up to eleven filtered ids per send, and `--allow-changed-rows` for a file that is corrected and grows at once. An unnamed file in which the first and all sampled rows changed is still a new file.
+The cost: up to fourteen filtered ids per send, and `--allow-changed-rows` for a file that is corrected and grows at once. An unnamed file in which the first and all sampled rows changed is still a new file.
 
 `IdAssignerTest` shows it.
 
@@ -20,4 +20,10 @@ A file of format version 2 has no markers, so an insertion billed its last row a
 That costs about four batch intervals per chunk, once per file. The first version also refused a file whose originals were gone or [had padding](bug-008-csv-dropped-rows-and-spaces.md). An independent, model-run check showed that this stopped files that only grow, so `send` now warns, and an insertion into such a file remains open. The leader tracks 4,093 buckets of sites, so another site's simultaneous conflict can refuse a file in error.
 See `IdAssignerTest.refusesMovedRowsThatVersionTwoHasSent` and `AssignedIdsIT`.
 
-The same check sent a file with an insertion cut to its old length, and then whole; the old last row was billed twice, because the cut version's hash counted as sent. A twelfth marker now holds 28 bits of the last billed row's hash, and a file in which that row has moved to an unused position is refused. Another row that moves there in two such steps is not noticed. See `IdAssignerTest.refusesAnInsertionThatWasFirstSentAtTheOldLength`.
+The same check sent a file with an insertion cut to its old length, and then whole; the old last row was billed twice, because the cut version's hash counted as sent. Another marker now holds 28 bits of the last billed row's hash, and a file in which that row has moved to an unused position is refused. See `IdAssignerTest.refusesAnInsertionThatWasFirstSentAtTheOldLength`.
+
+A later independent, model-run check moved other rows in two such steps, and five were billed twice. The hash of a changed version that bills nothing is now stored only if its last row, or every other row, is unchanged; a marker without the last row shows the latter. A file with corrections in both then needs `--allow-changed-rows` once to grow. The hash of a file that only an earlier release has billed is marked as unverified. When that file grows, its last old row is compared with the original; if it has changed again, all are, so a restored file is no longer refused. See `refusesARowThatMovesToAnUnusedPositionInSeveralSends` and `billsAppendedRowsOfAResentFileOfVersionTwo`.
+
+Still open: a row that is replaced in one send and appended in a later one (`known-bugs/replaced_row_is_billed_again.py`). Without a hash of every row, that equals a correction that new usage follows, which must be billed.
+
+That check also saw the comparison resend the last row twice, for 101 rejects of 100 rows (`resendsEachRowWithoutAnOriginalOnce`), and take 59.5 s of a timeout of 60 s after a worker's death. The cluster awaits such a worker for 60 s, so the comparison's timeout now starts after that time. No test in the suite covers this wait.
