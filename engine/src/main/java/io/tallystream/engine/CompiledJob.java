@@ -46,8 +46,8 @@ public interface CompiledJob {
    */
   boolean expandsRecords();
 
-  /** Returns whether the job aggregates in windows, which no upgrade changes. */
-  boolean hasWindows();
+  /** Returns the most windows that contain one row, or 0 without windows. No upgrade changes it. */
+  int getMaxWindowsPerRow();
 
   /** Returns the state of {@code partition} before batch 1. */
   PartitionState createState(int partition);

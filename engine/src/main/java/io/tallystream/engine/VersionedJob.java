@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.job.Window;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
@@ -133,8 +134,8 @@ final class VersionedJob implements CompiledJob {
   }
 
   @Override
-  public boolean hasWindows() {
-    return initial.pipeline.window().isPresent();
+  public int getMaxWindowsPerRow() {
+    return initial.pipeline.window().map(Window::getMaxWindowsPerRow).orElse(0);
   }
 
   /** Returns version 0, whose schemas and state layout every later version shares. */

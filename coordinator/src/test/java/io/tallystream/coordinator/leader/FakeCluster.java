@@ -32,6 +32,8 @@ final class FakeCluster {
   /** By block index, the block's only frame. */
   final List<FrameRange> frames = new ArrayList<>();
 
+  int blockBytes = 1_000;
+
   private Coordinator coordinator;
   private long nextSequence;
 

@@ -289,7 +289,7 @@ final class FakeWorker {
               frame.firstSequence(),
               frame.count(),
               FakeCluster.EVENT_TIME_MILLIS + frame.blockIndex());
-          page.addBlockRuns(runs.encodeRuns()).addBlockBytes(1_000);
+          page.addBlockRuns(runs.encodeRuns()).addBlockBytes(cluster.blockBytes);
         }
         inventory.addRunPages(page);
       }

@@ -13,6 +13,7 @@ import io.tallystream.protocol.proto.ShardHolder;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.List;
+import io.tallystream.coordinator.metadata.Metadata;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -296,6 +297,47 @@ class LeaderFaultsTest {
     cluster.waitUntil("a plan", () -> cluster.getMetadata().getPlannedBatch() > 2);
 
     assertThat(cluster.getMetadata().getLastHeader().getRangeCount()).isEqualTo(3);
+  }
+
+  @Test
+  void countsEachSlidingWindowOfAnUnpublishedRecordAsAKey() {
+    // 329 MiB are free, and a block adds 60,000 keys of 100 bytes.
+    assertThat(countUnpublishedBlocks(300 << 20, 60, 1_000)).isEqualTo(58);
+  }
+
+  @Test
+  void countsLongUnpublishedRecordsByTheirBytes() {
+    // 329 MiB are free, and a block adds 6 MiB.
+    assertThat(countUnpublishedBlocks(300 << 20, 0, 2 << 20)).isEqualTo(55);
+  }
+
+  @Test
+  void limitsUnpublishedBlockBytes() {
+    assertThat(countUnpublishedBlocks(0, 0, 8 << 20)).isEqualTo(16);
+  }
+
+  /** Writes 100 blocks while no batch is published, and checks that all are published afterwards. */
+  private static long countUnpublishedBlocks(long partitionBytes, int windowsPerRow, int blockBytes) {
+    FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MAX_BACKLOG_MILLIS, 60_000));
+    cluster.publishBatches(1);
+    reportState(cluster, partitionBytes);
+    for (FakeWorker worker : cluster.workers) {
+      worker.reportChange = worker.reportChange.andThen(report -> report.setMaxWindowsPerRow(windowsPerRow));
+    }
+    cluster.simulator.runFor(3_000);
+    Metadata metadata = cluster.getMetadata();
+    long firstBatch = metadata.getPlannedBatch();
+    cluster.setStalled(true);
+    cluster.blockBytes = blockBytes;
+    for (int count = 0; count < 100; count++) {
+      cluster.writeBlock(1_000);
+    }
+    cluster.simulator.runFor(5_000);
+    long blockCount = metadata.countRecords(firstBatch, metadata.getPlannedBatch()) / 1_000;
+    cluster.setStalled(false);
+    cluster.waitUntil("the plans of all blocks", () -> metadata.getPlannedBlocks().getBlocks(TestCluster.SEGMENT).containsInterval(0, 101));
+    cluster.waitUntilPublished();
+    return blockCount;
   }
 
   private static void reportState(FakeCluster cluster, long partitionBytes) {

@@ -93,7 +93,7 @@ final class MapRunner {
   }
 
   void addToReport(WorkerReport.Builder report) {
-    report.setPendingMapCount(getPendingCount()).setJobHasWindows(context.job().hasWindows());
+    report.setPendingMapCount(getPendingCount()).setMaxWindowsPerRow(context.job().getMaxWindowsPerRow());
     if (context.job().expandsRecords()) {
       report.setMapExpansion(outputMeter.getExpansion());
     }

@@ -49,8 +49,8 @@ final class BacklogGuard {
     }
     BlockSelector.OldestBlocks oldest =
         new BlockSelector(state, metadata).selectOldestBlocks(recordBudget);
-    excessRecordCount += oldest.recordCount();
+    excessRecordCount += oldest.weightedRecordCount();
     progressMillis = nowMillis;
-    return new Selection(oldest.ranges(), selection.capped());
+    return new Selection(oldest.ranges(), oldest.byteCount(), selection.capped());
   }
 }

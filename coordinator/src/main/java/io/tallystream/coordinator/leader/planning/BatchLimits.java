@@ -18,7 +18,8 @@ record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
   /** A record's shuffle block and output take about 40 bytes, a tenth of this. */
   private static final long HEAP_BYTES_PER_WINDOW_RECORD = 400;
 
-  private static final long HEAP_BYTES_PER_BATCH_BYTE = 16;
+  /** A reducer copies its rejects several times. Records of up to 16 bytes reach the record limit first. */
+  private static final long HEAP_BYTES_PER_BATCH_BYTE = 48;
 
   /** Each thread keeps map buffers for its largest range, at about 100 bytes per record. */
   private static final long HEAP_BYTES_PER_RANGE_RECORD = 4_096;
@@ -66,6 +67,11 @@ record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
    */
   boolean splitsInterval(long intervalRecordCount) {
     return 2 * intervalRecordCount > recordCount;
+  }
+
+  /** Returns how many more block bytes may be unpublished: two batches' in all. */
+  long computeFreeWindowBytes(long unpublishedBytes) {
+    return Math.max(0, 2 * byteCount - unpublishedBytes);
   }
 
   static long computeRangeBytes(ClusterState state) {

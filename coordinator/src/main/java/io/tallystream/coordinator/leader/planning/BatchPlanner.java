@@ -108,7 +108,8 @@ public final class BatchPlanner {
   }
 
   private boolean isWindowFull() {
-    long windowRecordCount = BatchLimits.computeLimits(state).windowRecordCount();
+    BatchLimits limits = BatchLimits.computeLimits(state);
+    long windowRecordCount = limits.windowRecordCount();
     long publishedBatch = state.publication.getPublishedBatch();
     long plannedBatch = context.metadata.getPlannedBatch();
     return plannedBatch - publishedBatch
@@ -116,6 +117,7 @@ public final class BatchPlanner {
         || (admission.isBehind()
             && plannedBatch - publishedBatch >= AdmissionController.LATE_WINDOW_BATCHES)
         || context.metadata.countRecords(publishedBatch, plannedBatch) >= windowRecordCount
+        || limits.computeFreeWindowBytes(state.publication.sumUnpublishedBytes()) == 0
         || StateMemoryPolicy.countFittingRecords(state, context.metadata, windowRecordCount) == 0;
   }
 
@@ -142,8 +144,9 @@ public final class BatchPlanner {
         new PlanMemoryGuard(context, state).checkPlanMemory()
             ? Math.min(limits.recordCount(), admission.getMaxBatchRecords())
             : 0;
+    long maxByteCount = Math.min(limits.byteCount(), limits.computeFreeWindowBytes(state.publication.sumUnpublishedBytes()));
     BlockSelector.Selection selection =
-        new BlockSelector(state, context.metadata).selectBlocks(maxRecordCount, limits.byteCount());
+        new BlockSelector(state, context.metadata).selectBlocks(maxRecordCount, maxByteCount);
     selection =
         backlogGuard.addOldestBlocks(selection, maxRecordCount, context.getMonotonicMillis());
     admission.recordSelection(selection.capped());
@@ -153,7 +156,7 @@ public final class BatchPlanner {
             new HeldCommandFilter(state, context.metadata)
                 .filterCommands(commands.listNextCommands()));
     if (timePlanner.defersRanges(selection.ranges(), started.getTimes())) {
-      selection = new BlockSelector.Selection(List.of(), /* capped= */ false);
+      selection = new BlockSelector.Selection(List.of(), 0, /* capped= */ false);
     }
     BatchAllocation allocation =
         started
@@ -176,6 +179,7 @@ public final class BatchPlanner {
     allocation.getCommandsList().forEach(commands::markProposed);
     batchDue |= (selection.capped() && !selection.ranges().isEmpty()) || verdicts.capped();
     long batch = context.metadata.getPlannedBatch() + 1;
+    long byteCount = selection.byteCount();
     context.appendEntry(
         MetadataEntry.newBuilder().setAllocation(allocation),
         () -> {
@@ -185,6 +189,7 @@ public final class BatchPlanner {
                 startMillis,
                 context.getMonotonicMillis());
             state.publication.recordPlan(batch, startMillis);
+            state.publication.recordBlockBytes(batch, byteCount);
           }
           commands.completePlanned();
           verifier.handleAllocation();

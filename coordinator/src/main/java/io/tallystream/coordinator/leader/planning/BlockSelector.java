@@ -33,11 +33,12 @@ record BlockSelector(ClusterState state, Metadata metadata) {
   /**
    * The input of a batch.
    *
+   * @param byteCount the size of the blocks in {@code ranges}
    * @param capped whether a limit left a backlog for the next batch
    */
-  record Selection(List<AllocatedRange> ranges, boolean capped) {}
+  record Selection(List<AllocatedRange> ranges, long byteCount, boolean capped) {}
 
-  record OldestBlocks(List<AllocatedRange> ranges, long recordCount) {}
+  record OldestBlocks(List<AllocatedRange> ranges, long byteCount, long weightedRecordCount) {}
 
   private record SelectedRange(AllocatedRange.Builder builder, long recordCount) {}
 
@@ -67,11 +68,11 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     Optional<MapOutputLimits> outputLimits = computeOutputLimits();
     long recordBudget =
         Math.min(
-            Math.min(
-                maxRecordCount,
-                StateMemoryPolicy.getMaxBatchRecords(
-                    state, metadata, BatchLimits.computeLimits(state).windowRecordCount())),
+            maxRecordCount,
             outputLimits.map(MapOutputLimits::getMaxBatchRecords).orElse(Long.MAX_VALUE));
+    long weightedRecordBudget = StateMemoryPolicy.getMaxBatchRecords(
+                    state, metadata, BatchLimits.computeLimits(state).windowRecordCount());
+    int windowsPerRow = StateMemoryPolicy.getMaxWindowsPerRow(state);
     long runBudget = getRunBudget();
     long byteBudget = maxByteCount;
     long intervalBudget = MAX_INDEX_INTERVALS;
@@ -84,6 +85,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     }
     while (!rotation.isEmpty()
         && recordBudget > 0
+        && weightedRecordBudget > 0
         && runBudget > 0
         && byteBudget > 0
         && intervalBudget > 0) {
@@ -91,6 +93,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
       Candidates candidates = hasPriority ? priorityTurns.remove() : rotation.remove();
       PendingBlock block = candidates.blocks.get(candidates.selectedCount++);
       recordBudget -= block.recordCount();
+      weightedRecordBudget -= StateMemoryPolicy.countWeightedRecords(windowsPerRow, block.recordCount(), block.byteCount());
       runBudget -= block.runCount();
       byteBudget -= block.byteCount();
       intervalBudget -= workEstimator.applyAsLong(RunList.decodeRuns(block.encodedRuns()));
@@ -102,12 +105,12 @@ record BlockSelector(ClusterState state, Metadata metadata) {
       }
     }
     return new Selection(
-        createRanges(segments, outputLimits), !rotation.isEmpty() || state.runs.hasBacklog());
+        createRanges(segments, outputLimits), sumSelectedBytes(segments), !rotation.isEmpty() || state.runs.hasBacklog());
   }
 
   /**
    * Selects the block with the earliest event time if the watermark has reached it, and then up to
-   * {@code maxRecordCount} records of blocks that are older than the next block of every segment.
+   * {@code maxRecordCount} weighted records of blocks that are older than the next block of every segment.
    */
   OldestBlocks selectOldestBlocks(long maxRecordCount) {
     List<Candidates> segments = listCandidates();
@@ -119,11 +122,12 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     if (!hasWindows()
         || blocks.isEmpty()
         || blocks.get(0).minEventTimeMillis() > metadata.getLastHeader().getWatermarkMillis()) {
-      return new OldestBlocks(List.of(), 0);
+      return new OldestBlocks(List.of(), 0, 0);
     }
     long nextMillis = findNextEventTimeMillis(segments);
     Set<PendingBlock> selected = Collections.newSetFromMap(new IdentityHashMap<>());
     long recordCount = 0;
+    int windowsPerRow = StateMemoryPolicy.getMaxWindowsPerRow(state);
     long runBudget = Math.min(MAX_INDEX_INTERVALS, getRunBudget());
     for (PendingBlock block : blocks) {
       if (recordCount >= maxRecordCount
@@ -132,14 +136,21 @@ record BlockSelector(ClusterState state, Metadata metadata) {
         break;
       }
       selected.add(block);
-      recordCount += block.recordCount();
+      recordCount += StateMemoryPolicy.countWeightedRecords(windowsPerRow, block.recordCount(), block.byteCount());
       runBudget -= block.runCount();
     }
     for (Candidates candidates : segments) {
       candidates.blocks.removeIf(block -> !selected.contains(block));
       candidates.selectedCount = candidates.blocks.size();
     }
-    return new OldestBlocks(createRanges(segments, computeOutputLimits()), recordCount);
+    return new OldestBlocks(createRanges(segments, computeOutputLimits()), sumSelectedBytes(segments), recordCount);
+  }
+
+  private static long sumSelectedBytes(List<Candidates> segments) {
+    return segments.stream()
+        .flatMap(candidates -> candidates.blocks.stream().limit(candidates.selectedCount))
+        .mapToLong(PendingBlock::byteCount)
+        .sum();
   }
 
   /**
@@ -175,8 +186,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
   }
 
   private boolean hasWindows() {
-    return state.workers.getWorkers().stream()
-        .anyMatch(worker -> worker.getReport().getJobHasWindows());
+    return StateMemoryPolicy.getMaxWindowsPerRow(state) > 0;
   }
 
   private long getRunBudget() {

@@ -27,6 +27,9 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
   /** A row of a few integers, with its share of the index and of the table's unused capacity. */
   private static final int ESTIMATED_KEY_BYTES = 100;
 
+  /** A string may be in the state, in its table's unused capacity and in the batch's output. */
+  private static final int HEAP_BYTES_PER_BLOCK_BYTE = 3;
+
   @Override
   public List<Command> planCommands() {
     List<Command> commands = new ArrayList<>();
@@ -35,6 +38,22 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
     shortages.addAll(listHeapShortages(state));
     commands.add(new ReplaceShortages(shortages));
     return commands;
+  }
+
+  /**
+   * Returns the state that input may add, in keys of {@link #ESTIMATED_KEY_BYTES}. The limits of this class count such weighted records; a short record in at most one window has weight 1.
+   */
+  public static long countWeightedRecords(int windowsPerRow, long recordCount, long byteCount) {
+    return Math.max(1, windowsPerRow)
+        * Math.max(recordCount, byteCount * HEAP_BYTES_PER_BLOCK_BYTE / ESTIMATED_KEY_BYTES);
+  }
+
+  /** Returns the most windows that contain one row, or 0 if the job has no windows. */
+  public static int getMaxWindowsPerRow(ClusterState state) {
+    return state.workers.getWorkers().stream()
+        .mapToInt(worker -> worker.getReport().getMaxWindowsPerRow())
+        .max()
+        .orElse(0);
   }
 
   /**
@@ -67,7 +86,7 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
     }
     long keyCount = (long) (capacityBytes * (1 - computeUsage(state)) / ESTIMATED_KEY_BYTES);
     long unpublishedCount =
-        metadata.countRecords(state.publication.getPublishedBatch(), metadata.getPlannedBatch());
+        countWeightedRecords(getMaxWindowsPerRow(state), metadata.countRecords(state.publication.getPublishedBatch(), metadata.getPlannedBatch()), state.publication.sumUnpublishedBytes());
     return Math.max(
         0, Math.max(keyCount, getStepRecordCount(windowRecordCount)) - unpublishedCount);
   }
@@ -84,7 +103,7 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
 
   /** Returns whether the unplanned records may exceed {@code windowRecordCount}. */
   public static boolean hasLongBacklog(ClusterState state, long windowRecordCount) {
-    return state.runs.getPendingRecordCount() > windowRecordCount || state.runs.hasBacklog();
+    return countWeightedRecords(getMaxWindowsPerRow(state), state.runs.getPendingRecordCount(), state.runs.getPendingByteCount()) > windowRecordCount || state.runs.hasBacklog();
   }
 
   /**

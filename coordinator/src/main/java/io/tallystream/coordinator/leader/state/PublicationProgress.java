@@ -12,6 +12,7 @@ public final class PublicationProgress {
   private static final int MEDIAN_WINDOW = 9;
 
   private final NavigableMap<Long, Long> startMillisByBatch = new TreeMap<>();
+  private final NavigableMap<Long, Long> blockBytesByBatch = new TreeMap<>();
   private final long[] recentDurationsMillis = new long[MEDIAN_WINDOW];
   private final NavigableSet<Long> failedBatches = new TreeSet<>();
   private long medianDurationMillis;
@@ -76,6 +77,7 @@ public final class PublicationProgress {
     if (leastBatch > publishedBatch) {
       publishedBatch = leastBatch;
       startMillisByBatch.headMap(leastBatch, true).clear();
+      blockBytesByBatch.headMap(leastBatch, true).clear();
       failedBatches.headSet(leastBatch, true).clear();
       recordProgress(nowMillis);
     }
@@ -93,6 +95,15 @@ public final class PublicationProgress {
 
   public void recordPlan(long batch, long startMillis) {
     startMillisByBatch.put(batch, startMillis);
+  }
+
+  public void recordBlockBytes(long batch, long byteCount) {
+    blockBytesByBatch.put(batch, byteCount);
+  }
+
+  /** Returns the block bytes of the unpublished batches that were planned in this epoch. */
+  public long sumUnpublishedBytes() {
+    return blockBytesByBatch.tailMap(publishedBatch, false).values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Records that every partition has committed {@code batch}. */

@@ -59,6 +59,7 @@ public final class RunCollector {
 
   private boolean scansBacklog;
   private long pendingRecordCount;
+  private long pendingByteCount;
 
   RunCollector(ClusterSpec cluster, Metadata metadata, BlockDirectory blocks) {
     this.cluster = cluster;
@@ -72,6 +73,10 @@ public final class RunCollector {
 
   public long getPendingRecordCount() {
     return pendingRecordCount;
+  }
+
+  public long getPendingByteCount() {
+    return pendingByteCount;
   }
 
   /** Returns the encoded runs of every fetched block. */
@@ -131,6 +136,7 @@ public final class RunCollector {
     for (PendingBlock block : newBlocks) {
       pending.put(block.index(), block);
       pendingRecordCount += block.recordCount();
+      pendingByteCount += block.byteCount();
       lostBlocks.recordListedBlock(segment, block.index());
     }
   }
@@ -155,7 +161,7 @@ public final class RunCollector {
         (segment, pending) -> {
           for (Interval planned : metadata.getPlannedBlocks().getBlocks(segment).listIntervals()) {
             Map<Long, PendingBlock> removed = pending.subMap(planned.start(), planned.end());
-            removed.values().forEach(block -> pendingRecordCount -= block.recordCount());
+            removed.values().forEach(this::subtractPendingCounts);
             removed.keySet().forEach(index -> lostBlocks.recordPlannedBlock(segment, index));
             removed.clear();
           }
@@ -181,10 +187,15 @@ public final class RunCollector {
         if (replicas.isEmpty()) {
           lostBlocks.recordUnlistedBlock(segment.id, block);
           Objects.requireNonNull(pendingBySegment.get(segment.id)).remove(block.index());
-          pendingRecordCount -= block.recordCount();
+          subtractPendingCounts(block);
         }
       }
     }
+  }
+
+  private void subtractPendingCounts(PendingBlock block) {
+    pendingRecordCount -= block.recordCount();
+    pendingByteCount -= block.byteCount();
   }
 
   /** Returns the requests for the next polls. */

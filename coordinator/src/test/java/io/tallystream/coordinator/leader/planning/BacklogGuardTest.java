@@ -97,7 +97,7 @@ class BacklogGuardTest {
             .storeBlocks(1, 0, BLOCK_COUNT)
             .runAttempt(0, 0, 0)
             .reportProgress(0, progress -> progress.setStateBytes(stateBytes))
-            .report(0, report -> report.setJobHasWindows(jobHasWindows));
+            .report(0, report -> report.setMaxWindowsPerRow(jobHasWindows ? 1 : 0));
     BacklogGuard guard = new BacklogGuard(cluster.state, cluster.metadata);
     long watermarkMillis = 0;
     for (int second = 0; second < 60; second++) {

@@ -10,24 +10,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BatchLimitsTest {
   @ParameterizedTest
   @CsvSource({
-    // workerCount, heapMebibytes, expectedRecords, expectedMebibytes, expectedWindowRecords
-    "  0,     0,      83886,     4,     167772",
-    "  3,   256,    1006632,    48,    2013264",
-    "  8, 13000,   24000000,  1024,   64000000",
-    " 30, 13000,   90000000,  3840,  240000000",
-    "500, 13000, 1000000000, 64000, 4000000000",
+    // workerCount, heapMebibytes, expectedRecords, expectedBytes, expectedWindowRecords
+    "  0,     0,      83886,     1398101,     167772",
+    "  3,   256,    1006632,    16777216,    2013264",
+    "  8, 13000,   24000000,  1073741824,   64000000",
+    " 30, 13000,   90000000,  4026531840,  240000000",
+    "500, 13000, 1000000000, 67108864000, 4000000000",
   })
   void followsWorkerCountAndHeaps(
       int workerCount,
       long heapMebibytes,
       long expectedRecords,
-      long expectedMebibytes,
+      long expectedBytes,
       long expectedWindowRecords) {
     long[] heapBytes = new long[workerCount];
     Arrays.fill(heapBytes, heapMebibytes << 20);
     assertThat(BatchLimits.computeLimits(0, 0, heapBytes))
         .isEqualTo(
-            new BatchLimits(expectedRecords, expectedMebibytes << 20, expectedWindowRecords));
+            new BatchLimits(expectedRecords, expectedBytes, expectedWindowRecords));
   }
 
   @Test
