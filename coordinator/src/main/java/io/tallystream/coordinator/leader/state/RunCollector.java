@@ -51,6 +51,10 @@ public final class RunCollector {
   private final Metadata metadata;
   private final BlockDirectory blocks;
   private final Map<SegmentId, TreeMap<Long, PendingBlock>> pendingBySegment = new TreeMap<>();
+
+  /** The keys of {@link #pendingBySegment} as intervals, since a backlog may have a million. */
+  private final Map<SegmentId, IntervalSet> pendingIndexesBySegment = new TreeMap<>();
+
   private final LostBlocks lostBlocks = new LostBlocks();
   private final ScannedPages scannedPages = new ScannedPages();
 
@@ -102,10 +106,9 @@ public final class RunCollector {
    * Returns a lower bound of the event times in {@code span}, if each block is fetched or scanned.
    */
   public OptionalLong findMinEventTimeMillis(SegmentId segment, Span span) {
-    IntervalSet covered = new IntervalSet();
+    IntervalSet covered = copyPendingIndexes(segment);
     long minMillis = Long.MAX_VALUE;
     for (PendingBlock block : listPending(segment, span.start(), span.end())) {
-      covered.addInterval(block.index(), block.index() + 1);
       minMillis = Math.min(minMillis, block.minEventTimeMillis());
     }
     for (ScannedPages.Page page : scannedPages.listPages(segment)) {
@@ -137,6 +140,7 @@ public final class RunCollector {
       pending.put(block.index(), block);
       pendingRecordCount += block.recordCount();
       pendingByteCount += block.byteCount();
+      getPendingIndexes(segment).addInterval(block.index(), block.index() + 1);
       lostBlocks.recordListedBlock(segment, block.index());
     }
   }
@@ -161,12 +165,13 @@ public final class RunCollector {
         (segment, pending) -> {
           for (Interval planned : metadata.getPlannedBlocks().getBlocks(segment).listIntervals()) {
             Map<Long, PendingBlock> removed = pending.subMap(planned.start(), planned.end());
-            removed.values().forEach(this::subtractPendingCounts);
+            removed.values().forEach(block -> recordRemoval(segment, block));
             removed.keySet().forEach(index -> lostBlocks.recordPlannedBlock(segment, index));
             removed.clear();
           }
         });
     pendingBySegment.values().removeIf(Map::isEmpty);
+    pendingIndexesBySegment.keySet().retainAll(pendingBySegment.keySet());
     scannedPages.removePlanned(metadata.getPlannedBlocks());
   }
 
@@ -187,13 +192,24 @@ public final class RunCollector {
         if (replicas.isEmpty()) {
           lostBlocks.recordUnlistedBlock(segment.id, block);
           Objects.requireNonNull(pendingBySegment.get(segment.id)).remove(block.index());
-          subtractPendingCounts(block);
+          recordRemoval(segment.id, block);
         }
       }
     }
   }
 
-  private void subtractPendingCounts(PendingBlock block) {
+  private IntervalSet getPendingIndexes(SegmentId segment) {
+    return pendingIndexesBySegment.computeIfAbsent(segment, absent -> new IntervalSet());
+  }
+
+  private IntervalSet copyPendingIndexes(SegmentId segment) {
+    IntervalSet indexes = new IntervalSet();
+    getPendingIndexes(segment).listIntervals().forEach(pending -> indexes.addInterval(pending.start(), pending.end()));
+    return indexes;
+  }
+
+  private void recordRemoval(SegmentId segment, PendingBlock block) {
+    getPendingIndexes(segment).removeInterval(block.index(), block.index() + 1);
     pendingRecordCount -= block.recordCount();
     pendingByteCount -= block.byteCount();
   }
@@ -299,14 +315,12 @@ public final class RunCollector {
 
   /** Returns the blocks that are planned or fetched. */
   private IntervalSet getKnownBlocks(SegmentView segment) {
-    IntervalSet known = new IntervalSet();
+    IntervalSet known = copyPendingIndexes(segment.id);
     metadata
         .getPlannedBlocks()
         .getBlocks(segment.id)
         .listIntervals()
         .forEach(planned -> known.addInterval(planned.start(), planned.end()));
-    listPending(segment.id, 0, Long.MAX_VALUE)
-        .forEach(block -> known.addInterval(block.index(), block.index() + 1));
     return known;
   }
 

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.coordinator.leader.TestCluster;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.RunPage;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -40,6 +43,28 @@ class RunCollectorTest {
     cluster.degradeWorker(0, false);
 
     assertThat(listAskedWorkers(cluster)).contains(cluster.getWorker(1));
+  }
+
+  @Test
+  void detectsBacklogWithoutCopyingFetchedBlocks() {
+    int blockCount = 940_000;
+    TestCluster cluster = TestCluster.createSettled(3, 1, Map.of());
+    RunList runs = new RunList();
+    runs.addRun(1, 1, 0, 1, 0);
+    cluster.storeBlocks(0, 0, blockCount).storeBlocks(1, 0, blockCount);
+    cluster.state.runs.addPage(
+        RunPage.newBuilder()
+            .setBlocks(TestCluster.createBlocks(0, blockCount))
+            .addAllBlockRuns(Collections.nCopies(blockCount, runs.encodeRuns()))
+            .addAllBlockBytes(Collections.nCopies(blockCount, 1))
+            .build());
+    assertThat(cluster.state.runs.hasBacklog()).isFalse();
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(cluster.state.runs.hasBacklog()).isFalse();
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(blockCount);
   }
 
   private static List<WorkerView> listAskedWorkers(TestCluster cluster) {
