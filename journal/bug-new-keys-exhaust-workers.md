@@ -10,6 +10,8 @@
 
 With that alone, workers still failed in 4 of 5 runs. Heap dumps showed up to 61 MiB of map buffers, which each thread keeps for its largest range. A range now has one record per 4 KiB of the smallest heap. `BacklogGuard` also no longer exceeds the limit for a job without windows. Five runs in three cluster shapes then had no failure.
 
-**Cost.** A cluster with a large state has a smaller window, and so probably a lower peak rate; that was not measured. With three failure domains and heaps of up to 3 GiB, this begins at about 40% of the limit. Small heaps have more map tasks. Much larger keys can still pass the limit.
+**Cost.** A cluster with a large state has a smaller window, and so probably a lower peak rate; that was not measured. With three failure domains and heaps of up to 3 GiB, this begins at about 40% of the limit. Small heaps have more map tasks.
 
-**Tests.** `LeaderFaultsTest.limitsUnpublishedRecordsToTheKeysThatStillFit` and `scalesRangesToTheSmallestHeap`, and `BacklogGuardTest.keepsTheLimitOnStateIfJobHasNoWindows`.
+**Sliding windows and long keys.** A second model-run test still ended workers of 400 MiB, with 60 windows per record or keys of 121 bytes. A record now counts as 100 bytes or three times its block bytes, whichever is more, for each of its windows. That weight also sizes the small step, and decides whether a backlog is long. Such jobs get a smaller window; short records in at most one window count as before. By reading, one block, which is never divided, or large state that a job computes from short records can still pass the limit.
+
+**Tests.** `LeaderFaultsTest.limitsUnpublishedRecordsToTheKeysThatStillFit`, `countsEachSlidingWindowOfAnUnpublishedRecordAsAKey`, `countsLongUnpublishedRecordsByTheirBytes` and `scalesRangesToTheSmallestHeap`, and `BacklogGuardTest.keepsTheLimitOnStateIfJobHasNoWindows`.

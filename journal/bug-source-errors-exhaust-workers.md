@@ -6,4 +6,8 @@ Each reason holds its record's text, so [the dictionary](bug-061-rejects-exhaust
 
 With real processes, those 400,000 records are now rejected. `BatchLimitsTest.boundsARangeByTheSmallestHeap` covers the limit.
 
-The bug remains open for a larger backlog. Another million stalled two of four runs on a busy machine; in the one whose logs were kept, a worker ran out of heap while a reducer encoded its rejects. By reading, the window of unpublished batches has no bound in bytes. None was attempted. See `known-bugs/source_errors_exhaust_workers.py`.
+That was not enough for a larger backlog. Another million stalled two of four runs on a busy machine; in the one whose logs were kept, a worker ran out of heap while a reducer encoded its rejects. The window of unpublished batches had no bound in bytes.
+
+It now holds two batches' bytes. With that alone, 600 MB of source errors still ended a worker of 400 MiB, so a batch also has 1/48 of the heaps instead of 1/16. `LeaderFaultsTest.limitsUnpublishedBlockBytes` covers both.
+
+That costs smaller batches for records of over 16 bytes with heaps below 6 GiB, and a smaller window for wide records; their peak rate was not measured. Plans do not store bytes, so a new leader does not count those of the batches that it inherits.

@@ -102,7 +102,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | core leads | Read errors delete checkpoints, or every copy of a planned block | fixed | Earlier, by reading [bug 3](bug-003-read-error-deletes-intact-copies.md) |
 | core leads | A rewind beyond the retention hides live sites' originals | fixed | Up to 65,536 site-and-segment pairs (ExcludedRecordsTest, 40,000 sites); beyond that the oldest blocks are still distrusted. |
 | core leads | A ledger outage stops the resend credit | fixed | By reading: the same credit by time as without a quorum (RefusedSiteSetTest). |
-| core leads | A million small unplanned blocks cause elections; repair fills disks with the default reserve | seen once; refuted | A ledger outage with 940,000 blocks had no election. Its drain had 13, and billed every record in 29 s. The machine was overloaded fourfold, and the cause was not isolated. With the default reserve on a shared 3 GiB disk, repair left 762 MiB free and input resumed |
+| core leads | A million small unplanned blocks cause elections; repair fills disks with the default reserve | seen once, one likely cause removed; refuted | A ledger outage with 940,000 blocks had no election. Its drain had 13, and billed every record in 29 s. The machine was overloaded fourfold, and the cause was not isolated ([entry](bug-small-blocks-stall-leader.md)). With the default reserve on a shared 3 GiB disk, repair left 762 MiB free and input resumed |
 | core lead | Audit reads as of a batch answer 410 within 2 s of its successor if the audit trail is tiny | fixed | Reproduced on the simulated ledger, not on real processes; [entry](bug-audit-read-floor.md) |
 | history 1, cluster-leads | An abandoned ledger disk changes a manifest's attempt; the other leads | not tried | By reading, the publish intent now logs the attempts. For the discarded execution, see review lead 4 |
 | history and cluster-leads, leads | A refused upgrade sets its zone; a reject export skips rows across a failover | refuted | Records after the refusal counted in the old zone. Three exports of 600,000 rejects ended without their final chunk at a kill, and each repeat was whole. One `ledger dismiss` failed with "run the command again" about when a shard was due to move back |
@@ -124,7 +124,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | other leads | A spool with a copied TLS cluster | refuted | One run, with the copy on other ports and the same credentials: the redirected spool sent nothing to the original while the copy was down; 1,000 records in each. |
 | other leads | An unresolvable bootstrap name; refused frames on a full disk | fixed | Each ended its sender. [Kafka](bug-kafka-unresolved-bootstrap.md), [spool](bug-refused-frames-on-full-disk.md) |
 | other leads | One unreachable broker stalls other partitions | limit | One run, with one of three brokers silent to the source for 90 s: another broker's partition waited 40 s once, for Kafka's timeouts, and then 1 s per message. Totals were exact. `lag_offsets` is -1 meanwhile. |
-| other leads | Huge Kafka messages | partly fixed | Valid ones of up to 142 MB were exact. Invalid ones [ended small workers](bug-source-errors-exhaust-workers.md). |
+| other leads | Huge Kafka messages | fixed | Valid ones of up to 142 MB were exact. Invalid ones [ended small workers](bug-source-errors-exhaust-workers.md). |
 | other leads | `send` beside a paused node | refuted | With and without `--assign-ids`, and a paused worker, follower or leader: 8 of 8 sends took at most 6 s, and were billed once. |
 | other leads | A wrapped `StackOverflowError` | fixed earlier | By reading [bug 71](bug-071-poison-record-never-rejected.md) and its case in `ProcessSandboxTest` |
 | clients lead | `findCursor` from a logging thread ends the cursor's block | fixed | A unit test with a real spool [showed it](bug-repeated-send-and-passed-cursor.md) |

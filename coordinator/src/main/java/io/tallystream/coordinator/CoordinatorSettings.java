@@ -71,7 +71,7 @@ public final class CoordinatorSettings {
           0,
           0,
           1L << 40,
-          "Block bytes after which a backlog continues in the next batch. 0 allows 128 MiB per worker, or less with small heaps.");
+          "Block bytes after which a backlog continues in the next batch. Unpublished batches hold about twice as many. 0 allows 128 MiB per worker, or less with small heaps.");
   public static final Setting MAX_RANGE_BYTES =
       new Setting(
           "max_range_bytes",

@@ -1,9 +1,9 @@
 package io.tallystream.engine;
 
-import io.tallystream.api.job.Window;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.Window;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.JobCommands;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.Envelope;
@@ -13,7 +14,6 @@ import io.tallystream.protocol.proto.ShardHolder;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.List;
-import io.tallystream.coordinator.metadata.Metadata;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -316,13 +316,18 @@ class LeaderFaultsTest {
     assertThat(countUnpublishedBlocks(0, 0, 8 << 20)).isEqualTo(16);
   }
 
-  /** Writes 100 blocks while no batch is published, and checks that all are published afterwards. */
-  private static long countUnpublishedBlocks(long partitionBytes, int windowsPerRow, int blockBytes) {
-    FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MAX_BACKLOG_MILLIS, 60_000));
+  /**
+   * Writes 100 blocks while no batch is published, and checks that all are published afterwards.
+   */
+  private static long countUnpublishedBlocks(
+      long partitionBytes, int windowsPerRow, int blockBytes) {
+    FakeCluster cluster =
+        new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MAX_BACKLOG_MILLIS, 60_000));
     cluster.publishBatches(1);
     reportState(cluster, partitionBytes);
     for (FakeWorker worker : cluster.workers) {
-      worker.reportChange = worker.reportChange.andThen(report -> report.setMaxWindowsPerRow(windowsPerRow));
+      worker.reportChange =
+          worker.reportChange.andThen(report -> report.setMaxWindowsPerRow(windowsPerRow));
     }
     cluster.simulator.runFor(3_000);
     Metadata metadata = cluster.getMetadata();
@@ -335,7 +340,9 @@ class LeaderFaultsTest {
     cluster.simulator.runFor(5_000);
     long blockCount = metadata.countRecords(firstBatch, metadata.getPlannedBatch()) / 1_000;
     cluster.setStalled(false);
-    cluster.waitUntil("the plans of all blocks", () -> metadata.getPlannedBlocks().getBlocks(TestCluster.SEGMENT).containsInterval(0, 101));
+    cluster.waitUntil(
+        "the plans of all blocks",
+        () -> metadata.getPlannedBlocks().getBlocks(TestCluster.SEGMENT).containsInterval(0, 101));
     cluster.waitUntilPublished();
     return blockCount;
   }

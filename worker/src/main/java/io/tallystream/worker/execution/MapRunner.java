@@ -93,7 +93,9 @@ final class MapRunner {
   }
 
   void addToReport(WorkerReport.Builder report) {
-    report.setPendingMapCount(getPendingCount()).setMaxWindowsPerRow(context.job().getMaxWindowsPerRow());
+    report
+        .setPendingMapCount(getPendingCount())
+        .setMaxWindowsPerRow(context.job().getMaxWindowsPerRow());
     if (context.job().expandsRecords()) {
       report.setMapExpansion(outputMeter.getExpansion());
     }

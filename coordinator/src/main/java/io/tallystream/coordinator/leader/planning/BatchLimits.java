@@ -18,7 +18,10 @@ record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
   /** A record's shuffle block and output take about 40 bytes, a tenth of this. */
   private static final long HEAP_BYTES_PER_WINDOW_RECORD = 400;
 
-  /** A reducer copies its rejects several times. Records of up to 16 bytes reach the record limit first. */
+  /**
+   * A reducer copies its rejects several times. Records of up to 16 bytes reach the record limit
+   * first.
+   */
   private static final long HEAP_BYTES_PER_BATCH_BYTE = 48;
 
   /** Each thread keeps map buffers for its largest range, at about 100 bytes per record. */

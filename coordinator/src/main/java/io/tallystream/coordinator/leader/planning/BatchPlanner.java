@@ -144,7 +144,10 @@ public final class BatchPlanner {
         new PlanMemoryGuard(context, state).checkPlanMemory()
             ? Math.min(limits.recordCount(), admission.getMaxBatchRecords())
             : 0;
-    long maxByteCount = Math.min(limits.byteCount(), limits.computeFreeWindowBytes(state.publication.sumUnpublishedBytes()));
+    long maxByteCount =
+        Math.min(
+            limits.byteCount(),
+            limits.computeFreeWindowBytes(state.publication.sumUnpublishedBytes()));
     BlockSelector.Selection selection =
         new BlockSelector(state, context.metadata).selectBlocks(maxRecordCount, maxByteCount);
     selection =

@@ -70,8 +70,9 @@ record BlockSelector(ClusterState state, Metadata metadata) {
         Math.min(
             maxRecordCount,
             outputLimits.map(MapOutputLimits::getMaxBatchRecords).orElse(Long.MAX_VALUE));
-    long weightedRecordBudget = StateMemoryPolicy.getMaxBatchRecords(
-                    state, metadata, BatchLimits.computeLimits(state).windowRecordCount());
+    long weightedRecordBudget =
+        StateMemoryPolicy.getMaxBatchRecords(
+            state, metadata, BatchLimits.computeLimits(state).windowRecordCount());
     int windowsPerRow = StateMemoryPolicy.getMaxWindowsPerRow(state);
     long runBudget = getRunBudget();
     long byteBudget = maxByteCount;
@@ -93,7 +94,9 @@ record BlockSelector(ClusterState state, Metadata metadata) {
       Candidates candidates = hasPriority ? priorityTurns.remove() : rotation.remove();
       PendingBlock block = candidates.blocks.get(candidates.selectedCount++);
       recordBudget -= block.recordCount();
-      weightedRecordBudget -= StateMemoryPolicy.countWeightedRecords(windowsPerRow, block.recordCount(), block.byteCount());
+      weightedRecordBudget -=
+          StateMemoryPolicy.countWeightedRecords(
+              windowsPerRow, block.recordCount(), block.byteCount());
       runBudget -= block.runCount();
       byteBudget -= block.byteCount();
       intervalBudget -= workEstimator.applyAsLong(RunList.decodeRuns(block.encodedRuns()));
@@ -105,12 +108,15 @@ record BlockSelector(ClusterState state, Metadata metadata) {
       }
     }
     return new Selection(
-        createRanges(segments, outputLimits), sumSelectedBytes(segments), !rotation.isEmpty() || state.runs.hasBacklog());
+        createRanges(segments, outputLimits),
+        sumSelectedBytes(segments),
+        !rotation.isEmpty() || state.runs.hasBacklog());
   }
 
   /**
    * Selects the block with the earliest event time if the watermark has reached it, and then up to
-   * {@code maxRecordCount} weighted records of blocks that are older than the next block of every segment.
+   * {@code maxRecordCount} weighted records of blocks that are older than the next block of every
+   * segment.
    */
   OldestBlocks selectOldestBlocks(long maxRecordCount) {
     List<Candidates> segments = listCandidates();
@@ -136,14 +142,17 @@ record BlockSelector(ClusterState state, Metadata metadata) {
         break;
       }
       selected.add(block);
-      recordCount += StateMemoryPolicy.countWeightedRecords(windowsPerRow, block.recordCount(), block.byteCount());
+      recordCount +=
+          StateMemoryPolicy.countWeightedRecords(
+              windowsPerRow, block.recordCount(), block.byteCount());
       runBudget -= block.runCount();
     }
     for (Candidates candidates : segments) {
       candidates.blocks.removeIf(block -> !selected.contains(block));
       candidates.selectedCount = candidates.blocks.size();
     }
-    return new OldestBlocks(createRanges(segments, computeOutputLimits()), sumSelectedBytes(segments), recordCount);
+    return new OldestBlocks(
+        createRanges(segments, computeOutputLimits()), sumSelectedBytes(segments), recordCount);
   }
 
   private static long sumSelectedBytes(List<Candidates> segments) {

@@ -41,7 +41,8 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
   }
 
   /**
-   * Returns the state that input may add, in keys of {@link #ESTIMATED_KEY_BYTES}. The limits of this class count such weighted records; a short record in at most one window has weight 1.
+   * Returns the state that input may add, in keys of {@link #ESTIMATED_KEY_BYTES}. The limits of
+   * this class count such weighted records; a short record in at most one window has weight 1.
    */
   public static long countWeightedRecords(int windowsPerRow, long recordCount, long byteCount) {
     return Math.max(1, windowsPerRow)
@@ -86,7 +87,11 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
     }
     long keyCount = (long) (capacityBytes * (1 - computeUsage(state)) / ESTIMATED_KEY_BYTES);
     long unpublishedCount =
-        countWeightedRecords(getMaxWindowsPerRow(state), metadata.countRecords(state.publication.getPublishedBatch(), metadata.getPlannedBatch()), state.publication.sumUnpublishedBytes());
+        countWeightedRecords(
+            getMaxWindowsPerRow(state),
+            metadata.countRecords(
+                state.publication.getPublishedBatch(), metadata.getPlannedBatch()),
+            state.publication.sumUnpublishedBytes());
     return Math.max(
         0, Math.max(keyCount, getStepRecordCount(windowRecordCount)) - unpublishedCount);
   }
@@ -103,7 +108,12 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
 
   /** Returns whether the unplanned records may exceed {@code windowRecordCount}. */
   public static boolean hasLongBacklog(ClusterState state, long windowRecordCount) {
-    return countWeightedRecords(getMaxWindowsPerRow(state), state.runs.getPendingRecordCount(), state.runs.getPendingByteCount()) > windowRecordCount || state.runs.hasBacklog();
+    return countWeightedRecords(
+                getMaxWindowsPerRow(state),
+                state.runs.getPendingRecordCount(),
+                state.runs.getPendingByteCount())
+            > windowRecordCount
+        || state.runs.hasBacklog();
   }
 
   /**

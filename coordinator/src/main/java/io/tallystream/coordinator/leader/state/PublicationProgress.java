@@ -103,7 +103,9 @@ public final class PublicationProgress {
 
   /** Returns the block bytes of the unpublished batches that were planned in this epoch. */
   public long sumUnpublishedBytes() {
-    return blockBytesByBatch.tailMap(publishedBatch, false).values().stream().mapToLong(Long::longValue).sum();
+    return blockBytesByBatch.tailMap(publishedBatch, false).values().stream()
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
   /** Records that every partition has committed {@code batch}. */

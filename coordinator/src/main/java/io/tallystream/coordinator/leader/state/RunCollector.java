@@ -204,7 +204,9 @@ public final class RunCollector {
 
   private IntervalSet copyPendingIndexes(SegmentId segment) {
     IntervalSet indexes = new IntervalSet();
-    getPendingIndexes(segment).listIntervals().forEach(pending -> indexes.addInterval(pending.start(), pending.end()));
+    getPendingIndexes(segment)
+        .listIntervals()
+        .forEach(pending -> indexes.addInterval(pending.start(), pending.end()));
     return indexes;
   }
 

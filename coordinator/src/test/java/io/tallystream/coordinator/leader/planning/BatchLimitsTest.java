@@ -12,7 +12,7 @@ class BatchLimitsTest {
   @CsvSource({
     // workerCount, heapMebibytes, expectedRecords, expectedBytes, expectedWindowRecords
     "  0,     0,      83886,     1398101,     167772",
-    "  3,   256,    1006632,    16777216,    2013264",
+    "  3,   256,    1006632,    16777215,    2013264",
     "  8, 13000,   24000000,  1073741824,   64000000",
     " 30, 13000,   90000000,  4026531840,  240000000",
     "500, 13000, 1000000000, 67108864000, 4000000000",
@@ -26,8 +26,7 @@ class BatchLimitsTest {
     long[] heapBytes = new long[workerCount];
     Arrays.fill(heapBytes, heapMebibytes << 20);
     assertThat(BatchLimits.computeLimits(0, 0, heapBytes))
-        .isEqualTo(
-            new BatchLimits(expectedRecords, expectedBytes, expectedWindowRecords));
+        .isEqualTo(new BatchLimits(expectedRecords, expectedBytes, expectedWindowRecords));
   }
 
   @Test

@@ -2,10 +2,10 @@ package io.tallystream.coordinator.leader.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.tallystream.coordinator.leader.TestCluster;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.RunPage;
-import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
