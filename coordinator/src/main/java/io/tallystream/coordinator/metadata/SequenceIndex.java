@@ -208,7 +208,7 @@ public final class SequenceIndex {
   }
 
   /** Returns how many of {@code count} ids from {@code first} the index holds. */
-  long countIds(long siteId, long streamId, long first, long count) {
+  public long countIds(long siteId, long streamId, long first, long count) {
     if (count < 1) {
       return 0;
     }

@@ -64,6 +64,10 @@ record BlockSelector(ClusterState state, Metadata metadata) {
   private static final long MAX_INDEX_INTERVALS = 45_000;
 
   Selection selectBlocks(long maxRecordCount, long maxByteCount) {
+    boolean hasWindowedBacklog = hasWindows() && StateMemoryPolicy.hasLongBacklog(state, BatchLimits.computeLimits(state).windowRecordCount());
+    if (hasWindowedBacklog) {
+      state.runs.ignoreDuplicateEventTimes(MAX_INDEX_INTERVALS);
+    }
     List<Candidates> segments = listCandidates();
     Optional<MapOutputLimits> outputLimits = computeOutputLimits();
     long recordBudget =
@@ -78,7 +82,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     long byteBudget = maxByteCount;
     long intervalBudget = MAX_INDEX_INTERVALS;
     ToLongFunction<RunList> workEstimator = metadata.getSequenceIndex().createWorkEstimator();
-    Queue<Candidates> priorityTurns = prioritizeOldBlocks(segments);
+    Queue<Candidates> priorityTurns = hasWindowedBacklog ? prioritizeOldBlocks(segments) : new ArrayDeque<>();
     // Segments take turns, from a rotating start, so that a capped batch is fair to all of them.
     Queue<Candidates> rotation = new ArrayDeque<>();
     for (int offset = 0; offset < segments.size(); offset++) {
@@ -168,11 +172,6 @@ record BlockSelector(ClusterState state, Metadata metadata) {
    * for them, so each block that preceded them would add windows and close none.
    */
   private Queue<Candidates> prioritizeOldBlocks(List<Candidates> segments) {
-    if (!StateMemoryPolicy.hasLongBacklog(
-            state, BatchLimits.computeLimits(state).windowRecordCount())
-        || !hasWindows()) {
-      return new ArrayDeque<>();
-    }
     long nextMillis = findNextEventTimeMillis(segments);
     List<Map.Entry<Long, Candidates>> turns = new ArrayList<>();
     for (Candidates candidates : segments) {

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 public final class RunCollector {
   /**
    * The runs of one unplanned block. Without any event time, {@code minEventTimeMillis} is {@link
-   * Long#MAX_VALUE}.
+   * Long#MAX_VALUE}. It may omit the runs of duplicates.
    */
   public record PendingBlock(
       long index,
@@ -54,6 +54,9 @@ public final class RunCollector {
 
   /** The keys of {@link #pendingBySegment} as intervals, since a backlog may have a million. */
   private final Map<SegmentId, IntervalSet> pendingIndexesBySegment = new TreeMap<>();
+
+  /** The block index up to which {@link #ignoreDuplicateEventTimes} has checked each segment. */
+  private final Map<SegmentId, Long> checkedEndsBySegment = new TreeMap<>();
 
   private final LostBlocks lostBlocks = new LostBlocks();
   private final ScannedPages scannedPages = new ScannedPages();
@@ -129,7 +132,7 @@ public final class RunCollector {
     for (int offset = 0; offset < page.getBlockRunsCount(); offset++) {
       long index = page.getBlocks().getStart() + offset;
       if (!planned.containsInterval(index, index + 1) && !pending.containsKey(index)) {
-        newBlocks.add(decodeBlock(index, page.getBlockRuns(offset), page.getBlockBytes(offset)));
+        newBlocks.add(decodeBlock(index, page.getBlockRuns(offset), page.getBlockBytes(offset), /* ignoresDuplicates= */ false));
       }
     }
     if (scannedSegments.contains(segment)) {
@@ -145,14 +148,42 @@ public final class RunCollector {
     }
   }
 
-  private static PendingBlock decodeBlock(long index, ByteString encodedRuns, int byteCount) {
+  /**
+   * Omits runs that plans have accepted from the event times of up to {@code maxRunCount} further runs. Duplicates enter no window, so neither the watermark nor other input need wait for them. No allocation may be in preparation, since that changes the id index.
+   */
+  public void ignoreDuplicateEventTimes(long maxRunCount) {
+    pendingBySegment.forEach(
+        (segment, pending) -> {
+          // A scanned page holds the watermark until its old blocks are planned, duplicates too.
+          if (!scannedPages.listPages(segment).isEmpty()) {
+            return;
+          }
+          long runBudget = Math.max(1, maxRunCount / pendingBySegment.size());
+          for (Map.Entry<Long, PendingBlock> entry : pending.tailMap(checkedEndsBySegment.getOrDefault(segment, 0L)).entrySet()) {
+            PendingBlock block = entry.getValue();
+            entry.setValue(decodeBlock(block.index(), block.encodedRuns(), block.byteCount(), /* ignoresDuplicates= */ true));
+            checkedEndsBySegment.put(segment, block.index() + 1);
+            runBudget -= block.runCount();
+            if (runBudget <= 0) {
+              break;
+            }
+          }
+        });
+  }
+
+  private boolean isDuplicateRun(RunList runs, int runIndex) {
+    long recordCount = runs.getCount(runIndex);
+    return metadata.getSequenceIndex().countIds(runs.getSiteId(runIndex), runs.getStreamId(runIndex), runs.getFirstSequence(runIndex), recordCount) == recordCount;
+  }
+
+  private PendingBlock decodeBlock(long index, ByteString encodedRuns, int byteCount, boolean ignoresDuplicates) {
     RunList runs = new RunList();
     runs.readBlockRuns(encodedRuns);
     long recordCount = 0;
     long minEventTimeMillis = Long.MAX_VALUE;
     for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
       recordCount += runs.getCount(runIndex);
-      if (runs.getMaxEventTime(runIndex) != 0) {
+      if (runs.getMaxEventTime(runIndex) != 0 && !(ignoresDuplicates && isDuplicateRun(runs, runIndex))) {
         minEventTimeMillis = Math.min(minEventTimeMillis, runs.getMinEventTime(runIndex));
       }
     }
@@ -172,6 +203,7 @@ public final class RunCollector {
         });
     pendingBySegment.values().removeIf(Map::isEmpty);
     pendingIndexesBySegment.keySet().retainAll(pendingBySegment.keySet());
+    checkedEndsBySegment.keySet().retainAll(pendingBySegment.keySet());
     scannedPages.removePlanned(metadata.getPlannedBlocks());
   }
 

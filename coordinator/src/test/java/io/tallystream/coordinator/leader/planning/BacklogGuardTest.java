@@ -29,6 +29,7 @@ class BacklogGuardTest {
   private long stateBytes = 650 << 20;
   private boolean jobHasWindows = true;
   private int pagesPerSecond = 1;
+  private LongUnaryOperator firstSequenceByIndex = index -> 10 * index;
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -54,6 +55,26 @@ class BacklogGuardTest {
 
     assertThat(plannedIndexes).startsWith(120L, 190L);
     assertThat(watermarkMillis).isGreaterThanOrEqualTo(1000);
+  }
+
+  @Test
+  void plansOldDuplicatesAfterEarlierInput() {
+    stateBytes = 0;
+    firstSequenceByIndex = index -> 10 * (index < 180 ? index : index % 10);
+
+    planBacklog(1000, index -> 1000 + (index < 180 ? index : index % 10));
+
+    assertThat(plannedIndexes).hasSize(BLOCK_COUNT).doesNotHaveDuplicates().isSorted();
+  }
+
+  @Test
+  void prioritizesOldBlockThatIsOnlyPartlyDuplicate() {
+    stateBytes = 0;
+    firstSequenceByIndex = index -> index < 199 ? 10 * index + 1 : 0;
+
+    planBacklog(1000, index -> 1000 + index % 199);
+
+    assertThat(plannedIndexes).containsSubsequence(199L, 180L);
   }
 
   @Test
@@ -130,14 +151,14 @@ class BacklogGuardTest {
     return watermarkMillis;
   }
 
-  private static void answerRunRequests(TestCluster cluster, LongUnaryOperator eventTimeByIndex) {
+  private void answerRunRequests(TestCluster cluster, LongUnaryOperator eventTimeByIndex) {
     for (RunRequest request : cluster.state.runs.listRequests()) {
       long start = request.blocks().getStart();
       long end = Math.min(request.blocks().getEnd(), start + PAGE_BLOCK_COUNT);
       RunPage.Builder page = RunPage.newBuilder().setBlocks(TestCluster.createBlocks(start, end));
       for (long index = start; index < end; index++) {
         RunList runs = new RunList();
-        runs.addRun(1, 1, 10 * index, 10, eventTimeByIndex.applyAsLong(index));
+        runs.addRun(1, 1, firstSequenceByIndex.applyAsLong(index), 10, eventTimeByIndex.applyAsLong(index));
         page.addBlockRuns(runs.encodeRuns()).addBlockBytes(1);
       }
       cluster.reportStorage(0, storage -> storage.clearRunPages().addRunPages(page));
