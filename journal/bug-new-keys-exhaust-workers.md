@@ -14,4 +14,6 @@ With that alone, workers still failed in 4 of 5 runs. Heap dumps showed up to 61
 
 **Sliding windows and long keys.** A second model-run test still ended workers of 400 MiB, with 60 windows per record or keys of 121 bytes. A record now counts as 100 bytes or three times its block bytes, whichever is more, for each of its windows. That weight also sizes the small step, and decides whether a backlog is long. Such jobs get a smaller window; short records in at most one window count as before. By reading, one block, which is never divided, or large state that a job computes from short records can still pass the limit.
 
-**Tests.** `LeaderFaultsTest.limitsUnpublishedRecordsToTheKeysThatStillFit`, `countsEachSlidingWindowOfAnUnpublishedRecordAsAKey`, `countsLongUnpublishedRecordsByTheirBytes` and `scalesRangesToTheSmallestHeap`, and `BacklogGuardTest.keepsTheLimitOnStateIfJobHasNoWindows`.
+With long keys, a task still exhausted its heap in two of three runs, and the state reached 416 of 240 MiB: all partitions doubled their string arrays at about the same time. Those now grow by a quarter, which copies strings more often.
+
+**Tests.** `RowHashTableTest.keepsAtMostAQuarterOfUnusedStringCapacityAtEverySize`, `LeaderFaultsTest.limitsUnpublishedRecordsToTheKeysThatStillFit`, `countsEachSlidingWindowOfAnUnpublishedRecordAsAKey`, `countsLongUnpublishedRecordsByTheirBytes` and `scalesRangesToTheSmallestHeap`, and `BacklogGuardTest.keepsTheLimitOnStateIfJobHasNoWindows`.

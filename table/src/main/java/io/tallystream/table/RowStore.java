@@ -16,6 +16,7 @@ public final class RowStore {
   private static final int PAGE_ROWS = 1 << PAGE_SHIFT;
   private static final long[] EMPTY_PAGE = new long[0];
   private static final int MIN_COMPACTION_BYTES = 4096;
+  private static final int MAX_STRING_HEAP_BYTES = Integer.MAX_VALUE - 8;
 
   private final int fieldCount;
   private final boolean[] stringFields;
@@ -68,6 +69,12 @@ public final class RowStore {
 
   /** Sets a field that is not part of the key. The old text stays until {@link #compactStrings}. */
   public void setUtf8(int fieldIndex, int rowIndex, ByteSlice text) {
+    int requiredBytes = Math.addExact(stringHeap.getLength(), text.length());
+    if (requiredBytes > stringHeap.asSlice().array().length) {
+      ByteWriter enlarged = createStringHeap(requiredBytes);
+      enlarged.writeBytes(stringHeap.asSlice());
+      stringHeap = enlarged;
+    }
     setLong(fieldIndex, rowIndex, (long) stringHeap.getLength() << 32 | text.length());
     stringHeap.writeBytes(text);
   }
@@ -177,7 +184,11 @@ public final class RowStore {
     if (changedBytes < MIN_COMPACTION_BYTES + compactedStringBytes + (long) Long.BYTES * rowCount) {
       return;
     }
-    ByteWriter compacted = new ByteWriter(stringHeap.getLength() / 2);
+    int liveBytes = 0;
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      liveBytes += getRowBytes(rowIndex) - fieldCount * Long.BYTES;
+    }
+    ByteWriter compacted = createStringHeap(liveBytes);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
         if (stringFields[fieldIndex]) {
@@ -190,6 +201,12 @@ public final class RowStore {
     stringHeap = compacted;
     compactedStringBytes = compacted.getLength();
     clearedStringBytes = 0;
+  }
+
+  /** Partitions grow in step, so doubling would double a worker's state within one batch. */
+  private static ByteWriter createStringHeap(int requiredBytes) {
+    return new ByteWriter(
+        (int) Math.min(MAX_STRING_HEAP_BYTES, requiredBytes + requiredBytes / 4L));
   }
 
   boolean isString(int fieldIndex) {

@@ -46,6 +46,20 @@ class RowHashTableTest {
   }
 
   @Test
+  void keepsAtMostAQuarterOfUnusedStringCapacityAtEverySize() {
+    Schema schema = Schema.of(Field.ofString("url"));
+    RowHashTable table = new RowHashTable(schema, 1);
+    for (int rowCount = 1; rowCount <= 20_000; rowCount++) {
+      Columns key = new Columns(schema, 1);
+      key.setString(0, key.addRows(1), "%0120d".formatted(rowCount));
+      table.putRows(key, new int[1]);
+
+      // 150 bytes for the text, and 30 for its cell and the index.
+      assertThat(table.getRetainedBytes()).isLessThan(1_000 + 180L * rowCount);
+    }
+  }
+
+  @Test
   void keepsAtMost48BytesPerFourFieldRowAtEverySize() {
     Schema schema =
         Schema.of(

@@ -64,7 +64,10 @@ record BlockSelector(ClusterState state, Metadata metadata) {
   private static final long MAX_INDEX_INTERVALS = 45_000;
 
   Selection selectBlocks(long maxRecordCount, long maxByteCount) {
-    boolean hasWindowedBacklog = hasWindows() && StateMemoryPolicy.hasLongBacklog(state, BatchLimits.computeLimits(state).windowRecordCount());
+    boolean hasWindowedBacklog =
+        hasWindows()
+            && StateMemoryPolicy.hasLongBacklog(
+                state, BatchLimits.computeLimits(state).windowRecordCount());
     if (hasWindowedBacklog) {
       state.runs.ignoreDuplicateEventTimes(MAX_INDEX_INTERVALS);
     }
@@ -82,7 +85,8 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     long byteBudget = maxByteCount;
     long intervalBudget = MAX_INDEX_INTERVALS;
     ToLongFunction<RunList> workEstimator = metadata.getSequenceIndex().createWorkEstimator();
-    Queue<Candidates> priorityTurns = hasWindowedBacklog ? prioritizeOldBlocks(segments) : new ArrayDeque<>();
+    Queue<Candidates> priorityTurns =
+        hasWindowedBacklog ? prioritizeOldBlocks(segments) : new ArrayDeque<>();
     // Segments take turns, from a rotating start, so that a capped batch is fair to all of them.
     Queue<Candidates> rotation = new ArrayDeque<>();
     for (int offset = 0; offset < segments.size(); offset++) {

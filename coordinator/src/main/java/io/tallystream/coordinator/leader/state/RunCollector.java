@@ -132,7 +132,12 @@ public final class RunCollector {
     for (int offset = 0; offset < page.getBlockRunsCount(); offset++) {
       long index = page.getBlocks().getStart() + offset;
       if (!planned.containsInterval(index, index + 1) && !pending.containsKey(index)) {
-        newBlocks.add(decodeBlock(index, page.getBlockRuns(offset), page.getBlockBytes(offset), /* ignoresDuplicates= */ false));
+        newBlocks.add(
+            decodeBlock(
+                index,
+                page.getBlockRuns(offset),
+                page.getBlockBytes(offset),
+                /* ignoresDuplicates= */ false));
       }
     }
     if (scannedSegments.contains(segment)) {
@@ -149,7 +154,9 @@ public final class RunCollector {
   }
 
   /**
-   * Omits runs that plans have accepted from the event times of up to {@code maxRunCount} further runs. Duplicates enter no window, so neither the watermark nor other input need wait for them. No allocation may be in preparation, since that changes the id index.
+   * Omits runs that plans have accepted from the event times of up to {@code maxRunCount} further
+   * runs. Duplicates enter no window, so neither the watermark nor other input need wait for them.
+   * No allocation may be in preparation, since that changes the id index.
    */
   public void ignoreDuplicateEventTimes(long maxRunCount) {
     pendingBySegment.forEach(
@@ -159,9 +166,15 @@ public final class RunCollector {
             return;
           }
           long runBudget = Math.max(1, maxRunCount / pendingBySegment.size());
-          for (Map.Entry<Long, PendingBlock> entry : pending.tailMap(checkedEndsBySegment.getOrDefault(segment, 0L)).entrySet()) {
+          for (Map.Entry<Long, PendingBlock> entry :
+              pending.tailMap(checkedEndsBySegment.getOrDefault(segment, 0L)).entrySet()) {
             PendingBlock block = entry.getValue();
-            entry.setValue(decodeBlock(block.index(), block.encodedRuns(), block.byteCount(), /* ignoresDuplicates= */ true));
+            entry.setValue(
+                decodeBlock(
+                    block.index(),
+                    block.encodedRuns(),
+                    block.byteCount(),
+                    /* ignoresDuplicates= */ true));
             checkedEndsBySegment.put(segment, block.index() + 1);
             runBudget -= block.runCount();
             if (runBudget <= 0) {
@@ -173,17 +186,26 @@ public final class RunCollector {
 
   private boolean isDuplicateRun(RunList runs, int runIndex) {
     long recordCount = runs.getCount(runIndex);
-    return metadata.getSequenceIndex().countIds(runs.getSiteId(runIndex), runs.getStreamId(runIndex), runs.getFirstSequence(runIndex), recordCount) == recordCount;
+    return metadata
+            .getSequenceIndex()
+            .countIds(
+                runs.getSiteId(runIndex),
+                runs.getStreamId(runIndex),
+                runs.getFirstSequence(runIndex),
+                recordCount)
+        == recordCount;
   }
 
-  private PendingBlock decodeBlock(long index, ByteString encodedRuns, int byteCount, boolean ignoresDuplicates) {
+  private PendingBlock decodeBlock(
+      long index, ByteString encodedRuns, int byteCount, boolean ignoresDuplicates) {
     RunList runs = new RunList();
     runs.readBlockRuns(encodedRuns);
     long recordCount = 0;
     long minEventTimeMillis = Long.MAX_VALUE;
     for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
       recordCount += runs.getCount(runIndex);
-      if (runs.getMaxEventTime(runIndex) != 0 && !(ignoresDuplicates && isDuplicateRun(runs, runIndex))) {
+      if (runs.getMaxEventTime(runIndex) != 0
+          && !(ignoresDuplicates && isDuplicateRun(runs, runIndex))) {
         minEventTimeMillis = Math.min(minEventTimeMillis, runs.getMinEventTime(runIndex));
       }
     }

@@ -158,7 +158,8 @@ class BacklogGuardTest {
       RunPage.Builder page = RunPage.newBuilder().setBlocks(TestCluster.createBlocks(start, end));
       for (long index = start; index < end; index++) {
         RunList runs = new RunList();
-        runs.addRun(1, 1, firstSequenceByIndex.applyAsLong(index), 10, eventTimeByIndex.applyAsLong(index));
+        runs.addRun(
+            1, 1, firstSequenceByIndex.applyAsLong(index), 10, eventTimeByIndex.applyAsLong(index));
         page.addBlockRuns(runs.encodeRuns()).addBlockBytes(1);
       }
       cluster.reportStorage(0, storage -> storage.clearRunPages().addRunPages(page));
