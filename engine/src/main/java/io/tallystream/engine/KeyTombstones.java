@@ -43,7 +43,7 @@ final class KeyTombstones {
   private final List<Field> keyFields;
   private final SortedMap<Long, Columns> addedKeysByMask = new TreeMap<>();
 
-  /** The size of the exact keys and of the tombstones that the current batch adds. */
+  /** The size of the exact keys and of the tombstones that the current batch adds for one mask. */
   private long usedBytes;
 
   KeyTombstones(List<Field> keyFields) {
@@ -84,8 +84,11 @@ final class KeyTombstones {
                   keys,
                   MAX_EXACT_BYTES,
                   index -> inexactKeys.appendRow(keys, index)));
+          long exactBytes = usedBytes;
           addChange(
               changes, mask, createTombstones(lookups, mask, inexactKeys, MAX_BYTES, unused -> {}));
+          // Each mask has its own budget; createEvictions then reduces only the largest tables.
+          usedBytes = exactBytes;
         });
     addedKeysByMask.clear();
     return changes;

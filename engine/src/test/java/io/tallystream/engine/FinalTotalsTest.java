@@ -27,6 +27,8 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither expiry, an upgrade nor a time that decreases restarts a total or changes a final one. */
 class FinalTotalsTest {
@@ -328,7 +330,7 @@ class FinalTotalsTest {
     IntStream.range(0, 12_000)
         .forEach(index -> tester.addRecord(index / 2 + padding, 1 + index % 2, 5));
 
-    assumeRejectCount(runRecord(tester, 5), 12_000);
+    assumeRejectCount(runRecord(tester, 5), 387, 12_000);
     assertThat(tester.getKeyCount()).isOne();
   }
 
@@ -350,7 +352,7 @@ class FinalTotalsTest {
       IntStream.range(0, 6000)
           .forEach(index -> tester.addRecord(index + padding, 1 + index % 2, 5));
 
-      assumeRejectCount(tester.runBatch().getRejectReasons(), 6000);
+      assumeRejectCount(tester.runBatch().getRejectReasons(), 3188, 6000);
     }
   }
 
@@ -362,7 +364,7 @@ class FinalTotalsTest {
     upgradeJob(tester, SUMS.finalizeWhen(row -> row.getLong(PERIOD) % 1000 != 500));
     IntStream.range(0, 60).forEach(index -> tester.addRecord("a", 1000 * index + 500, 5));
 
-    assumeRejectCount(tester.runBatch().getRejectReasons(), 60);
+    assumeRejectCount(tester.runBatch().getRejectReasons(), 16, 60);
   }
 
   @Test
@@ -370,16 +372,40 @@ class FinalTotalsTest {
     int finalCount = 30_000;
     for (boolean usesAccount : List.of(false, true)) {
       JobTester tester = createTester(SUMS);
-      IntConsumer addKey =
-          number -> tester.addRecord(usesAccount ? "" + number : "0", usesAccount ? 0 : number, 5);
-      IntStream.range(0, finalCount).map(index -> 3 * index).forEach(addKey);
-      finalizeAndReopenKeys(
-          tester, row -> (Long.parseLong(row.getString(ACCOUNT)) + row.getLong(PERIOD)) % 3 == 0);
+      IntConsumer addKey = reopenScatteredKeys(tester, finalCount, usesAccount);
       IntStream.range(0, 3 * finalCount).filter(number -> number % 3 != 0).forEach(addKey);
 
       assertThat(tester.runBatch().getRejectReasons().size()).isZero();
       assertThat(tester.getKeyCount()).isEqualTo(2L * finalCount);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void scatteredKeysBeyondTheTombstoneLimitStayFinal(boolean usesAccount) {
+    JobTester tester = createTester(SUMS);
+    IntConsumer addKey = reopenScatteredKeys(tester, 30_000, usesAccount);
+    IntStream.range(0, 30_000).map(index -> 3 * index).forEach(addKey);
+
+    assumeRejectCount(tester.runBatch().getRejectReasons(), usesAccount ? 11_379 : 19_158, 30_000);
+  }
+
+  @Test
+  void uniqueKeysLeaveRoomForThePeriodTombstoneOfTheSameBatch() {
+    KeyTombstones tombstones = new KeyTombstones(List.of(ACCOUNT, PERIOD));
+    LookupTables lookups = new LookupTables();
+    Columns keys = new Columns(Schema.of(ACCOUNT, PERIOD), 0);
+    for (int index = 0; index < 300; index++) {
+      keys.setString(0, keys.addRows(1), index + "x".repeat(1024));
+      keys.setLong(1, index, index / 200);
+      tombstones.addKey(index < 200 ? 0b01 : 0b10, keys, index);
+    }
+    tombstones.takeChanges(lookups).forEach(lookups::applyChange);
+    KeyTombstones.createEvictions(lookups).forEach(lookups::applyChange);
+
+    BitSet covered = new BitSet();
+    tombstones.findCoveredKeys(lookups, keys, covered::set);
+    assertThat(covered.nextClearBit(200)).isEqualTo(300);
   }
 
   @Test
@@ -519,13 +545,24 @@ class FinalTotalsTest {
     }
   }
 
-  /** Marks an expected failure for keys without a tombstone; see "Known issues" in README.md. */
-  private static void assumeRejectCount(List<String> reasons, int expectedCount) {
-    assertThat(reasons).hasSizeLessThanOrEqualTo(expectedCount).containsOnly("key_finalized");
+  /** Marks an expected failure for keys without a tombstone; see "Known issues" in README.md. {@code minCount} is the number of keys that stay final today. */
+  private static void assumeRejectCount(List<String> reasons, int minCount, int expectedCount) {
+    assertThat(reasons.size()).isBetween(minCount, expectedCount);
+    assertThat(reasons).containsOnly("key_finalized");
     assumeTrue(
         reasons.size() == expectedCount,
         "failed as expected: %d of %d final totals restarted"
             .formatted(expectedCount - reasons.size(), expectedCount));
+  }
+
+  /** Finalizes and reopens every third key. Returns a function that adds a record for a key. */
+  private static IntConsumer reopenScatteredKeys(JobTester tester, int finalCount, boolean usesAccount) {
+      IntConsumer addKey =
+          number -> tester.addRecord(usesAccount ? "" + number : "0", usesAccount ? 0 : number, 5);
+      IntStream.range(0, finalCount).map(index -> 3 * index).forEach(addKey);
+      finalizeAndReopenKeys(
+          tester, row -> (Long.parseLong(row.getString(ACCOUNT)) + row.getLong(PERIOD)) % 3 == 0);
+    return addKey;
   }
 
   private static JobTester createReopenedAccount(IntStream finalPeriods) {
