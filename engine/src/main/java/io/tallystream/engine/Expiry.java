@@ -6,6 +6,7 @@ import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.StateImageHeader;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +68,39 @@ record Expiry(
       restartHorizonMillis = next.getRestart().getHorizonMillis();
       defaultStampMillis = OptionalLong.of(next.getRestart().getSinceMillis());
     }
+    if (dependsOnSite(program, context.getHeader())) {
+      if (previous != null && previous.getHorizonMillis() < nowMillis) {
+        next.addAllSnapshots(listSnapshots(previous, pipeline));
+      }
+      if (next.getSnapshotsCount() == 0
+          || (previous != null && previous.getTimeToLiveMillis() != timeToLiveMillis)) {
+        next.addSnapshots(
+            StateImageHeader.ExpirySnapshot.newBuilder()
+                .setTimeMillis(nowMillis)
+                .setHorizonMillis(horizonMillis)
+                .setRestartHorizonMillis(restartHorizonMillis));
+      }
+    }
     state.expiry = horizonMillis == Long.MIN_VALUE ? null : next.build();
     return new Expiry(nowMillis, horizonMillis, restartHorizonMillis, defaultStampMillis);
+  }
+
+  /** The horizons of the last batch without waiting sites are lower bounds at every time. */
+  private static List<StateImageHeader.ExpirySnapshot> listSnapshots(
+      StateImageHeader.Expiry previous, Pipeline pipeline) {
+    if (previous.getSnapshotsCount() > 0) {
+      return previous.getSnapshotsList();
+    }
+    long implicitRestartMillis =
+        pipeline.explicitOutput() ? Long.MIN_VALUE : previous.getHorizonMillis();
+    return List.of(
+        StateImageHeader.ExpirySnapshot.newBuilder()
+            .setHorizonMillis(previous.getHorizonMillis())
+            .setRestartHorizonMillis(
+                previous.hasRestart()
+                    ? previous.getRestart().getHorizonMillis()
+                    : implicitRestartMillis)
+            .build());
   }
 
   private static StateImageHeader.Restart.Builder advanceRestart(
@@ -95,8 +127,35 @@ record Expiry(
     return program.layout.hasStatus && header.getTimes().getWaitingSitesCount() > 0;
   }
 
-  /** Returns this expiry as of the earlier expiry time {@code timeMillis}. */
-  Expiry rewindTime(long timeMillis) {
+  /**
+   * Returns this expiry as of the earlier expiry time {@code timeMillis}. The horizons are constant
+   * for a while after an upgrade to a longer time to live, so the snapshots in {@code state} bound
+   * them from below.
+   */
+  Expiry rewindTime(long timeMillis, StateTables state) {
+    Expiry rewound = subtractElapsedTime(timeMillis);
+    if (state.expiry == null) {
+      return rewound;
+    }
+    for (StateImageHeader.ExpirySnapshot snapshot : state.expiry.getSnapshotsList()) {
+      Expiry bound =
+          new Expiry(
+                  snapshot.getTimeMillis(),
+                  snapshot.getHorizonMillis(),
+                  snapshot.getRestartHorizonMillis(),
+                  defaultStampMillis)
+              .subtractElapsedTime(timeMillis);
+      rewound =
+          new Expiry(
+              rewound.nowMillis,
+              Math.max(rewound.horizonMillis, bound.horizonMillis),
+              Math.max(rewound.restartHorizonMillis, bound.restartHorizonMillis),
+              defaultStampMillis);
+    }
+    return rewound;
+  }
+
+  private Expiry subtractElapsedTime(long timeMillis) {
     long delayMillis = Math.max(0, nowMillis - timeMillis);
     return new Expiry(
         nowMillis - delayMillis,

@@ -159,7 +159,7 @@ final class ReduceTask {
             .forEach(
                 site ->
                     expiriesByWaitingSite.put(
-                        site.getSiteId(), expiry.rewindTime(site.getSinceMillis())));
+                        site.getSiteId(), expiry.rewindTime(site.getSinceMillis(), state)));
       }
       hasSiteIds = program.shufflesSiteIds(getPlanRules()) || !expiriesByWaitingSite.isEmpty();
       hasSplits = program.shufflesSplits(getPlanRules());

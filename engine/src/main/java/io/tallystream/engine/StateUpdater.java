@@ -259,8 +259,12 @@ final class StateUpdater {
     }
   }
 
+  /** From plan version 3 on, only a restart touches a final row, which is then open again. */
   private boolean isFinalRow(int rowIndex) {
-    return finalRows.getSize() > 0 && finalRows.containsRow(rowIndex);
+    return finalRows.getSize() > 0
+        && finalRows.containsRow(rowIndex)
+        && !(rules.isAtLeast(PlanRules.VERSION_3)
+            && changes.getTouchedRows().containsRow(rowIndex));
   }
 
   private boolean isFirstRowReproducible() {
@@ -289,7 +293,9 @@ final class StateUpdater {
       Expiry expiry = expiryByOrigin.apply(input.getOrigins()[index]);
       long status = rows.getLong(layout.statusField, rowIndexes[index]);
       if (expiry.isExpired(status)
-          && !(isFinalRow(rowIndexes[index]) && rules.isAtLeast(PlanRules.VERSION_3))) {
+          && !(expiry.keepsRow(status)
+              && isFinalRow(rowIndexes[index])
+              && rules.isAtLeast(PlanRules.VERSION_3))) {
         if (expiry.keepsRow(status)) {
           layout.expirePrivateFields(rows, rowIndexes[index], rules);
         } else {

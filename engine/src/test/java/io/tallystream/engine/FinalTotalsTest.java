@@ -545,7 +545,10 @@ class FinalTotalsTest {
     }
   }
 
-  /** Marks an expected failure for keys without a tombstone; see "Known issues" in README.md. {@code minCount} is the number of keys that stay final today. */
+  /**
+   * Marks an expected failure for keys without a tombstone; see "Known issues" in README.md. {@code
+   * minCount} is the number of keys that stay final today.
+   */
   private static void assumeRejectCount(List<String> reasons, int minCount, int expectedCount) {
     assertThat(reasons.size()).isBetween(minCount, expectedCount);
     assertThat(reasons).containsOnly("key_finalized");
@@ -556,12 +559,13 @@ class FinalTotalsTest {
   }
 
   /** Finalizes and reopens every third key. Returns a function that adds a record for a key. */
-  private static IntConsumer reopenScatteredKeys(JobTester tester, int finalCount, boolean usesAccount) {
-      IntConsumer addKey =
-          number -> tester.addRecord(usesAccount ? "" + number : "0", usesAccount ? 0 : number, 5);
-      IntStream.range(0, finalCount).map(index -> 3 * index).forEach(addKey);
-      finalizeAndReopenKeys(
-          tester, row -> (Long.parseLong(row.getString(ACCOUNT)) + row.getLong(PERIOD)) % 3 == 0);
+  private static IntConsumer reopenScatteredKeys(
+      JobTester tester, int finalCount, boolean usesAccount) {
+    IntConsumer addKey =
+        number -> tester.addRecord(usesAccount ? "" + number : "0", usesAccount ? 0 : number, 5);
+    IntStream.range(0, finalCount).map(index -> 3 * index).forEach(addKey);
+    finalizeAndReopenKeys(
+        tester, row -> (Long.parseLong(row.getString(ACCOUNT)) + row.getLong(PERIOD)) % 3 == 0);
     return addKey;
   }
 

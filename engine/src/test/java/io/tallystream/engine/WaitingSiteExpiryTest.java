@@ -10,12 +10,15 @@ import io.tallystream.engine.testkit.LocalRunner;
 import io.tallystream.engine.testkit.TestRange;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
+import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.WaitingSite;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batch takes 1 s of expiry time, and a key lives for 3 s. */
@@ -28,18 +31,16 @@ class WaitingSiteExpiryTest {
   private final Map<Long, Long> lengthsByKey = new HashMap<>();
   private final BatchTimes.Builder times = BatchTimes.newBuilder();
   private long batch;
+  private int versionNumber;
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void onlyAWaitingSiteFindsKeysThatExpiredDuringItsWait(boolean restartsOutput) {
-    LocalRunner runner = createRunner(restartsOutput);
+    LocalRunner runner = createRunner(createPipeline(restartsOutput, 3));
     runBatch(runner, WAITING_SITE_ID, 0);
     runIdleBatches(runner);
     runBatch(runner, WAITING_SITE_ID, 1, 2, 3);
-    times.addWaitingSites(
-        WaitingSite.newBuilder()
-            .setSiteId(WAITING_SITE_ID)
-            .setSinceMillis(times.getExpiryTimeMillis()));
+    addWaitingSite(WAITING_SITE_ID);
     runIdleBatches(runner);
 
     runBatch(runner, WAITING_SITE_ID, 0, 1);
@@ -50,7 +51,55 @@ class WaitingSiteExpiryTest {
     assertThat(lengthsByKey).containsAllEntriesOf(Map.of(0L, 1L, 1L, 2L, 2L, 1L, 3L, 1L));
   }
 
-  private LocalRunner createRunner(boolean restartsOutput) {
+  @Test
+  void expiredFinalKeyRejectsOnlyTheWaitingSite() {
+    LocalRunner runner =
+        createRunner(createPipeline(true, 3).finalizeWhen(row -> row.getLong(LENGTH) == 2));
+    runBatch(runner, 1, 1, 1, 2, 2);
+    addWaitingSite(WAITING_SITE_ID);
+    runIdleBatches(runner);
+
+    runBatch(runner, 1, 1);
+    runBatch(runner, WAITING_SITE_ID, 2);
+
+    assertThat(lengthsByKey).containsAllEntriesOf(Map.of(1L, 1L, 2L, 2L));
+  }
+
+  /** Site 8 waits from the start, so that no sweep removes a key. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void longerTimeToLiveRevivesNoKeyForAWaitingSite(boolean restartsOutput, boolean upgradesFirst) {
+    LocalRunner runner =
+        createRunner(createPipeline(restartsOutput, 3), createPipeline(restartsOutput, 20));
+    addWaitingSite(8);
+    runBatch(runner, WAITING_SITE_ID, 1);
+    runIdleBatches(runner);
+    versionNumber = upgradesFirst ? 1 : 0;
+    runBatch(runner, WAITING_SITE_ID, 2);
+    addWaitingSite(WAITING_SITE_ID);
+    runIdleBatches(runner);
+    versionNumber = 1;
+    runIdleBatches(runner);
+    runIdleBatches(runner);
+
+    runBatch(runner, WAITING_SITE_ID, 1, 2);
+
+    assertThat(lengthsByKey).containsAllEntriesOf(Map.of(1L, 1L, 2L, 2L));
+  }
+
+  private void addWaitingSite(long siteId) {
+    times.addWaitingSites(
+        WaitingSite.newBuilder().setSiteId(siteId).setSinceMillis(times.getExpiryTimeMillis()));
+  }
+
+  private static LocalRunner createRunner(Pipeline... versions) {
+    return new LocalRunner(
+        JobCompiler.compileVersions(
+            versions[0], (version, jar) -> versions[(int) version.getNumber()], 1),
+        1);
+  }
+
+  private Pipeline createPipeline(boolean restartsOutput, int timeToLiveSeconds) {
     Pipeline sessions =
         Pipeline.readFrom(Schema.of(KEY))
             .keyBy(KEY)
@@ -63,10 +112,8 @@ class WaitingSiteExpiryTest {
                   lengthsByKey.put(row.getLong(KEY), length);
                 })
             .allowOverwrite(LENGTH);
-    Duration timeToLive = Duration.ofSeconds(3);
-    Pipeline pipeline =
-        restartsOutput ? sessions.restartAfter(timeToLive) : sessions.expireAfter(timeToLive);
-    return new LocalRunner(JobCompiler.compileVersions(pipeline, (version, jar) -> pipeline, 1), 1);
+    Duration timeToLive = Duration.ofSeconds(timeToLiveSeconds);
+    return restartsOutput ? sessions.restartAfter(timeToLive) : sessions.expireAfter(timeToLive);
   }
 
   private void runIdleBatches(LocalRunner runner) {
@@ -85,6 +132,7 @@ class WaitingSiteExpiryTest {
         BatchHeader.newBuilder()
             .setBatch(batch)
             .setPlanVersion(3)
+            .setJobVersion(JobVersion.newBuilder().setNumber(versionNumber))
             .setRangeCount(1)
             .setTimes(times.setExpiryTimeMillis(100_000 + 1_000 * batch))
             .build(),

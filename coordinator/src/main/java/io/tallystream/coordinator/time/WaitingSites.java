@@ -14,9 +14,15 @@ public final class WaitingSites {
   /** Bounds a batch's header. */
   static final int MAX_SITE_COUNT = 1_024;
 
+  /** Leaves room for tables that double, and for the delay of reports and sweeps. */
+  private static final double MAX_FREE_MEMORY_SHARE = 1.0 / 3;
+
   private record Wait(long sinceMillis, long lastLimitedMillis) {}
 
   private final Map<Long, Wait> waitsBySite = new TreeMap<>();
+
+  /** The state memory usage before the first site waited; 0 if unknown. */
+  private double baselineUsage;
 
   /** Continues the previous leader's {@code loggedSites}, as if each were still limited. */
   public WaitingSites(List<WaitingSite> loggedSites, long nowMillis) {
@@ -38,6 +44,20 @@ public final class WaitingSites {
             wait ->
                 nowMillis - wait.lastLimitedMillis
                     > Math.min(maxLagMillis, wait.lastLimitedMillis - wait.sinceMillis));
+  }
+
+  /**
+   * Removes all sites if the state has grown too much during their wait. Call it after {@link
+   * #updateSites}.
+   *
+   * @param usage the ratio of the state to the size at which input is refused; 0 if unknown
+   */
+  public void applyMemoryLimit(double usage) {
+    if (waitsBySite.isEmpty() || baselineUsage == 0) {
+      baselineUsage = usage;
+    } else if (usage - baselineUsage > MAX_FREE_MEMORY_SHARE * (1 - baselineUsage)) {
+      clearSites();
+    }
   }
 
   public void clearSites() {

@@ -3,6 +3,7 @@ package io.tallystream.coordinator.time;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.protocol.proto.WaitingSite;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,21 @@ class WaitingSitesTest {
         .containsExactly(WaitingSite.newBuilder().setSiteId(9).setSinceMillis(100).build());
     inherited.updateSites(List.of(), endMillis + 1, maxLagMillis);
     assertThat(inherited.listSites()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.1, 0.39, 0.41", "0.55, 0.69, 0.71"})
+  void listsNoSiteWhileAThirdOfTheFreeMemoryIsUsed(
+      double baselineUsage, double allowedUsage, double excessUsage) {
+    List<Integer> siteCounts = new ArrayList<>();
+    for (double usage :
+        List.of(0.0, baselineUsage, allowedUsage, excessUsage, excessUsage, allowedUsage)) {
+      sites.updateSites(List.of(9L), siteCounts.size(), 1000);
+      sites.applyMemoryLimit(usage);
+      siteCounts.add(sites.listSites().size());
+    }
+
+    assertThat(siteCounts).containsExactly(1, 1, 1, 0, 0, 1);
   }
 
   @Test

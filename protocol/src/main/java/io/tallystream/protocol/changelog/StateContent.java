@@ -7,6 +7,7 @@ import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.LookupChange;
 import io.tallystream.protocol.proto.StateChanges;
+import io.tallystream.protocol.proto.StateImageHeader;
 import io.tallystream.protocol.proto.StateShape;
 import io.tallystream.protocol.proto.StateStep;
 import io.tallystream.protocol.proto.SweepState;
@@ -74,6 +75,9 @@ public record StateContent(
     if (sweep.getExpiry().hasRestart()) {
       digest = KeyHash.combineHash(digest, sweep.getExpiry().getRestart().getHorizonMillis());
       digest = KeyHash.combineHash(digest, sweep.getExpiry().getRestart().getSinceMillis());
+    }
+    for (StateImageHeader.ExpirySnapshot snapshot : sweep.getExpiry().getSnapshotsList()) {
+      digest = KeyHash.combineBytes(digest, ByteSlice.wrap(snapshot.toByteArray()));
     }
     for (long boundMillis : sweep.getClosedWindowBoundsList()) {
       digest = KeyHash.combineHash(digest, boundMillis);

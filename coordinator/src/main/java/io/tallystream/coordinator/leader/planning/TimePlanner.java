@@ -4,6 +4,7 @@ import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
@@ -168,6 +169,7 @@ public final class TimePlanner {
             .addAllWaitingSites(
                 waitingSenders.updateSites(
                     state.workers.getWorkers(),
+                    StateMemoryPolicy.computeUsage(state),
                     firstExpiryTimeMillis.getAsLong() + previousRunningMillis,
                     nowMillis))
             .clearBacklogSourceIds()

@@ -52,10 +52,11 @@ final class WaitingSenders {
 
   /** Returns the sites whose keys are kept, although they no longer hold expiry time. */
   List<WaitingSite> updateSites(
-      Collection<WorkerView> workers, long expiryTimeMillis, long nowMillis) {
-    if (lacksMemory()) {
-      sites.clearSites();
-    } else if (hasHoldEnded(nowMillis) || !sites.listSites().isEmpty()) {
+      Collection<WorkerView> workers,
+      double stateMemoryUsage,
+      long expiryTimeMillis,
+      long nowMillis) {
+    if (hasHoldEnded(nowMillis) || !sites.listSites().isEmpty()) {
       sites.updateSites(
           workers.stream()
               .filter(WorkerView::isLive)
@@ -63,6 +64,10 @@ final class WaitingSenders {
               .toList(),
           expiryTimeMillis,
           getMaxLagMillis());
+    }
+    sites.applyMemoryLimit(stateMemoryUsage);
+    if (lacksMemory()) {
+      sites.clearSites();
     }
     return sites.listSites();
   }
