@@ -11,7 +11,7 @@ A model that had written none of them compared each loosened check of the simula
 | One attempt wins each output (`OutputsAreVisibleOnce`, seed 66300719). | A second winner after any delivered request to drop the copy, also a stale or replayed one that the node ignored. | The node must confirm the drop. That excuse is right: the copy's commits are deleted, and `LedgerReader` requires that the winners which readers saw never change. |
 | Each stored copy has one outcome (`ExclusionModel`, seed 60601390). | A copy that was first a duplicate and then a reject, if an equal copy arrived in between and got no outcome. | The reassignment is right, since a manifest names only ids. `ExcludedCopies` adds that each duplicate needs a copy of its own from an earlier batch, and that no stored copy is rejected twice. |
 | An alarm has a cause (`AlarmsAreJustified`). | Eight alarms are new since 0.2, and no older rule was changed. But any earlier kill justifies `history_unverified` and `input_unreported`, and nearly every seed has one. | Twelve alarms about faults must also end once the faults have. An `input_unreported` that never ends passed every other check in 3 of 3 seeds. A false alarm that ends by itself can still pass. |
-| An unverified duplicate has lost its original (`RetainedOriginals`). | Every such reject after two disk losses however far apart, one removal, or any limit on a disk or the retention. | Repaired losses no longer add up, and a removal counts as one loss. A limited disk or heap counts as the loss of its own domain only. Whatever the limits, no worker may have listed the original's block from the resend's exclusion until after its reject. A search that ignores replicas fails that rule in 23 of 60 seeds, and the rule on losses in 28 others. **Still excused:** a worker whose frame index has overflowed, and a block that a limited worker deleted too early; `FrameIndexTest` and `BlockStorageTest` check those. |
+| An unverified duplicate has lost its original (`RetainedOriginals`). | Every such reject after two disk losses however far apart, one removal, or any limit on a disk or the retention. | Repaired losses no longer add up, and a removal counts as one loss. A limited disk or heap counts as the loss of its own domain only. Whatever the limits, no worker may have listed the original's block from the resend's exclusion until after its reject. A search that ignores replicas fails that rule in 23 of 60 seeds, and the rule on losses in 28 others. **Still excused:** a worker whose frame index [newer blocks can have filled](#evictions-and-deleted-rejects), and a block that a limited worker deleted too early; `FrameIndexTest` and `BlockStorageTest` check those. |
 
 ## Right as they are
 
@@ -34,7 +34,7 @@ The wait before a fork keeps its load and its 120 s. It passes without the statu
 A query is now repeated only after its previous request has ended, which also exposes a request that hangs. The three seeds pass with this change alone. Each page does decode its whole entry again, but a default page has 4 MB of rows.
 
 **Rejects that answer 410.** The reader failed on that status unless the audit retention was short, but a batch's rejects also go once closed ones take half of the budget. `RejectBudgetTest` ended too soon after its dismissals to meet that in 40 seeds; a test that keeps reading failed in 2 of 2.
-The status is now allowed for rejects alone, under a small budget and after a dismissal.
+The status is now allowed for rejects alone, under [the rule below](#evictions-and-deleted-rejects).
 
 ## Changed tests, read by a model that wrote none of them
 
@@ -52,3 +52,12 @@ Every seed still checks one batch, with the same bound and pause. `WatermarkProg
 ## Two planted bugs that later rules hid
 
 At `63ec91c2`, `bin/plant-bugs` caught 61 of 63. Each of the other two removes one rule where a fix has since added a second: a started worker also refuses input until its history is verified (`unconfirmed-membership`), and the leader reports no published batch to a worker with an outdated attempt (`attempts-survive-replan`). Each patch now removes both rules. With only the first removed, 3,000 seeds and the scenario pass.
+
+## Evictions and deleted rejects
+
+An independent, model-run check of storage found two excuses that never ended.
+
+One dismissal excused 410 for every batch's rejects. `LedgerReader` now requires that the dismissed rejects can take half of a shard's budget and, with one shard, that no older batch still answers. A ledger that was changed to delete after any dismissal failed in 4 of 4 seeds.
+
+One eviction from its frame index excused a worker process for good. `RetainedOriginals` now also requires that the blocks newer than the original can fill the index. An index of a hundredth of its size failed in 2 of 2 seeds.
+The bound is generous. Scenarios written for [the eviction of the newest originals](bug-repair-evicts-newest-originals.md) did not reproduce that bug in the simulator, so only its unit test covers it.

@@ -89,9 +89,9 @@ public final class SimulationRun {
             model,
             blocks,
             simulator::getNowMillis,
-            new RetainedOriginals(cluster)::checkReject);
+            new RetainedOriginals(cluster, blocks)::checkReject);
     checker = new InvariantChecker(cluster, history);
-    reader = new LedgerReader(cluster, history::hasDismissal, checker::checkLedgerRead);
+    reader = new LedgerReader(cluster, history::computeMaxDismissedBytes, checker::checkLedgerRead);
     faults = new Faults(cluster, workload.listHosts());
     operator = new JobOperator(cluster, model);
     cluster.startNodes();

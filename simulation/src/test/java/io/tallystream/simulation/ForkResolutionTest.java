@@ -402,7 +402,7 @@ class ForkResolutionTest {
     outage.endFault();
     simulator.runFor(20_000);
     List<LedgerRead> reads = new ArrayList<>();
-    new LedgerReader(cluster, () -> false, reads::add);
+    new LedgerReader(cluster, () -> 0, reads::add);
     simulator.runFor(5_000);
     assertThat(reads)
         .filteredOn(read -> read.kind() == LedgerRead.Kind.TOTALS)

@@ -12,6 +12,7 @@ import io.tallystream.simulation.workload.TrafficProfile;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Sites whose records are often rejected, and a reject budget that they soon fill. */
@@ -82,6 +83,33 @@ class RejectBudgetTest extends ScenarioTestBase {
     dismissAllRejects();
 
     run.waitUntil("a read with status=410", () -> getCount("ledger_read_status_410") > 0);
+  }
+
+  /** The reader checks the order, which only a ledger of one shard shows. */
+  @SeededTest
+  void deletesRejectsOfTheOldestBatchesFirst(long seed) {
+    shape.setShardCount(1);
+    rejectsOfABatchAreGoneOnceDismissedOnesTakeHalfTheBudget(seed);
+
+    run.waitUntil("five reads with status=410", () -> getCount("ledger_read_status_410") >= 5);
+  }
+
+  @SeededTest
+  void keepsRejectsOfAllBatchesWhileFewAreDismissed(long seed) {
+    traffic = new TrafficProfile(3, 30, 8, 100, 0, 0, 0, 0.3, false);
+    shape.putSetting(LedgerSettings.REJECT_BYTES, 40_000);
+    startCluster(seed);
+    waitForAlarm("sites is refused");
+
+    dismissRejects(
+        LongStream.iterate(1, batch -> batch + 1)
+            .filter(run.getHistory()::hasRejects)
+            .findFirst()
+            .orElseThrow());
+    simulator.runFor(20_000);
+
+    assertThat(run.getHistory().computeMaxDismissedBytes()).isBetween(1L, 20_000L);
+    assertThat(getCount("ledger_read_status_410")).isZero();
   }
 
   /** Expected to fail; see "Known issues" in README.md. */

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
 /** An outside reader, which queries the HTTP API of random shards throughout a run. */
@@ -40,16 +41,19 @@ public final class LedgerReader {
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
-  private final BooleanSupplier hasDismissal;
+  private final LongSupplier maxDismissedBytes;
   private final Consumer<LedgerRead> listener;
   private final Set<Query> pendingFinalQueries = new LinkedHashSet<>();
   private final Map<Query, BooleanSupplier> openFinalQueries = new LinkedHashMap<>();
   private final Map<String, JsonNode> winnersByPlan = new HashMap<>();
   private long visibleBatch;
 
+  /** The latest batch whose rejects answered 410 because of the reject budget. */
+  private long deletedRejectBatch;
+
   public LedgerReader(
-      SimulatedCluster cluster, BooleanSupplier hasDismissal, Consumer<LedgerRead> listener) {
-    this.hasDismissal = hasDismissal;
+      SimulatedCluster cluster, LongSupplier maxDismissedBytes, Consumer<LedgerRead> listener) {
+    this.maxDismissedBytes = maxDismissedBytes;
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.listener = listener;
@@ -102,11 +106,19 @@ public final class LedgerReader {
           case REJECTS -> "/v1/batches/" + query.batch + "/rejects";
         };
     long previouslyVisibleBatch = visibleBatch;
+    long previouslyDeletedBatch = deletedRejectBatch;
     return HttpExchange.getResource(
-        query.shard, path, response -> handleResponse(query, previouslyVisibleBatch, response));
+        query.shard,
+        path,
+        response ->
+            handleResponse(query, previouslyVisibleBatch, previouslyDeletedBatch, response));
   }
 
-  private void handleResponse(Query query, long previouslyVisibleBatch, HttpResponse response) {
+  private void handleResponse(
+      Query query,
+      long previouslyVisibleBatch,
+      long previouslyDeletedBatch,
+      HttpResponse response) {
     int status = response.status();
     simulator.countOccurrence("ledger_read_status_" + status);
     simulator.writeTrace(() -> query + " status=" + status + " " + response.headers());
@@ -120,12 +132,18 @@ public final class LedgerReader {
         checkWinners(query, response.body());
       }
       List<List<Object>> rows = parseRows(query.kind, response.body());
+      if (query.kind == Kind.REJECTS && !rows.isEmpty()) {
+        checkDeletionOrder(query, previouslyDeletedBatch);
+      }
       listener.accept(
           new LedgerRead(query.kind, query.shard.toString(), batch, previouslyVisibleBatch, rows));
       if (batch >= query.batch) {
         pendingFinalQueries.remove(query);
       }
     } else if (status == 410 && mayExpire(query.kind)) {
+      pendingFinalQueries.remove(query);
+    } else if (status == 410 && query.kind == Kind.REJECTS && mayExceedClosedRejectLimit()) {
+      deletedRejectBatch = Math.max(deletedRejectBatch, query.batch);
       pendingFinalQueries.remove(query);
     } else if (status != 503 && !(status == 404 && query.batch > previouslyVisibleBatch)) {
       simulator.reportFailure(
@@ -160,18 +178,26 @@ public final class LedgerReader {
     }
   }
 
-  /**
-   * A shard may lose the rows of past batches, but manifests and rejects only expire. A batch's
-   * rejects expire early once dismissed ones take half of the reject budget.
-   */
+  /** Shards delete independently, so the order shows only with one shard. */
+  private void checkDeletionOrder(Query query, long previouslyDeletedBatch) {
+    if (query.batch < previouslyDeletedBatch && cluster.getSpec().getShardCount() == 1) {
+      simulator.reportFailure(
+          new AssertionError(
+              "LedgerReader: %s got rejects after those of the later batch=%d were deleted"
+                  .formatted(query, previouslyDeletedBatch)));
+    }
+  }
+
+  private boolean mayExceedClosedRejectLimit() {
+    return maxDismissedBytes.getAsLong()
+        > cluster.getSpec().getSettingPerShard(LedgerSettings.REJECT_BYTES) / 2;
+  }
+
+  /** A shard may lose the rows of past batches, but manifests and rejects only expire. */
   private boolean mayExpire(Kind kind) {
     boolean hasShortRetention =
         cluster.getSpec().settings().containsKey(LedgerSettings.AUDIT_BYTES.name());
-    boolean hasSmallRejectBudget =
-        cluster.getSpec().settings().containsKey(LedgerSettings.REJECT_BYTES.name());
-    return kind == Kind.ROWS
-        || (kind != Kind.TOTALS && hasShortRetention)
-        || (kind == Kind.REJECTS && hasSmallRejectBudget && hasDismissal.getAsBoolean());
+    return kind == Kind.ROWS || (kind != Kind.TOTALS && hasShortRetention);
   }
 
   private static List<List<Object>> parseManifest(ByteSlice body) throws IOException {

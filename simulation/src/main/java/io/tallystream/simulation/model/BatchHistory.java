@@ -9,6 +9,7 @@ import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.protocol.site.Placeholder;
 import io.tallystream.simulation.workload.RecordHistory;
 import io.tallystream.simulation.workload.SentRecord;
@@ -19,11 +20,15 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Every plan that a coordinator has applied, with the output that the model expects of it. */
 public final class BatchHistory {
   private static final long YEAR_2001_MILLIS = 978_307_200_000L;
+
+  /** The stored size of a reject that has an entry of its own, without its reason. */
+  private static final int MAX_REJECT_BYTES = 100;
 
   private final RecordHistory records;
   private final JobModel model;
@@ -117,9 +122,20 @@ public final class BatchHistory {
     return !getExpectedOutput(batch).getRejects().isEmpty();
   }
 
-  public boolean hasDismissal() {
-    return plans.subList(0, (int) getIntentBatch()).stream()
-        .anyMatch(plan -> !RejectFilters.listDismissals(plan.getManifest().getHeader()).isEmpty());
+  /** Returns an upper bound on the stored size of all dismissed rejects. */
+  public long computeMaxDismissedBytes() {
+    List<RejectFilter> dismissals =
+        plans.subList(0, (int) getIntentBatch()).stream()
+            .flatMap(plan -> RejectFilters.listDismissals(plan.getManifest().getHeader()).stream())
+            .toList();
+    return LongStream.rangeClosed(1, getIntentBatch())
+        .filter(
+            batch ->
+                dismissals.stream().anyMatch(filter -> RejectFilters.coversBatch(filter, batch)))
+        .mapToObj(this::getExpectedOutput)
+        .flatMap(output -> output.getRejects().stream())
+        .mapToLong(row -> MAX_REJECT_BYTES + row.get(row.size() - 1).toString().length())
+        .sum();
   }
 
   /** Returns the reason of every expected reject. */

@@ -15,6 +15,7 @@ import io.tallystream.protocol.site.Placeholder;
 import io.tallystream.simulation.workload.RecordHistory;
 import io.tallystream.simulation.workload.SentRecord;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,20 @@ public final class BlockContents {
     blocksByKey.putIfAbsent(new BlockKey(segment, index), block);
   }
 
+  /** Returns the number of frames in the {@code blockCount} blocks that have the most. */
+  public long countMaxFrames(long blockCount) {
+    return blocksByKey.values().stream()
+        .map(encoded -> decodeRuns(Block.decodeBlock(encoded)).getRunCount())
+        .sorted(Comparator.reverseOrder())
+        .limit(blockCount)
+        .mapToLong(Integer::longValue)
+        .sum();
+  }
+
+  private static RunList decodeRuns(Block block) {
+    return RunList.decodeRuns(ByteStrings.wrapSlice(block.encodedRuns()));
+  }
+
   /** Returns the records of {@code blocks} in order. */
   List<StoredCopy> listCopies(BlockInterval blocks) {
     SegmentId segment = SegmentId.fromProto(blocks.getSegment());
@@ -66,7 +81,7 @@ public final class BlockContents {
             "a plan names block=%d of segment=%s, which no worker has".formatted(index, segment));
       }
       Block block = Block.decodeBlock(encoded);
-      RunList runs = RunList.decodeRuns(ByteStrings.wrapSlice(block.encodedRuns()));
+      RunList runs = decodeRuns(block);
       ByteReader bodies = new ByteReader(block.frameBodies());
       List<SentRecord> blockRecords = new ArrayList<>();
       for (int run = 0; run < runs.getRunCount(); run++) {
