@@ -7,3 +7,9 @@ The rebuild never ends, so there are no totals to export, and `export-records` l
 `--after-batch` now includes them. It cannot be the default, since an operator who has the totals would bill them twice. The totals of released batches exist only in checkpoints, which no command exports; the option refuses such batches.
 
 `ForkIT.exportsPublishedBatchesAfterTheLedgerHasLostItsDisk` shows it.
+
+## Closed rejects
+
+An independent, model-run test of the option lost the counted part of a corrected `partial_record`, and billed a dismissed reject of 500 bytes.
+The export read the audit trail of unpublished batches only, and put dismissed ids only into a resolution, which `export-records` never applies.
+It now reads the trail from `--after-batch`, and excludes dismissed rejects like corrected ones (`ForkIT.excludesDismissedRejectOfAPublishedBatch`).

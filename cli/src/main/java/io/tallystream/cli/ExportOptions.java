@@ -48,7 +48,7 @@ final class ExportOptions {
         summary.publishedBatch());
     if (summary.excludedCount() > 0) {
       progress.printf(
-          "%s: %d records whose id another record has, or that a correction replaces; do not send them.%n",
+          "%s: %d records whose id another record has, or that were corrected or dismissed; do not send them.%n",
           outputDirectory.resolve(RecordExporter.EXCLUDED_FILE), summary.excludedCount());
     }
     if (summary.conflictCount() > 0) {
@@ -71,7 +71,7 @@ final class ExportOptions {
     Path correctedFile = outputDirectory.resolve(RecordExporter.CORRECTED_IDS_FILE);
     if (Files.exists(correctedFile)) {
       progress.printf(
-          "%s: corrected rejects; if one is open after the export is sent, send its correction again.%n",
+          "%s: corrected or dismissed rejects; if one is open after the export is sent, repeat its correction or dismissal.%n",
           correctedFile);
     }
     for (IntervalSet.Interval batches : summary.unlistedBatches()) {

@@ -538,6 +538,62 @@ class ForkIT {
     }
   }
 
+  @Test
+  void excludesDismissedRejectOfAPublishedBatch() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      cluster.createCluster(
+          "--workers", 2, "--job", "period-totals", "--set", "checkpoint_interval_millis=3600000");
+      cluster.postCsvRows(
+          "worker-0", "1,1,0,200,1970-03-20T00:00:00Z,500,0\n1,1,1,200,2024-03-20T00:00:00Z,7,0\n");
+      waitForRows(cluster, "/v1/rejects", 1);
+      runTally("ledger", "dismiss", "--all", "-d", cluster.directory).requireSuccess();
+      waitForRows(cluster, "/v1/rejects", 0);
+      cluster.runClusterCommand("stop").requireSuccess();
+      Path output = directory.resolve("rescued");
+
+      cluster
+          .runClusterCommand("export-records", "--output", output, "--after-batch", 0)
+          .requireSuccess();
+
+      assertThat(Files.readAllLines(output.resolve("records.csv")).stream().skip(1))
+          .singleElement()
+          .asString()
+          .startsWith("1,1,1,");
+      assertThat(Files.readAllLines(output.resolve("excluded-records.csv")).stream().skip(1))
+          .singleElement()
+          .asString()
+          .startsWith("1,1,0,")
+          .endsWith(",dismissed");
+      assertThat(Files.readAllLines(output.resolve("corrected-ids.csv")).stream().skip(1))
+          .containsExactly("1,1,0,1");
+      assertThat(Files.readAllLines(output.resolve("abandoned-ids.csv")).stream().skip(1))
+          .containsExactly("1,1,1,1");
+    }
+  }
+
+  @Test
+  void replacesAnEndedHoldAtASecondFork() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      startAfterBackup(cluster);
+      loadCycleDay(cluster, 200, 3);
+      loadCycleDay(cluster, 200, 4);
+      restoreAndResolveFork(cluster);
+      cluster.runClusterCommand("stop").requireSuccess();
+      runShell(cluster, "rm -r night ../abandoned && cp -a data night");
+      cluster.runClusterCommand("start").requireSuccess();
+      cluster.runClusterCommand("end-hold").requireSuccess();
+      cluster.postCsvRows("worker-0", "1,1,0,200,2024-03-20T00:00:00Z,500,0\n");
+      waitForRow(cluster);
+      loadCycleDay(cluster, 200, 15);
+
+      restoreAndResolveFork(cluster);
+      loadCycleDay(cluster, 200, 15);
+      cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
+
+      assertThat(waitForRow(cluster)).contains("2024-03-01");
+    }
+  }
+
   private void loadCycleDay(ClusterFixture cluster, int subscriberId, int cycleDay)
       throws Exception {
     Path file =

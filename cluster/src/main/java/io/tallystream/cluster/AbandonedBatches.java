@@ -53,6 +53,7 @@ final class AbandonedBatches {
   private final AbandonedStages stages;
   private final Metadata metadata;
 
+  private RecordIdSet excludedDismissedIds = new RecordIdSet();
   private long lastBatch;
   private long rejectCount;
 
@@ -177,6 +178,20 @@ final class AbandonedBatches {
 
   /** Returns the ids of the dismissed rejects that are in no total, unless they are too many. */
   Optional<RecordIdSet> findDismissedIds() {
+    return Optional.of(collectDismissedIds())
+        .filter(found -> found.listRuns().getRowCount() <= MAX_DISMISSED_RUN_COUNT);
+  }
+
+  /** Treats the dismissed rejects like corrected ones, for an export without a resolution. */
+  void excludeDismissedRejects() {
+    excludedDismissedIds = collectDismissedIds();
+  }
+
+  boolean isExcludedByDismissal(StreamKey stream, long sequence) {
+    return excludedDismissedIds.containsId(stream, sequence);
+  }
+
+  private RecordIdSet collectDismissedIds() {
     RecordIdSet dismissedIds = new RecordIdSet();
     for (RejectFilter dismissal : dismissals) {
       rejectedIdsByGroup.forEach(
@@ -193,8 +208,7 @@ final class AbandonedBatches {
             }
           });
     }
-    return Optional.of(dismissedIds)
-        .filter(found -> found.listRuns().getRowCount() <= MAX_DISMISSED_RUN_COUNT);
+    return dismissedIds;
   }
 
   /** Returns the batches after {@code loggedBatch} whose ids are unknown. */
@@ -212,7 +226,7 @@ final class AbandonedBatches {
     for (RecordIdSet rejectedIds : rejectedIdsByGroup.values()) {
       rejectedIds.visitIds(
           (stream, sequence) -> {
-            if (isCorrected.test(stream, sequence)) {
+            if (isCorrected.test(stream, sequence) || isExcludedByDismissal(stream, sequence)) {
               correctedIds.addIds(stream, sequence, 1);
             }
           });

@@ -2,6 +2,7 @@ package io.tallystream.cluster;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.cluster.RecordIdSet.StreamKey;
+import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.SegmentBlocks;
 import io.tallystream.protocol.CommandCounter;
@@ -27,6 +28,17 @@ final class AbandonedStages {
   private final List<String> commands = new ArrayList<>();
   private final RecordIdSet storedIds = new RecordIdSet();
   private final RecordIdSet firstStageStoredIds = new RecordIdSet();
+
+  /** The blocks that the log's hold allows before the next command, and their ids. */
+  private final SegmentBlocks exemptBlocks = new SegmentBlocks();
+
+  private final RecordIdSet exemptIds = new RecordIdSet();
+
+  /** The blocks of all stages of the log's hold, and their ids. */
+  private final SegmentBlocks earlierStageBlocks = new SegmentBlocks();
+
+  private final RecordIdSet earlierStageIds = new RecordIdSet();
+  private final boolean isBillingHeld;
   private final CommandCounts initialCounts;
   private CommandCounts counts;
   private long lastBatch;
@@ -38,6 +50,39 @@ final class AbandonedStages {
     initialCounts = CommandCounter.addVersion(CommandCounts.getDefaultInstance(), version);
     counts = initialCounts;
     addStage(createCondition(JobCommands.getClosedThrough(version)));
+    HoldView hold = new HoldView(metadata);
+    isBillingHeld = hold.isBillingHeld();
+    if (isBillingHeld) {
+      metadata.getPlannedBlocks().listBlocks().forEach(exemptBlocks::addBlocks);
+      hold.listExemptBlocks().forEach(exemptBlocks::addBlocks);
+      for (HoldStage stage : hold.getHold().getStagesList()) {
+        stage.getBlocksList().forEach(earlierStageBlocks::addBlocks);
+      }
+    }
+  }
+
+  /** Records whether the log's hold allows the {@code ids} of an unpublished block. */
+  void compareWithEarlierHold(BlockInterval location, RecordIdSet ids) {
+    if (exemptBlocks.containsBlocks(location)) {
+      exemptIds.addRuns(ids.listRuns());
+    } else if (earlierStageBlocks.containsBlocks(location)) {
+      earlierStageIds.addRuns(ids.listRuns());
+    }
+  }
+
+  /** Returns whether these batches accepted a stored record that the log's hold would delay. */
+  boolean hasEndedEarlierHold() {
+    if (!isBillingHeld) {
+      return false;
+    }
+    RecordIdSet delayedIds = new RecordIdSet();
+    delayedIds.addRuns(storedIds.listRuns());
+    delayedIds.removeRuns(exemptIds.listRuns());
+    // No command preceded the first stage, so its batches reached no further stage of the hold.
+    RecordIdSet allowedIds = new RecordIdSet();
+    allowedIds.addRuns(earlierStageIds.listRuns());
+    allowedIds.removeRuns(stages.get(0).ids.listRuns());
+    return !allowedIds.containsIds(delayedIds);
   }
 
   /** Adds the ids that {@code batch} accepted, unless it does not follow the previous batch. */

@@ -31,6 +31,7 @@ import java.util.Map;
  */
 final class BlockExporter {
   private static final String CORRECTED_REASON = "corrected";
+  private static final String DISMISSED_REASON = "dismissed";
 
   // A candidate for a repeated id is the record's hash, with one of these ranks in its low bits.
   private static final int REJECTED_RANK = 0;
@@ -243,6 +244,8 @@ final class BlockExporter {
       if (reason.isEmpty() && isCorrected(stream, sequence)) {
         reason = CORRECTED_REASON;
         correctedIds.addIds(stream, sequence, 1);
+      } else if (reason.isEmpty() && abandoned.isExcludedByDismissal(stream, sequence)) {
+        reason = DISMISSED_REASON;
       }
       if (reason.isEmpty()) {
         records.appendRow(rows, row);
@@ -258,6 +261,7 @@ final class BlockExporter {
     excludedCount += excluded.getRowCount();
     RecordIdSet ids =
         RecordIdSet.decodeRuns(ByteStrings.wrapSlice(Block.decodeBlock(block).encodedRuns()));
+    abandoned.getStages().compareWithEarlierHold(location, ids);
     if (reusedIds.isEmpty()) {
       conflictBlocks.addOriginals(ids);
       abandoned.getStages().addBlock(location, ids, published);

@@ -89,6 +89,7 @@ public final class RecordExporter {
   private final ClusterConfig config;
   private final JobSchemas schemas;
   private final boolean dependsOnTime;
+  private final boolean resolvesFork;
   private final Metadata metadata;
   private final AbandonedBatches abandoned;
 
@@ -102,6 +103,7 @@ public final class RecordExporter {
     Pipeline pipeline = JobLoader.loadJob(config.job()).pipeline();
     schemas = pipeline.getSchemas();
     dependsOnTime = pipeline.window().isPresent() || pipeline.timeToLive().isPresent();
+    resolvesFork = leaderHistory.isPresent();
     metadata = readMetadata(config, leaderHistory);
     abandoned = new AbandonedBatches(schemas.getRejectSchema(), metadata);
     workersByName.putAll(Members.mergeWorkers(config.spec(), metadata.getMembership()));
@@ -155,7 +157,10 @@ public final class RecordExporter {
           "output=%s exists; choose a new directory".formatted(outputDirectory));
     }
     OwnerOnlyFiles.createDirectories(outputDirectory);
-    long auditedBatch = readAuditTrails(outputDirectory);
+    long auditedBatch = readAuditTrails(outputDirectory, afterBatch.orElse(Long.MAX_VALUE));
+    if (!resolvesFork) {
+      abandoned.excludeDismissedRejects();
+    }
     long publishedBatch = afterBatch.orElse(auditedBatch);
     BlockExporter blocks = exportBlocks(publishedBatch, outputDirectory);
     RecordIdSet correctedIds = abandoned.removeCorrectedIds(blocks::isCorrected);
@@ -180,6 +185,7 @@ public final class RecordExporter {
     readAbandonedUpdates().forEach(abandoned::addUpdate);
     ForkResolution.Builder resolution =
         ForkResolution.newBuilder()
+            .setReplacesHold(abandoned.getStages().hasEndedEarlierHold())
             .addAllSupersededBlocks(blocks.listSupersededBlocks())
             .addAllDeferredBlocks(blocks.getDeferredBlocks());
     findHold().ifPresent(resolution::setHold);
@@ -267,8 +273,13 @@ public final class RecordExporter {
         && log.getLastHeader().getBranchId() == status.branchId();
   }
 
-  /** Returns the last batch of the log's history that every shard is known to have published. */
-  private long readAuditTrails(Path outputDirectory) throws IOException {
+  /**
+   * Returns the last batch of the log's history that every shard is known to have published.
+   *
+   * @param afterBatch later batches count as abandoned even if they are published
+   */
+  private long readAuditTrails(Path outputDirectory, long afterBatch) throws IOException {
+    HistoryView history = new HistoryView(metadata);
     List<Path> directories =
         listDirectories(
             config,
@@ -288,7 +299,8 @@ public final class RecordExporter {
                     StoredAudit.visitAbandonedBatches(
                         disk,
                         shardIndex,
-                        new HistoryView(metadata)::containsPublishedBatch,
+                        mark ->
+                            mark.getBatch() <= afterBatch && history.containsPublishedBatch(mark),
                         visitor));
           }
         }

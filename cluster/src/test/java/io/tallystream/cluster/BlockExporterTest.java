@@ -27,8 +27,11 @@ import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.BillingHold;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.HoldStage;
+import io.tallystream.protocol.proto.JobChanges;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.QuarantinedRecord;
@@ -44,6 +47,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockExporterTest {
@@ -248,6 +252,41 @@ class BlockExporterTest {
     RecordIdSet ids = abandoned.findDismissedIds().orElseThrow();
     assertThat(ids.countIds()).isOne();
     assertThat(ids.containsId(new RecordIdSet.StreamKey(1, 1), 0)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false, false", "1, true, false", "1, false, true", "2, true, true"})
+  void detectsEndedHoldByDelayedRecordsButNotByResends(
+      long acceptedSequence, boolean followsLoad, boolean expectedEnded) throws IOException {
+    addBlock(1, 0, 10);
+    addBlock(1, 1, 11);
+    addBlock(1, acceptedSequence, 10 + acceptedSequence);
+    BillingHold.Builder hold = BillingHold.newBuilder();
+    for (int index = 0; index < 2; index++) {
+      hold.addStages(
+          HoldStage.newBuilder()
+              .putLoadCountsByTable("tariffs", index)
+              .addBlocks(new IntervalSet.Interval(index, index + 1).toBlockInterval(SEGMENT)));
+    }
+    metadata.applyEntry(
+        Metadata.encodeEntry(
+            MetadataEntry.newBuilder()
+                .setForkResolution(ForkResolution.newBuilder().setHold(hold))));
+    abandoned = new AbandonedBatches(SCHEMAS.getRejectSchema(), metadata);
+    RecordIdSet acceptedIds = new RecordIdSet();
+    acceptedIds.addIds(new RecordIdSet.StreamKey(1, 1), acceptedSequence, 1);
+    JobChanges changes =
+        JobChanges.newBuilder()
+            .addAllCompletedTableNames(followsLoad ? List.of("tariffs") : List.of())
+            .build();
+    abandoned.getStages().addBatch(1, changes, acceptedIds.listRuns());
+
+    assertExport(
+        0,
+        List.of("1,1,0,10,", "1,1,1,11,", "1,1,2,12,").subList(0, acceptedSequence == 2 ? 3 : 2),
+        List.of());
+
+    assertThat(abandoned.getStages().hasEndedEarlierHold()).isEqualTo(expectedEnded);
   }
 
   private StoredAudit.Visitor createVisitor() throws IOException {

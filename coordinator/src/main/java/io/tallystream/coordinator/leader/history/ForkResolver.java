@@ -90,9 +90,9 @@ public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetecto
         maxNumber = Math.max(maxNumber, copy.getLastMark().getHistoryNumber());
       }
     }
-    ForkResolution.Builder resolution = request.toBuilder();
+    ForkResolution.Builder resolution = request.toBuilder().clearReplacesHold();
     HoldView earlierHold = new HoldView(context.metadata);
-    if (earlierHold.isEventTimeHeld()) {
+    if (earlierHold.isEventTimeHeld() && !request.getReplacesHold()) {
       // The abandoned batches list only the commands that had been repeated.
       BillingHold hold =
           earlierHold.countRemainingStages() >= Math.max(1, request.getHold().getStagesCount())

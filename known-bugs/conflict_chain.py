@@ -1,0 +1,33 @@
+"""Each request reuses the last id of the previous one. After a fork, each such block needs a batch of its own.
+
+--control has no conflicts."""
+import time
+
+from harness import Cluster, IS_CONTROL, format_records, log_step, report_result, run_isolated
+
+BLOCK_COUNT = 30
+
+
+def run_case(work_directory):
+    cluster = Cluster(work_directory, worker_count=2, coordinator_count=1, configuration="job = period-totals\nsettings { checkpoint_interval_millis = 600000 }")
+    cluster.start_cluster()
+    cluster.post_records(format_records([(2, 1, 0, 100, "2026-01-10T00:00:00Z", 1, 0)]))
+    cluster.require_outcomes(1)
+    cluster.back_up_coordinator()
+    for index in range(BLOCK_COUNT):
+        sequences = (2 * index, 2 * index + 1) if IS_CONTROL else (index, index + 1)
+        cluster.post_records(format_records([(1, 1, sequence, 100, "2026-01-10T00:00:00Z", index + 1, 0) for sequence in sequences]), names=["worker-0"])
+    cluster.require_outcomes(2 * BLOCK_COUNT + 1)
+    cluster.run_tally("period", "close", "2026-01-01", check=True)
+    log_step(cluster.read_rows("/v1/totals"))
+    start_time = time.monotonic()
+    export_path = cluster.restore_coordinator_and_resolve_fork()
+    elapsed_seconds = time.monotonic() - start_time
+    batch = cluster.get_leader_status()["published_batch"]
+    cluster.run_tally("period", "close", "2026-01-01", check=True)
+    cluster.run_tally("send", export_path, check=True)
+    log_step(cluster.read_rows("/v1/totals"))
+    return report_result("published_batch < 20", f"published_batch={batch} elapsed_seconds={elapsed_seconds:.0f}", batch < 20)
+
+
+run_isolated(run_case)
