@@ -16,6 +16,7 @@ public final class RowStore {
   private static final int PAGE_ROWS = 1 << PAGE_SHIFT;
   private static final long[] EMPTY_PAGE = new long[0];
   private static final int MIN_COMPACTION_BYTES = 4096;
+  private static final int STRING_HEADROOM_BYTES = 512 << 10;
   private static final int MAX_STRING_HEAP_BYTES = Integer.MAX_VALUE - 8;
 
   private final int fieldCount;
@@ -69,14 +70,25 @@ public final class RowStore {
 
   /** Sets a field that is not part of the key. The old text stays until {@link #compactStrings}. */
   public void setUtf8(int fieldIndex, int rowIndex, ByteSlice text) {
-    int requiredBytes = Math.addExact(stringHeap.getLength(), text.length());
+    reserveStringBytes(text.length());
+    setLong(fieldIndex, rowIndex, (long) stringHeap.getLength() << 32 | text.length());
+    stringHeap.writeBytes(text);
+  }
+
+  /** Grows a large string heap early, so that the next calls of {@link #setUtf8} do not copy it. */
+  public void reserveStringHeadroom() {
+    if (stringHeap.getLength() >= 4 * STRING_HEADROOM_BYTES) {
+      reserveStringBytes(STRING_HEADROOM_BYTES);
+    }
+  }
+
+  private void reserveStringBytes(int byteCount) {
+    int requiredBytes = Math.addExact(stringHeap.getLength(), byteCount);
     if (requiredBytes > stringHeap.asSlice().array().length) {
       ByteWriter enlarged = createStringHeap(requiredBytes);
       enlarged.writeBytes(stringHeap.asSlice());
       stringHeap = enlarged;
     }
-    setLong(fieldIndex, rowIndex, (long) stringHeap.getLength() << 32 | text.length());
-    stringHeap.writeBytes(text);
   }
 
   /** Copies the fields from {@code firstField} to {@code endField}, exclusive, into a row. */

@@ -65,7 +65,8 @@ public final class ProcessSandbox implements JobSandbox {
       JobThread.CallUsage usage = thread.measureCall();
       String excess = usage == null ? null : findExcess(usage, limit);
       List<StackTraceElement> frames = excess == null ? List.of() : thread.listJobFrames();
-      if (usage != null && !frames.isEmpty()) {
+      // The frames may be those of a later call, and the excess that of the engine before it.
+      if (usage != null && !frames.isEmpty() && usage.call().equals(thread.getMonitor().findCall())) {
         stopTask(thread, result);
         throw new LimitError(
             "a call of %s that %s, at %s"
