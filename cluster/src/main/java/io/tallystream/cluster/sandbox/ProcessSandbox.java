@@ -66,7 +66,9 @@ public final class ProcessSandbox implements JobSandbox {
       String excess = usage == null ? null : findExcess(usage, limit);
       List<StackTraceElement> frames = excess == null ? List.of() : thread.listJobFrames();
       // The frames may be those of a later call, and the excess that of the engine before it.
-      if (usage != null && !frames.isEmpty() && usage.call().equals(thread.getMonitor().findCall())) {
+      if (usage != null
+          && !frames.isEmpty()
+          && usage.call().equals(thread.getMonitor().findCall())) {
         stopTask(thread, result);
         throw new LimitError(
             "a call of %s that %s, at %s"
