@@ -21,3 +21,5 @@ An independent, model-run test showed that receiving the first failure also let 
 
 An independent, model-run test suspected that `findCursor` on any thread, such as one that logs progress, ends the block. `SpoolAccidentTest.cursorDoesNotPassAFailedSendAfterAnotherThreadHasReadIt` showed it.
 A thread whose send failed now stays blocked until it calls `findCursor` itself, or receives the failures. Other threads may send after any such call, so that a replacement thread can continue. An agent that spreads one cursor's sends over several threads is therefore not protected from its logging thread.
+
+An agent that catches a failed send and then sends a later cursor makes an explicit choice; that is not a bug. The records were never acknowledged, and the sending thread has received the failure, so nothing is dropped silently. A cursor is opaque text, so the client cannot tell a skip from the retry of a halved or corrected batch, and refusing both stopped the halving agent above. An agent also needs a way past a record that can never be valid. `SpoolAccidentTest.acceptsALaterCursorOnceTheSendingThreadHasReceivedTheFailure` shows the behavior.

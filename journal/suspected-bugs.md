@@ -86,7 +86,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | bug 91, remainder | A returning copy whose later rejects differ may hold a carried reject twice | partly fixed | Reproduced on the simulated ledger. It is counted once, but still listed twice; [bug 91](bug-091-returning-copy-doubles-rejects.md) |
 | bug 92, remainder | A hot copy that starts late loses its row history to an emptied holder | partly fixed, open | Reproduced, then 200 on real processes; two narrower cases were fixed in the simulator. Open for a copy that lacks released batches: known-bugs/lagging_copy_loses_row_history.py. [bug 92](bug-092-cold-start-discards-row-history.md) |
 | bug-009 | HTTP uploads without an answer or length | refuted | The journal leaves nothing open; a JSON POST without a length got 411. |
-| bug-014 | A running client accepts another cluster at a learned address | fixed | Java and Python each sent a record there. [bug 14](bug-014-spool-sends-to-former-cluster.md). A restarted spool is unprotected until a configured receiver answers (by reading). |
+| bug-014 | A running client accepts another cluster at a learned address | fixed | Java and Python each sent a record there. [bug 14](bug-014-spool-sends-to-former-cluster.md). A restarted spool did so too in a simulator test, and now stores the id. Open for workers of earlier releases, which name no cluster. |
 | bug-035 | A record misdated to the present advances its stream | open | By reading: the same input as a stream that has caught up |
 | bug-036 | The same wrong clock on every node at the first start | open | By reading: no node has another source of time; its rejects can be sent again |
 | engine lead | Tombstones fill the heap | fixed | The cause was the buffers of replaced versions. [entry](bug-replaced-versions-keep-buffers.md) |

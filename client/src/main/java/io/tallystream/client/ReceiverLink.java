@@ -73,7 +73,7 @@ final class ReceiverLink {
   /** Whether a welcome has named the expected cluster, so that one without an id is another's. */
   private boolean clusterIdConfirmed;
 
-  /** That of the configured receiver that answered last, or empty. */
+  /** The last id that a configured receiver named or that matched the options', or empty. */
   private String learnedClusterId = "";
 
   private boolean closed;
@@ -121,6 +121,17 @@ final class ReceiverLink {
     return lastProblem;
   }
 
+  String getLearnedClusterId() {
+    return learnedClusterId;
+  }
+
+  /** Adopts the {@code clusterId} of an earlier process, unless this one has learned an id. */
+  void restoreClusterId(String clusterId) {
+    if (learnedClusterId.isEmpty()) {
+      learnedClusterId = clusterId;
+    }
+  }
+
   /** Replaces the connection by one to the same receiver, with the current credential. */
   void reconnect() {
     if (!closed) {
@@ -149,7 +160,10 @@ final class ReceiverLink {
           || welcome.clusterId().equals(learnedClusterId);
     }
     boolean matches = welcome.clusterId().equals(options.clusterId());
-    clusterIdConfirmed |= matches;
+    if (matches) {
+      clusterIdConfirmed = true;
+      learnedClusterId = welcome.clusterId();
+    }
     return matches || (welcome.clusterId().isEmpty() && !clusterIdConfirmed);
   }
 

@@ -100,9 +100,13 @@ public final class SiteClient {
     link.transmitFrames();
   }
 
-  /** Adds workers that were announced earlier, and runs {@code listener} at each announcement. */
-  void trackReceivers(List<Endpoint> announcedWorkers, Runnable listener) {
+  /**
+   * Adds workers that {@code clusterId} announced earlier, and runs {@code listener} at each
+   * announcement.
+   */
+  void trackReceivers(List<Endpoint> announcedWorkers, String clusterId, Runnable listener) {
     selector.restoreAnnounced(announcedWorkers);
+    link.restoreClusterId(clusterId);
     workerListListener = listener;
   }
 
@@ -112,6 +116,10 @@ public final class SiteClient {
 
   List<Endpoint> getAnnouncedReceivers() {
     return selector.getAnnounced();
+  }
+
+  String getLearnedClusterId() {
+    return link.getLearnedClusterId();
   }
 
   void reconnect() {

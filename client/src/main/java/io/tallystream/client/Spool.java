@@ -4,6 +4,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.client.SpoolEntry.Cursor;
 import io.tallystream.client.SpoolLog.ReadEntry;
 import io.tallystream.client.SpoolStore.Write;
+import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.runtime.ThrottledWarning;
@@ -93,8 +94,8 @@ public final class Spool implements Closeable {
         new SpoolStore(environment.getDisk(), schema, maxBytes, environment.getRandom().nextLong());
     summary = store.createSummary();
     lastCursorVersion = summary.cursor().version();
-    client.trackReceivers(
-        store.restoreReceivers(client.getConfiguredReceivers()), this::requestCycle);
+    List<Endpoint> learnedReceivers = store.restoreReceivers(client.getConfiguredReceivers());
+    client.trackReceivers(learnedReceivers, store.getClusterId(), this::requestCycle);
     environment.getEventLoop().scheduleRepeating(FULL_DISK_RETRY_MILLIS, this::retryWrites);
     requestCycle();
   }
@@ -303,6 +304,7 @@ public final class Spool implements Closeable {
             takeAll(newCompletions),
             takeAll(newRefusals),
             client.getAnnouncedReceivers(),
+            client.getLearnedClusterId(),
             MAX_IN_FLIGHT_BYTES - inFlightBytes,
             !drainWaits.isEmpty());
     diskExecutor.submitTask(() -> store.runCycle(request), this::finishCycle);

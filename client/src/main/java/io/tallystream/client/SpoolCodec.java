@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A state is the length (4) and the CRC-32C (4) of the rest, the format version (1), and the
  * components of {@link SpoolState}. Bytes after it are ignored. Version 2 lacks the files' complete
- * offsets and the configured receivers.
+ * offsets and the configured receivers. A state that ends before the cluster id has an empty one.
  */
 final class SpoolCodec {
   private static final int FORMAT_VERSION = 3;
@@ -103,6 +103,7 @@ final class SpoolCodec {
     writeList(state.losses(), output, loss -> writeText(loss, output));
     writeEndpoints(state.receivers(), output);
     writeEndpoints(state.configuredReceivers(), output);
+    writeText(state.clusterId(), output);
     int length = output.getLength() - STATE_HEADER_BYTES;
     output.setInt(0, length);
     output.setInt(
@@ -139,7 +140,8 @@ final class SpoolCodec {
           readCursor(input),
           readList(input, () -> readText(input)),
           readEndpoints(input),
-          version < 3 ? List.of() : readEndpoints(input));
+          version < 3 ? List.of() : readEndpoints(input),
+          input.getRemaining() == 0 ? "" : readText(input));
     } catch (MalformedDataException truncated) {
       return null;
     }

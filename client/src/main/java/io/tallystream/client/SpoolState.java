@@ -13,6 +13,7 @@ import java.util.List;
  * @param losses descriptions of lost data that no flush has reported yet
  * @param receivers the workers that the cluster announced last
  * @param configuredReceivers the options' receivers at that time; empty in format version 2
+ * @param clusterId that of the cluster of {@code receivers}, or empty if it is unknown
  */
 record SpoolState(
     long generation,
@@ -21,9 +22,10 @@ record SpoolState(
     Cursor cursor,
     List<String> losses,
     List<Endpoint> receivers,
-    List<Endpoint> configuredReceivers) {
+    List<Endpoint> configuredReceivers,
+    String clusterId) {
   static SpoolState createEmpty(Schema schema) {
-    return new SpoolState(0, schema, List.of(), Cursor.NONE, List.of(), List.of(), List.of());
+    return new SpoolState(0, schema, List.of(), Cursor.NONE, List.of(), List.of(), List.of(), "");
   }
 
   /**

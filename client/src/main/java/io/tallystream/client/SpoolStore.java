@@ -71,6 +71,7 @@ final class SpoolStore implements Closeable {
       List<ReadEntry> completions,
       List<Refusal> refusals,
       List<Endpoint> receivers,
+      String clusterId,
       long readBytes,
       boolean flushing) {}
 
@@ -116,6 +117,7 @@ final class SpoolStore implements Closeable {
   private final Set<String> losses = new LinkedHashSet<>();
   private List<Endpoint> receivers;
   private List<Endpoint> configuredReceivers;
+  private String clusterId;
   private Cursor cursor;
   private long generation;
   private int reportedLossCount;
@@ -144,6 +146,7 @@ final class SpoolStore implements Closeable {
       cursor = state.cursor();
       receivers = state.receivers();
       configuredReceivers = state.configuredReceivers();
+      clusterId = state.clusterId();
       state.losses().forEach(this::addLoss);
       mainLog = openLog("spool", randomSeed, state);
       if (recovered == null) {
@@ -183,10 +186,18 @@ final class SpoolStore implements Closeable {
    */
   List<Endpoint> restoreReceivers(List<Endpoint> configured) {
     if (!Set.copyOf(configured).equals(Set.copyOf(configuredReceivers))) {
-      receivers = receivers.containsAll(configured) ? receivers : List.of();
+      if (clusterId.isEmpty() || !receivers.containsAll(configured)) {
+        receivers = List.of();
+        clusterId = "";
+      }
       configuredReceivers = configured;
     }
     return receivers;
+  }
+
+  /** Returns the cluster id that belongs to the result of {@link #restoreReceivers}. */
+  String getClusterId() {
+    return clusterId;
   }
 
   Summary createSummary() {
@@ -327,7 +338,11 @@ final class SpoolStore implements Closeable {
         mainLog.takeCompleteFiles(retainsActiveFile ? MAX_ACKNOWLEDGED_BYTES : 0),
         refusedLog.takeCompleteFiles(0));
     int storedCount = storeWaitingWrites();
-    if (storedCount > 0 || hasCompletions || !receivers.equals(request.receivers())) {
+    if (storedCount > 0
+        || hasCompletions
+        || !receivers.equals(request.receivers())
+        || !clusterId.equals(request.clusterId())) {
+      clusterId = request.clusterId();
       receivers = request.receivers();
       saveState(storedCount > 0);
     }
@@ -455,7 +470,14 @@ final class SpoolStore implements Closeable {
     List<String> unreportedLosses = losses.stream().skip(reportedLossCount).toList();
     stateFiles.writeState(
         new SpoolState(
-            ++generation, schema, files, cursor, unreportedLosses, receivers, configuredReceivers),
+            ++generation,
+            schema,
+            files,
+            cursor,
+            unreportedLosses,
+            receivers,
+            configuredReceivers,
+            clusterId),
         durable);
     savedLossCount = durable ? losses.size() : savedLossCount;
   }

@@ -210,6 +210,20 @@ class SpoolAccidentTest {
   }
 
   @Test
+  void acceptsALaterCursorOnceTheSendingThreadHasReceivedTheFailure() throws Exception {
+    RecordBatch invalidBatch = createBatch();
+    invalidBatch.getColumns().setLong(1, 0, -5);
+    try (TallyClient client = openClient()) {
+      assertThatThrownBy(client.sendRecords(7, invalidBatch, "1")::join)
+          .hasCauseInstanceOf(SendException.class)
+          .hasMessageContaining("volume");
+
+      client.sendRecords(7, createBatch(), "2").join();
+      assertThat(client.findCursor()).contains("2");
+    }
+  }
+
+  @Test
   void cursorDoesNotPassASendThatFailedAfterTheReceivedFailure() throws Exception {
     try (TallyClient client = openClient()) {
       CompletableFuture<?> oversized = client.sendRecords(7, createBatch(), "1".repeat(65_536));

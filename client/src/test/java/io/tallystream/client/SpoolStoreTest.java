@@ -38,6 +38,7 @@ class SpoolStoreTest {
                   List.of(),
                   List.of(),
                   List.of(),
+                  "",
                   1 << 20,
                   false));
 

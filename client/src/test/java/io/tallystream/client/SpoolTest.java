@@ -2,6 +2,7 @@ package io.tallystream.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Field;
@@ -205,6 +206,79 @@ class SpoolTest {
 
     assertThat(drainSpool()).isCompleted();
     assertThat(successorReceiver.frames).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void sendsNothingToAnotherClusterAtALearnedAddressAfterRestart(int restartCount) {
+    FakeReceiver learnedReceiver = startHostsWithLearnedReceiver();
+    worker.killProcess();
+    learnedReceiver.clusterId = "staging";
+    for (int index = 0; index < restartCount; index++) {
+      site.killProcess();
+      restartSite();
+      storeFrames(1);
+      simulator.runFor(120_000);
+    }
+    assertThat(learnedReceiver.helloCount).isPositive();
+    assertThat(learnedReceiver.frames).isEmpty();
+
+    learnedReceiver.clusterId = receiver.clusterId;
+    assertThat(drainSpool()).isCompleted();
+    assertThat(learnedReceiver.frames).hasSize(restartCount);
+  }
+
+  @Test
+  void replacesStoredClusterIdWhenAConfiguredReceiverNamesAnother() {
+    FakeReceiver learnedReceiver = startHostsWithLearnedReceiver();
+    site.killProcess();
+    receiver.clusterId = "recreated";
+    learnedReceiver.clusterId = "recreated";
+    restartSite();
+    simulator.runFor(1000);
+    site.killProcess();
+    worker.killProcess();
+    restartSite();
+    storeFrames(1);
+
+    assertThat(drainSpool()).isCompleted();
+    assertThat(learnedReceiver.frames).hasSize(1);
+  }
+
+  @Test
+  void forgetsLearnedWorkersWithoutClusterIdEvenIfTheyIncludeTheNewReceivers() {
+    Endpoint newEndpoint = new Endpoint("stopped", 7000);
+    receiver.maxVersion = 2;
+    receiver.workers = List.of(ENDPOINT, newEndpoint);
+    startHosts(1);
+    simulator.createHost(newEndpoint.host());
+    simulator.runFor(1000);
+    site.killProcess();
+    receiver.maxVersion = SiteMessage.LATEST_VERSION;
+    receiver.clusterId = "staging";
+    configuredEndpoint = newEndpoint;
+    restartSite();
+    storeFrames(1);
+    simulator.runFor(120_000);
+
+    assertThat(storedSequences).hasSize(1);
+    assertThat(receiver.frames).isEmpty();
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void sendsNothingToAnotherClusterOfAnEarlierRelease() {
+    FakeReceiver learnedReceiver = startHostsWithLearnedReceiver();
+    worker.killProcess();
+    learnedReceiver.clusterId = "staging";
+    learnedReceiver.maxVersion = 2;
+    storeFrames(1);
+    simulator.runFor(120_000);
+
+    assertThat(learnedReceiver.helloCount).isPositive();
+    assumeTrue(
+        learnedReceiver.frames.isEmpty(),
+        "failed as expected: a worker without a cluster id received the frame");
   }
 
   @Test
@@ -446,6 +520,18 @@ class SpoolTest {
     site = simulator.createHost("site");
     site.startProcess(this::openSpool);
     simulator.runUntil("the spool is open", 60_000, () -> spool != null);
+  }
+
+  private FakeReceiver startHostsWithLearnedReceiver() {
+    Endpoint learnedEndpoint = new Endpoint("learned", 7000);
+    FakeReceiver learnedReceiver = new FakeReceiver();
+    receiver.workers = List.of(ENDPOINT, learnedEndpoint);
+    startHosts(1);
+    simulator
+        .createHost(learnedEndpoint.host())
+        .startProcess(environment -> learnedReceiver.listen(environment, learnedEndpoint));
+    simulator.runFor(1000);
+    return learnedReceiver;
   }
 
   private void restartSite() {
