@@ -8,6 +8,7 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -42,7 +43,9 @@ final class SupplierAnalysis extends SourceInterpreter {
         && sources.stream()
             .allMatch(
                 source ->
-                    source instanceof InvokeDynamicInsnNode lambda && isFactory(graph, lambda));
+                    source instanceof InvokeDynamicInsnNode lambda
+                        && isFactory(graph, lambda)
+                        && !readsExistingObject(graph, lambda));
   }
 
   /** Includes a call that returns a library's supplier, which may memoize a factory. */
@@ -72,6 +75,20 @@ final class SupplierAnalysis extends SourceInterpreter {
         || (!targets.isEmpty()
             && targets.stream()
                 .allMatch(target -> returnsNewObject(graph.getOwner(target), target)));
+  }
+
+  /** Returns whether the result of {@code lambda} may contain a captured or static object. */
+  private static boolean readsExistingObject(CallGraph graph, InvokeDynamicInsnNode lambda) {
+    List<MethodNode> targets = graph.listCallees(lambda);
+    Stream<Type> staticTypes =
+        Stream.concat(targets.stream(), graph.findTransitiveCallees(targets).stream())
+            .flatMap(method -> Stream.of(method.instructions.toArray()))
+            .filter(instruction -> instruction.getOpcode() == Opcodes.GETSTATIC)
+            .map(FieldInsnNode.class::cast)
+            .filter(field -> !field.owner.startsWith("java/"))
+            .map(field -> Type.getType(field.desc));
+    return Stream.concat(Stream.of(Type.getArgumentTypes(lambda.desc)), staticTypes)
+        .anyMatch(type -> type.getSort() == Type.ARRAY || type.getSort() == Type.OBJECT);
   }
 
   private static boolean returnsNewObject(String owner, MethodNode method) {

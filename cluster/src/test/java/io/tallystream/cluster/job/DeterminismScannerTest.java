@@ -460,6 +460,30 @@ class DeterminismScannerTest {
   }
 
   @Test
+  void refusesChangesToASharedElementOfAFactorysCopy() {
+    assertRefusedAsNewCode(
+        "shared between calls",
+        new FilterJob() {
+          private static final List<Charge> TEMPLATE = List.of(new Charge());
+          private static final Supplier<List<Charge>> FACTORY = () -> new ArrayList<>(TEMPLATE);
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++FACTORY.get().get(0).cents > 2;
+          }
+        },
+        new FilterJob() {
+          private final List<Charge> template = List.of(new Charge());
+          private final Supplier<List<Charge>> factory = () -> new ArrayList<>(template);
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++factory.get().get(0).cents > 2;
+          }
+        });
+  }
+
+  @Test
   void refusesALambdaThatChangesASharedArgument() {
     assertRefusedAsNewCode(
         "shared between calls",
