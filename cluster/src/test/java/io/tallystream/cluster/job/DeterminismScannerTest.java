@@ -460,6 +460,7 @@ class DeterminismScannerTest {
   }
 
   @Test
+  @SuppressWarnings("UnnecessaryLambda") // The scan of such lambdas is under test.
   void refusesChangesToASharedElementOfAFactorysCopy() {
     assertRefusedAsNewCode(
         "shared between calls",
