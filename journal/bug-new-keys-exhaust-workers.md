@@ -17,3 +17,5 @@ With that alone, workers still failed in 4 of 5 runs. Heap dumps showed up to 61
 With long keys, a task still exhausted its heap in two of three runs, and the state reached 416 of 240 MiB: all partitions doubled their string arrays at about the same time. Those now grow by a quarter, which copies strings more often.
 
 **Tests.** `RowHashTableTest.keepsAtMostAQuarterOfUnusedStringCapacityAtEverySize`, `LeaderFaultsTest.limitsUnpublishedRecordsToTheKeysThatStillFit`, `countsEachSlidingWindowOfAnUnpublishedRecordAsAKey`, `countsLongUnpublishedRecordsByTheirBytes` and `scalesRangesToTheSmallestHeap`, and `BacklogGuardTest.keepsTheLimitOnStateIfJobHasNoWindows`.
+
+The weights have a cost, which an independent, model-run check showed. With 60 windows per record and heaps of 256 MiB, about 22,000 waiting records count as an outage's backlog. A peak slightly above the limit then stopped billing at `state_memory_full`, although the waiting records would have closed its windows. The fix stays, because the crash loop was worse.
