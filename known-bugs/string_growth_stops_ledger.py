@@ -22,7 +22,8 @@ def run_case(work_directory):
         if not is_published:
             break
     stopped_names = [name for name in cluster.get_names() if cluster.send_request(name, "/health")[0] != 200]
-    return report_result("acknowledged records are published, and no node stops", f"acknowledged={sent_count} billed={cluster.read_audit_totals().get('billed')} stopped={stopped_names} alarms={alarm_codes}", is_published and not stopped_names)
+    return report_result("acknowledged records are published, and no node stops",
+                         f"acknowledged={sent_count} billed={cluster.read_audit_totals().get('billed')} stopped={stopped_names} alarms={alarm_codes}", is_published and not stopped_names)
 
 
 run_isolated(run_case)
