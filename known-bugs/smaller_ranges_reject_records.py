@@ -14,7 +14,8 @@ def run_case(work_directory):
     for first_sequence in range(0, ROUND_COUNT * RECORD_COUNT, RECORD_COUNT):
         for offset in range(0, RECORD_COUNT, 7000):
             body = "site_id,stream_id,sequence,key,size,payload\n" + "".join(
-                f"1,1,{first_sequence + index},{index},{SIZE if first_sequence == 3 * RECORD_COUNT and 10_000 <= index < 11_000 else 1},x{random.randbytes(0 if IS_CONTROL else 500).hex()}\n" for index in range(offset, offset + 7000))
+                f"1,1,{first_sequence + index},{index},{SIZE if first_sequence == 3 * RECORD_COUNT and 10_000 <= index < 11_000 else 1},x{random.randbytes(0 if IS_CONTROL else 500).hex()}\n"
+                for index in range(offset, offset + 7000))
             require_condition(wait_until(lambda: cluster.send_request("worker-0", "/v1/records", body, timeout=60)[0] == 200, 60), "no acknowledgement")
         cluster.require_outcomes(first_sequence + RECORD_COUNT)
         log_step(cluster.read_audit_totals())
