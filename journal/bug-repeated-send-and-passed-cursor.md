@@ -20,6 +20,7 @@ See `TallyClientTest.assignsNewIdsToAnUnchangedBatchAfterATimeout`, `SpoolAccide
 An independent, model-run test showed that receiving the first failure also let the cursor pass the sends that were refused after it. `CursorFailures` now waits for every failure (`SpoolAccidentTest.cursorDoesNotPassASendThatFailedAfterTheReceivedFailure`).
 
 An independent, model-run test suspected that `findCursor` on any thread, such as one that logs progress, ends the block. `SpoolAccidentTest.cursorDoesNotPassAFailedSendAfterAnotherThreadHasReadIt` showed it.
-A thread whose send failed now stays blocked until it calls `findCursor` itself, or receives the failures. Other threads may send after any such call, so that a replacement thread can continue. An agent that spreads one cursor's sends over several threads is therefore not protected from its logging thread.
+A thread whose send failed now stays blocked until it calls `findCursor` itself, or receives the failures.
+Another thread of a pool could still pass the failed send after the logging thread's call (`cursorDoesNotPassAFailedSendOfAnotherLiveThread`). Each thread now needs its own call while a thread with a failed send is alive. Once those have terminated, any call counts, because a supervisor that reads the cursor for a replacement thread makes the same calls as a logger (`acceptsACursorFromTheReplacementOfATerminatedThread`). The manual says so.
 
 An agent that catches a failed send and then sends a later cursor makes an explicit choice; that is not a bug. The records were never acknowledged, and the sending thread has received the failure, so nothing is dropped silently. A cursor is opaque text, so the client cannot tell a skip from the retry of a halved or corrected batch, and refusing both stopped the halving agent above. An agent also needs a way past a record that can never be valid. `SpoolAccidentTest.acceptsALaterCursorOnceTheSendingThreadHasReceivedTheFailure` shows the behavior.

@@ -484,11 +484,13 @@ class TallyClient:
             else:
                 with self.apply_timeout(connection, INITIAL_TIMEOUT_SECONDS):
                     connection.start_session(self.tls_context, version)
+            is_verified_by_tls = self.tls_context is not None and not connection.cluster_id
             if receiver in self.rotation.configured:
                 self.cluster_id = connection.cluster_id
-            elif self.cluster_id and connection.cluster_id not in ("", self.cluster_id):
+            elif self.cluster_id not in ("", connection.cluster_id) and not is_verified_by_tls:
+                worker_cluster_id = connection.cluster_id or "unknown (an older release)"
                 raise ConnectionError(
-                    f"the worker has cluster_id={connection.cluster_id}, expected {self.cluster_id}"
+                    f"the worker has cluster_id={worker_cluster_id}, expected {self.cluster_id}"
                 )
             return connection
         except BaseException as failure:

@@ -17,6 +17,9 @@ final class CursorFailures {
   /** Those that have not read the cursor since one of their sends failed. */
   private final Set<Thread> sendingThreads = Collections.newSetFromMap(new WeakHashMap<>());
 
+  /** Those that have read the cursor since the last failure. */
+  private final Set<Thread> readingThreads = Collections.newSetFromMap(new WeakHashMap<>());
+
   private boolean cursorRead;
   private long unreceivedCount;
   private @Nullable SendException firstFailure;
@@ -24,6 +27,7 @@ final class CursorFailures {
   void addFailure(SendException failure, Thread sendingThread) {
     sendingThreads.add(sendingThread);
     cursorRead = false;
+    readingThreads.clear();
     if (unreceivedCount == 0) {
       firstFailure = failure;
     }
@@ -36,15 +40,21 @@ final class CursorFailures {
 
   void markCursorRead(Thread readingThread) {
     cursorRead = true;
+    readingThreads.add(readingThread);
     sendingThreads.remove(readingThread);
     if (sendingThreads.isEmpty() || unreceivedCount == 0) {
       clearFailures();
     }
   }
 
-  /** A thread that only logs the cursor does not make the sending thread continue from it. */
+  /**
+   * A thread that only logs the cursor does not make another one continue from it, unless that one
+   * replaces terminated threads.
+   */
   boolean isBlocked(Thread sendingThread) {
-    return unreceivedCount > 0 && (!cursorRead || sendingThreads.contains(sendingThread));
+    return unreceivedCount > 0
+        && !readingThreads.contains(sendingThread)
+        && (!cursorRead || sendingThreads.stream().anyMatch(Thread::isAlive));
   }
 
   @Nullable SendException getFirstFailure() {

@@ -156,7 +156,7 @@ final class ReceiverLink {
         learnedClusterId = welcome.clusterId();
       }
       return learnedClusterId.isEmpty()
-          || welcome.clusterId().isEmpty()
+          || (welcome.clusterId().isEmpty() && options.credential() != null)
           || welcome.clusterId().equals(learnedClusterId);
     }
     boolean matches = welcome.clusterId().equals(options.clusterId());
@@ -280,7 +280,7 @@ final class ReceiverLink {
     countEvent("client_failovers_total", "Connections given up for another receiver.");
     lastProblem = selector.getCurrent() + ": " + problem;
     closeConnections();
-    if (options.clusterId() != null) {
+    if (options.clusterId() != null || !learnedClusterId.isEmpty()) {
       // In an older version, the next receiver would not name its cluster.
       helloVersion = SiteMessage.LATEST_VERSION;
     }

@@ -114,6 +114,10 @@ public final class SiteClient {
     return options.receivers();
   }
 
+  boolean usesTls() {
+    return options.credential() != null;
+  }
+
   List<Endpoint> getAnnouncedReceivers() {
     return selector.getAnnounced();
   }

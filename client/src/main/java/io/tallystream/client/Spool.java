@@ -94,7 +94,8 @@ public final class Spool implements Closeable {
         new SpoolStore(environment.getDisk(), schema, maxBytes, environment.getRandom().nextLong());
     summary = store.createSummary();
     lastCursorVersion = summary.cursor().version();
-    List<Endpoint> learnedReceivers = store.restoreReceivers(client.getConfiguredReceivers());
+    List<Endpoint> learnedReceivers =
+        store.restoreReceivers(client.getConfiguredReceivers(), client.usesTls());
     client.trackReceivers(learnedReceivers, store.getClusterId(), this::requestCycle);
     environment.getEventLoop().scheduleRepeating(FULL_DISK_RETRY_MILLIS, this::retryWrites);
     requestCycle();

@@ -184,9 +184,15 @@ final class SpoolStore implements Closeable {
   /**
    * Returns the workers that were announced last, unless {@code configured} may be another cluster.
    */
-  List<Endpoint> restoreReceivers(List<Endpoint> configured) {
+  List<Endpoint> restoreReceivers(List<Endpoint> configured, boolean usesTls) {
     if (!Set.copyOf(configured).equals(Set.copyOf(configuredReceivers))) {
-      if (clusterId.isEmpty() || !receivers.containsAll(configured)) {
+      boolean listsConfigured = receivers.containsAll(configured);
+      // Format version 2 stored neither configuredReceivers nor clusterId.
+      boolean keepsReceivers =
+          configuredReceivers.isEmpty()
+              ? listsConfigured || usesTls
+              : listsConfigured && !clusterId.isEmpty();
+      if (!keepsReceivers) {
         receivers = List.of();
         clusterId = "";
       }

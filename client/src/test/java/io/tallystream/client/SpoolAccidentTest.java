@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -255,6 +256,31 @@ class SpoolAccidentTest {
   }
 
   @Test
+  void cursorDoesNotPassAFailedSendOfAnotherLiveThread() throws Exception {
+    try (TallyClient client = openClient()) {
+      var unused = client.sendRecords(7, createBatch(), "1".repeat(65_536));
+      callOnNewThread(client::findCursor);
+      assertThatThrownBy(
+              () -> callOnNewThread(() -> client.sendRecords(7, createBatch(), "2").join()))
+          .hasMessageContaining("continue from findCursor()");
+
+      callOnNewThread(
+          () -> client.sendRecords(7, createBatch(), client.findCursor().orElse("1")).join());
+      assertThat(client.findCursor()).contains("1");
+    }
+  }
+
+  @Test
+  void acceptsACursorFromTheReplacementOfATerminatedThread() throws Exception {
+    try (TallyClient client = openClient()) {
+      callOnNewThread(() -> client.sendRecords(7, createBatch(), "1".repeat(65_536)).isDone());
+      assertThat(client.findCursor()).isEmpty();
+      callOnNewThread(() -> client.sendRecords(7, createBatch(), "1").join());
+      assertThat(client.findCursor()).contains("1");
+    }
+  }
+
+  @Test
   void refusesTheCursorAfterAFailureWhileEarlierSendsWaitForSpace() throws Exception {
     try (TallyClient client = openClient()) {
       client.sendRecords(7, createBatch(), "1".repeat(40_000)).join();
@@ -363,6 +389,14 @@ class SpoolAccidentTest {
           acknowledgedIds.add(List.of(frame.streamId(), frame.firstSequence()));
           return FakeReceiver.acknowledgeFrame(frame);
         };
+  }
+
+  private static void callOnNewThread(Callable<?> action) throws Exception {
+    FutureTask<?> task = new FutureTask<>(action);
+    Thread thread = new Thread(task);
+    thread.start();
+    thread.join();
+    task.get();
   }
 
   private TallyClient openClient() throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.client.SpoolEntry.Cursor;
 import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.process.FileSystemDisk;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SpoolStoreTest {
@@ -44,6 +46,24 @@ class SpoolStoreTest {
 
       assertThat(result.reads()).hasSize(result.storedCount());
       assertThat(result.summary().cursor().version()).isEqualTo(result.storedCount());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"first,false,true", "other,false,false", "other,true,true"})
+  void restoresTheWorkersOfAStateWithoutConfiguredReceivers(
+      String configuredHost, boolean usesTls, boolean expectsWorkers, @TempDir Path directory)
+      throws IOException {
+    List<Endpoint> workers = List.of(new Endpoint("first", 7000), new Endpoint("second", 7000));
+    try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory)) {
+      try (SpoolStore store = new SpoolStore(disk, FakeReceiver.SCHEMA, 1 << 20, 1)) {
+        store.runCycle(
+            new SpoolStore.Request(List.of(), List.of(), List.of(), workers, "", 1 << 20, false));
+      }
+      try (SpoolStore store = new SpoolStore(disk, FakeReceiver.SCHEMA, 1 << 20, 1)) {
+        assertThat(store.restoreReceivers(List.of(new Endpoint(configuredHost, 7000)), usesTls))
+            .isEqualTo(expectsWorkers ? workers : List.of());
+      }
     }
   }
 

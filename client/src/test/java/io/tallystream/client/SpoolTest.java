@@ -265,9 +265,37 @@ class SpoolTest {
     assertThat(receiver.frames).isEmpty();
   }
 
-  /** Expected to fail; see "Known issues" in README.md. */
   @Test
   void sendsNothingToAnotherClusterOfAnEarlierRelease() {
+    FakeReceiver learnedReceiver = startHostsWithLearnedReceiver();
+    worker.killProcess();
+    learnedReceiver.maxVersion = 2;
+    storeFrames(1);
+    simulator.runFor(120_000);
+    assertThat(learnedReceiver.helloCount).isPositive();
+    assertThat(learnedReceiver.frames).isEmpty();
+
+    learnedReceiver.maxVersion = SiteMessage.LATEST_VERSION;
+    assertThat(drainSpool()).isCompleted();
+    assertThat(learnedReceiver.frames).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void reachesALearnedWorkerOfAClusterWithoutId(int learnedVersion) {
+    receiver.maxVersion = 2;
+    FakeReceiver learnedReceiver = startHostsWithLearnedReceiver();
+    worker.killProcess();
+    learnedReceiver.maxVersion = learnedVersion;
+    storeFrames(1);
+    assertThat(drainSpool()).isCompleted();
+    assertThat(learnedReceiver.frames).hasSize(1);
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void sendsNothingToAnotherClusterWithoutAKnownClusterId() {
+    receiver.maxVersion = 2;
     FakeReceiver learnedReceiver = startHostsWithLearnedReceiver();
     worker.killProcess();
     learnedReceiver.clusterId = "staging";
