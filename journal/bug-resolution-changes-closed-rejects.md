@@ -9,10 +9,20 @@ The ids are one log entry and are kept for good, so beyond 100,000 runs the comm
 A `partial_record` counted under two keys, and its correction under a third. After the resolution only the third had a total, because any record with a correction was quarantined.
 A record that is in a total now stays (`BlockExporterTest.keepsPartlyCountedRecordBesideItsCorrection`).
 
-## Open
+## Missed windows
 
-An independent, model-run test of this fix restored the ledger too, and the counted part was lost again (`known-bugs/restored_ledger_drops_partial_record.py`).
-Only an audit trail says that a reject was partial: its block and its correction's id are those of any other reject. Keeping every corrected record instead would bill twice those that have become valid. No fix was tried.
+An independent, model-run test of that fix sent a record of 100 bytes that was late for one of its two windows, and corrected it. After a resolution, the windows summed to 304 bytes instead of 204: the hold fixes the watermark, so the missed window was open again.
 
-A record of 100 bytes was late for one of its two windows, and was corrected. After a resolution, the windows summed to 304 bytes instead of 204 (`known-bugs/fork_bills_missed_window.py`).
-The hold fixes the watermark, so the missed window is open again, and a quarantine would lose the counted one. An exact replay needs the record's original watermark in the plan and the engine. That was not tried.
+The resolution now lists such ids with the number of windows that each missed, and the header of the batch that accepts one makes the reducer skip that many of its earliest windows.
+The number is in the reject's reason, whereas no audit trail has the watermark. Such a batch shuffles record indexes instead of ranks, and the log keeps the ids for good.
+See `LateRecordsTest` and `PlanBuilderTest.listsLateRecordsOfAnEarlierResolutionInTheHeader`.
+
+## A restored ledger
+
+The same test restored the ledger too, and the counted part was lost again, since only an audit trail said that a reject was partial. Keeping every corrected record would bill twice those that have become valid.
+
+From plan version 3, the correction of a partly counted record has an id of another kind, whose low bits hold the number of missed windows. The workers' blocks thus tell the resolution what to keep
+(`BlockExporterTest.findsMissedWindowsInTheAuditTrailOrTheCorrectionId`, `AuditStateTest`).
+
+By reading, three cases remain. Without an audit trail, a correction from an earlier plan version equals that of a whole reject, so nothing stored can tell them apart.
+A record with rows in several partitions has one number for each, which do not fit into an id. An export for a new cluster has no resolution that could list the windows.

@@ -18,6 +18,7 @@ import io.tallystream.protocol.proto.BillingHold;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.JobChanges;
+import io.tallystream.protocol.proto.MissedWindows;
 import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.RejectFilter;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -45,6 +46,8 @@ final class AbandonedBatches {
   private final RecordIdSet ids = new RecordIdSet();
   private final Map<RejectGroup, RecordIdSet> rejectedIdsByGroup = new LinkedHashMap<>();
   private final RecordIdSet partlyCountedIds = new RecordIdSet();
+  private final Map<RejectGroup, RecordIdSet> lateIdsByGroup = new LinkedHashMap<>();
+  private final Map<MissedWindows, RecordIdSet> lateIdsByWindows = new LinkedHashMap<>();
   private final Set<RejectFilter> dismissals = new LinkedHashSet<>();
   private final LongSet conflictHashes = new LongOpenHashSet();
   private final IntervalSet listedBatches = new IntervalSet();
@@ -178,23 +181,50 @@ final class AbandonedBatches {
 
   /** Returns the ids of the dismissed rejects that are in no total, unless they are too many. */
   Optional<RecordIdSet> findDismissedIds() {
-    return Optional.of(collectDismissedIds())
+    return findDismissedIds(rejectedIdsByGroup);
+  }
+
+  private Optional<RecordIdSet> findDismissedIds(Map<RejectGroup, RecordIdSet> idsByGroup) {
+    return Optional.of(collectDismissedIds(idsByGroup))
         .filter(found -> found.listRuns().getRowCount() <= MAX_DISMISSED_RUN_COUNT);
+  }
+
+  /** Returns whether the resolution has all dismissed rejects that the audit trails list. */
+  boolean hasAllDismissedIds() {
+    return findDismissedIds().isPresent() && findDismissedIds(lateIdsByGroup).isPresent();
+  }
+
+  /** Returns the partly counted records that missed a window, and were corrected or dismissed. */
+  Map<MissedWindows, RecordIdSet> findClosedLateIds(BiPredicate<StreamKey, Long> hasCorrection) {
+    RecordIdSet dismissedIds = findDismissedIds(lateIdsByGroup).orElseGet(RecordIdSet::new);
+    Map<MissedWindows, RecordIdSet> closedIdsByWindows = new LinkedHashMap<>();
+    lateIdsByWindows.forEach(
+        (windows, lateIds) ->
+            lateIds.visitIds(
+                (stream, sequence) -> {
+                  if (dismissedIds.containsId(stream, sequence)
+                      || hasCorrection.test(stream, sequence)) {
+                    closedIdsByWindows
+                        .computeIfAbsent(windows, absent -> new RecordIdSet())
+                        .addIds(stream, sequence, 1);
+                  }
+                }));
+    return closedIdsByWindows;
   }
 
   /** Treats the dismissed rejects like corrected ones, for an export without a resolution. */
   void excludeDismissedRejects() {
-    excludedDismissedIds = collectDismissedIds();
+    excludedDismissedIds = collectDismissedIds(rejectedIdsByGroup);
   }
 
   boolean isExcludedByDismissal(StreamKey stream, long sequence) {
     return excludedDismissedIds.containsId(stream, sequence);
   }
 
-  private RecordIdSet collectDismissedIds() {
+  private RecordIdSet collectDismissedIds(Map<RejectGroup, RecordIdSet> idsByGroup) {
     RecordIdSet dismissedIds = new RecordIdSet();
     for (RejectFilter dismissal : dismissals) {
-      rejectedIdsByGroup.forEach(
+      idsByGroup.forEach(
           (group, rejectedIds) -> {
             if (RejectFilters.coversBatch(dismissal, group.batch)
                 && RejectFilters.matchesReason(dismissal, group.reason)) {
@@ -243,6 +273,23 @@ final class AbandonedBatches {
     stages.addBatch(batch, changes, runs);
   }
 
+  private void addLateId(PartitionRows entry, String reason, StreamKey stream, long sequence) {
+    int windowCount = PartialRejects.parseMissedWindowCount(reason);
+    if (windowCount == 0) {
+      return;
+    }
+    MissedWindows.Builder windows = MissedWindows.newBuilder().setWindowCount(windowCount);
+    if (PartialRejects.isPart(reason)) {
+      windows.setPartition(entry.getPartition());
+    }
+    lateIdsByWindows
+        .computeIfAbsent(windows.build(), absent -> new RecordIdSet())
+        .addIds(stream, sequence, 1);
+    lateIdsByGroup
+        .computeIfAbsent(new RejectGroup(entry.getBatch(), reason), absent -> new RecordIdSet())
+        .addIds(stream, sequence, 1);
+  }
+
   private void addRejects(PartitionRows entry, Columns rejects) {
     RecordIdSet uncountedIds = RecordIdSet.decodeRuns(entry.getUncountedRuns());
     rejectCount += rejects.getRowCount();
@@ -254,6 +301,7 @@ final class AbandonedBatches {
         addConflict(rejects, row);
       } else if (PartialRejects.isPartial(reason) && !uncountedIds.containsId(stream, sequence)) {
         partlyCountedIds.addIds(stream, sequence, 1);
+        addLateId(entry, reason, stream, sequence);
       } else if (!CorrectionIds.isReusedId(reason)) {
         rejectedIdsByGroup
             .computeIfAbsent(new RejectGroup(entry.getBatch(), reason), absent -> new RecordIdSet())

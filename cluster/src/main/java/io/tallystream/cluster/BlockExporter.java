@@ -15,6 +15,8 @@ import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.DeferredBlock;
+import io.tallystream.protocol.proto.LateRuns;
+import io.tallystream.protocol.proto.MissedWindows;
 import io.tallystream.worker.storage.StoredBlocks;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Exports the unpublished records of the workers' blocks, so that sending them bills each usage
@@ -126,10 +129,46 @@ final class BlockExporter {
 
   /** Returns whether a correction replaces the whole record with this id. */
   boolean isCorrected(StreamKey stream, long sequence) {
-    return !abandoned.isPartlyCounted(stream, sequence)
-        && CorrectionIds.listPossibleIds(stream.streamId(), sequence).stream()
-            .anyMatch(
-                id -> isKnownId(new StreamKey(stream.siteId(), id.streamId()), id.sequence()));
+    return !abandoned.isPartlyCounted(stream, sequence) && hasOrdinaryCorrection(stream, sequence);
+  }
+
+  /** Returns the partly counted records that must miss the same windows again. */
+  List<LateRuns> listLateRuns() {
+    PartialCorrections stored = new PartialCorrections(storedIds);
+    PartialCorrections listed = new PartialCorrections(abandoned.getIds());
+    Map<MissedWindows, RecordIdSet> idsByWindows =
+        abandoned.findClosedLateIds(
+            (stream, sequence) ->
+                hasOrdinaryCorrection(stream, sequence)
+                    || stored.findMissedWindowCount(stream, sequence).isPresent()
+                    || listed.findMissedWindowCount(stream, sequence).isPresent());
+    ObjLongConsumer<StreamKey> collector =
+        (stream, sequence) -> {
+          int windowCount = stored.findMissedWindowCount(stream, sequence).orElse(0);
+          if (windowCount > 0) {
+            idsByWindows
+                .computeIfAbsent(
+                    MissedWindows.newBuilder().setWindowCount(windowCount).build(),
+                    absent -> new RecordIdSet())
+                .addIds(stream, sequence, 1);
+          }
+        };
+    storedIds.listStreams().stream()
+        .filter(stored::coversStream)
+        .forEach(stream -> storedIds.visitIds(stream, collector));
+    return idsByWindows.entrySet().stream()
+        .map(
+            entry ->
+                LateRuns.newBuilder()
+                    .setMissedWindows(entry.getKey())
+                    .setRuns(entry.getValue().encodeRuns())
+                    .build())
+        .toList();
+  }
+
+  private boolean hasOrdinaryCorrection(StreamKey stream, long sequence) {
+    return CorrectionIds.listPossibleIds(stream.streamId(), sequence).stream()
+        .anyMatch(id -> isKnownId(new StreamKey(stream.siteId(), id.streamId()), id.sequence()));
   }
 
   private boolean isKnownId(StreamKey stream, long sequence) {

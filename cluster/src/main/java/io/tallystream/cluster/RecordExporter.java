@@ -25,6 +25,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BillingHold;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.HistoryUpdate;
+import io.tallystream.protocol.proto.LateRuns;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.runtime.process.OverlayDisk;
 import io.tallystream.runtime.process.OwnerOnlyFiles;
@@ -163,6 +164,7 @@ public final class RecordExporter {
     }
     long publishedBatch = afterBatch.orElse(auditedBatch);
     BlockExporter blocks = exportBlocks(publishedBatch, outputDirectory);
+    List<LateRuns> lateRuns = blocks.listLateRuns();
     RecordIdSet correctedIds = abandoned.removeCorrectedIds(blocks::isCorrected);
     correctedIds.addRuns(blocks.listCorrectedRuns());
     writeIds(outputDirectory.resolve(IDS_FILE), abandoned.getIds());
@@ -186,14 +188,15 @@ public final class RecordExporter {
     ForkResolution.Builder resolution =
         ForkResolution.newBuilder()
             .setReplacesHold(abandoned.getStages().hasEndedEarlierHold())
+            .addAllLateRuns(lateRuns)
             .addAllSupersededBlocks(blocks.listSupersededBlocks())
             .addAllDeferredBlocks(blocks.getDeferredBlocks());
     findHold().ifPresent(resolution::setHold);
     if (!correctedIds.isEmpty()) {
       resolution.addCorrectedRuns(correctedIds.encodeRuns());
     }
-    Optional<RecordIdSet> dismissedIds = abandoned.findDismissedIds();
-    dismissedIds
+    abandoned
+        .findDismissedIds()
         .filter(ids -> !ids.isEmpty())
         .ifPresent(ids -> resolution.addCorrectedRuns(ids.encodeRuns()));
     return new Summary(
@@ -211,7 +214,7 @@ public final class RecordExporter {
         abandoned.getStages().listFirstStageRuns(),
         abandoned.findRunsBeforeLastUpgrade(),
         abandoned.getStages().listCommands(),
-        dismissedIds.isPresent());
+        abandoned.hasAllDismissedIds());
   }
 
   private Optional<BillingHold.Builder> findHold() {

@@ -6,6 +6,7 @@ import io.tallystream.ledger.audit.AuditSchemas;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RunList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
@@ -39,6 +40,10 @@ final class RecordIdSet {
 
   boolean isEmpty() {
     return intervalsByStream.values().stream().allMatch(IntervalSet::isEmpty);
+  }
+
+  List<StreamKey> listStreams() {
+    return List.copyOf(intervalsByStream.keySet());
   }
 
   void addIds(StreamKey stream, long firstSequence, long count) {
@@ -114,12 +119,13 @@ final class RecordIdSet {
   }
 
   void visitIds(ObjLongConsumer<StreamKey> visitor) {
-    intervalsByStream.forEach(
-        (stream, intervals) ->
-            intervals.listIntervals().stream()
-                .flatMapToLong(
-                    interval -> LongStream.rangeClosed(interval.start() + 1, interval.end()))
-                .forEach(sequence -> visitor.accept(stream, sequence)));
+    intervalsByStream.keySet().forEach(stream -> visitIds(stream, visitor));
+  }
+
+  void visitIds(StreamKey stream, ObjLongConsumer<StreamKey> visitor) {
+    getIntervals(stream).listIntervals().stream()
+        .flatMapToLong(interval -> LongStream.rangeClosed(interval.start() + 1, interval.end()))
+        .forEach(sequence -> visitor.accept(stream, sequence));
   }
 
   long countIds() {

@@ -7,6 +7,7 @@ import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Pipeline;
@@ -32,7 +33,9 @@ import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.HoldStage;
 import io.tallystream.protocol.proto.JobChanges;
+import io.tallystream.protocol.proto.LateRuns;
 import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.MissedWindows;
 import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.QuarantinedRecord;
 import io.tallystream.protocol.proto.RejectFilter;
@@ -228,6 +231,34 @@ class BlockExporterTest {
 
     assertExport(
         0, List.of("1,1,0,10,", "1,%d,%d,4,".formatted(id.streamId(), id.sequence())), List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsMissedWindowsInTheAuditTrailOrTheCorrectionId(boolean hasAuditTrail)
+      throws IOException {
+    int blockIndex = addBlock(1, 0, 10, 11);
+    if (hasAuditTrail) {
+      rejectBlock(blockIndex, PartialRejects.formatMissedWindowsReason(12));
+    }
+    CorrectionIds.CorrectionId id =
+        hasAuditTrail ? CorrectionIds.deriveId(1, 0, 2) : CorrectionIds.derivePartialId(1, 0, 12);
+    addBlock(id.streamId(), id.sequence(), 4);
+    RunList expectedRuns = new RunList();
+    expectedRuns.addRun(1, 1, 0, 1, 0);
+
+    BlockExporter exporter =
+        assertExport(
+            0,
+            List.of("1,1,0,10,", "1,1,1,11,", "1,%d,%d,4,".formatted(id.streamId(), id.sequence())),
+            List.of());
+
+    assertThat(exporter.listLateRuns())
+        .containsExactly(
+            LateRuns.newBuilder()
+                .setRuns(expectedRuns.encodeRuns())
+                .setMissedWindows(MissedWindows.newBuilder().setWindowCount(12))
+                .build());
   }
 
   @Test

@@ -135,6 +135,7 @@ final class ReduceTask {
     final BatchHeader header;
     final BatchContext context;
     final Expiry expiry;
+    final LateRecordIndex lateRecords;
     final Map<Long, Expiry> expiriesByWaitingSite = new HashMap<>();
     final boolean hasSiteIds;
     final boolean hasSplits;
@@ -151,6 +152,7 @@ final class ReduceTask {
       this.state = state;
       this.header = header;
       context = contexts.createContext(header);
+      lateRecords = new LateRecordIndex(header, state.partition);
       expiry = Expiry.advanceExpiry(state, program, this);
       if (Expiry.dependsOnSite(program, header)) {
         header
@@ -184,6 +186,13 @@ final class ReduceTask {
     @Override
     public boolean hasWindowLeft(long startMillis) {
       return state.closedWindows.containsWindow(startMillis);
+    }
+
+    @Override
+    public int getMissedWindowCount(int origin) {
+      return header.getLateRecordsCount() == 0
+          ? 0
+          : lateRecords.getMissedWindowCount(getRecordKey(origin));
     }
 
     /** Returns the expiry under which a key has expired for the records of every site. */

@@ -78,7 +78,9 @@ final class ShuffleBlockWriter {
     PlanRules rules = context.getPlanRules();
     mayWriteRanks = program.shufflesRanks(rules);
     ranks =
-        mayWriteRanks && RecordRanks.hasReferences(recordCount, program.partitionCount)
+        mayWriteRanks
+                && context.getHeader().getLateRecordsCount() == 0
+                && RecordRanks.hasReferences(recordCount, program.partitionCount)
             ? inputRanks
             : null;
     writesSiteIds =

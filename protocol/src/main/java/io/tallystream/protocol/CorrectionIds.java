@@ -18,6 +18,9 @@ public final class CorrectionIds {
   /** The reason of a correction whose reject has an earlier one under its other correction id. */
   public static final String REPEATED_REASON = "repeated_correction";
 
+  /** The low bits of a correction's stream id, which {@link #derivePartialId} varies. */
+  public static final int MISSED_WINDOW_MASK = 0xFFFF;
+
   private static final int STREAM_FIELD = 1;
   private static final int SEQUENCE_FIELD = 2;
   private static final int STREAM_HASH_BITS = 39;
@@ -31,6 +34,7 @@ public final class CorrectionIds {
   private static final int VERSION_1_KIND = 1;
   private static final int REUSED_ID_KIND = 2;
   private static final int VERSION_2_KIND = 3;
+  private static final int PARTLY_COUNTED_KIND = 4;
 
   /** The site id stays the same. */
   public record CorrectionId(long streamId, long sequence) {}
@@ -79,9 +83,24 @@ public final class CorrectionIds {
     if (planVersion == 0) {
       return new CorrectionId(toStreamId(hashStream(streamId, VERSION_1_KIND)), sequence);
     }
+    return splitHash(hashStream(streamId, VERSION_2_KIND), sequence);
+  }
+
+  /**
+   * Returns the id for the correction of a record that is partly counted, from plan version 3. It
+   * tells a fork's resolution what to bill beside the correction, even without an audit trail.
+   *
+   * @param missedWindowCount 0 if the record has rows in several partitions
+   */
+  public static CorrectionId derivePartialId(long streamId, long sequence, int missedWindowCount) {
+    return splitHash(
+        hashStream(streamId, PARTLY_COUNTED_KIND) ^ Math.min(missedWindowCount, MISSED_WINDOW_MASK),
+        sequence);
+  }
+
+  private static CorrectionId splitHash(long hash, long sequence) {
     // The hash is a bijection. Its 25 bits that do not fit the stream id go to bits 38 to 62 of the
     // sequence, so runs stay consecutive, and no two ids with sequences below 2^38 collide.
-    long hash = hashStream(streamId, VERSION_2_KIND);
     return new CorrectionId(toStreamId(hash), sequence ^ ((hash & TAG_MASK) >>> 1));
   }
 

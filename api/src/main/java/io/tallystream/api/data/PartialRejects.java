@@ -1,5 +1,8 @@
 package io.tallystream.api.data;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /**
  * The reasons of rejects that concern only a part of a record. Sending such a record again could
  * count its other parts twice.
@@ -13,6 +16,9 @@ public final class PartialRejects {
 
   private static final String PART_PREFIX = REASON_PREFIX + " 1/";
   private static final String WINDOWS_PREFIX = REASON_PREFIX + ": late for ";
+  private static final Pattern MISSED_WINDOWS =
+      Pattern.compile("(?:%s[0-9]+: )?%s([0-9]{1,9}) ".formatted(PART_PREFIX, WINDOWS_PREFIX));
+  private static final Pattern LATE_PART = Pattern.compile(PART_PREFIX + "[0-9]+: late");
 
   private PartialRejects() {}
 
@@ -23,6 +29,18 @@ public final class PartialRejects {
 
   public static boolean isPartial(String reason) {
     return isPart(reason) || reason.startsWith(WINDOWS_PREFIX);
+  }
+
+  /**
+   * Returns the number of windows for which a partial reject's rows were late: {@link
+   * Integer#MAX_VALUE} for all, and 0 if {@code reason} has another cause.
+   */
+  public static int parseMissedWindowCount(String reason) {
+    Matcher matcher = MISSED_WINDOWS.matcher(reason);
+    if (matcher.lookingAt()) {
+      return Integer.parseInt(matcher.group(1));
+    }
+    return LATE_PART.matcher(reason).matches() ? Integer.MAX_VALUE : 0;
   }
 
   /** Returns the reason under which one of {@code partCount} partitions lists a record. */

@@ -21,6 +21,7 @@ public final class HistoryChain {
   private ForkResolution resolution = ForkResolution.getDefaultInstance();
   private ForkEvidence evidence = ForkEvidence.getDefaultInstance();
   private CorrectedIds correctedIds = new CorrectedIds(List.of());
+  private LateIds lateIds = new LateIds(List.of());
   private boolean diverged;
 
   /** Returns the branches, oldest first. The caller must not modify them. */
@@ -95,11 +96,16 @@ public final class HistoryChain {
     return correctedIds;
   }
 
+  LateIds getLateIds() {
+    return lateIds;
+  }
+
   void applyResolution(ForkResolution next) {
     setResolution(
         next.toBuilder()
             .clearSupersededBlocks()
             .addAllCorrectedRuns(resolution.getCorrectedRunsList())
+            .addAllLateRuns(resolution.getLateRunsList())
             .build());
     evidence = ForkEvidence.getDefaultInstance();
   }
@@ -163,6 +169,7 @@ public final class HistoryChain {
   private void setResolution(ForkResolution next) {
     resolution = next;
     correctedIds = new CorrectedIds(next.getCorrectedRunsList());
+    lateIds = new LateIds(next.getLateRunsList());
   }
 
   private void replaceLastBranch(HistoryBranch.Builder branch) {

@@ -114,8 +114,7 @@ public final class Metadata {
         || !isNextAllocation(entry.getAllocation())) {
       return Optional.empty();
     }
-    PlanBuilder builder =
-        new PlanBuilder(sequenceIndex, history.getCorrectedIds(), entry.getFormatVersion());
+    PlanBuilder builder = new PlanBuilder(sequenceIndex, history, entry.getFormatVersion());
     preparedPlan = builder;
     return Optional.of(
         () -> indexAllocation(entry.getAllocation(), entry.getFormatVersion(), builder));

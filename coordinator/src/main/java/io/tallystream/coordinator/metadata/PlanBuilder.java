@@ -12,7 +12,9 @@ import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.Exclusion;
+import io.tallystream.protocol.proto.LateRecords;
 import io.tallystream.protocol.proto.Manifest;
+import io.tallystream.protocol.proto.MissedWindows;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.QuarantinedRecord;
 import java.util.ArrayList;
@@ -28,7 +30,9 @@ import java.util.Set;
 final class PlanBuilder implements SequenceIndex.RunVisitor {
   private final SequenceIndex index;
   private final CorrectedIds correctedIds;
+  private final LateIds lateIds;
   private final int formatVersion;
+  private final List<LateRecords> lateRecords = new ArrayList<>();
   private final BatchPlan.Builder plan = BatchPlan.newBuilder();
   private final Manifest.Builder manifest = Manifest.newBuilder();
   private final List<FrameRange> exclusions = new ArrayList<>();
@@ -46,9 +50,10 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   private long excludedCount;
   private long maxAcceptedEventTime = Long.MIN_VALUE;
 
-  PlanBuilder(SequenceIndex index, CorrectedIds correctedIds, int formatVersion) {
+  PlanBuilder(SequenceIndex index, HistoryChain history, int formatVersion) {
     this.index = index;
-    this.correctedIds = correctedIds;
+    correctedIds = history.getCorrectedIds();
+    lateIds = history.getLateIds();
     this.formatVersion = formatVersion;
   }
 
@@ -108,7 +113,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   BatchPlan buildPlan(
       BatchAllocation allocation, BatchHeader header, ExcludedRecords excludedRecords) {
     exclusions.forEach(records -> excludedRecords.addExclusion(records, header));
-    manifest.setHeader(header);
+    manifest.setHeader(header.toBuilder().addAllLateRecords(lateRecords));
     if (formatVersion == 1) {
       manifest.setExcludedRuns(excludedRuns.encodeRuns()).setDuplicateCount(excludedCount);
     } else {
@@ -139,6 +144,12 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   @Override
   public void visitAccepted(long firstSequence, long count) {
     quarantineCorrectedIds(firstSequence, count);
+    lateIds.visitOffsets(
+        blockRuns.getSiteId(runIndex),
+        blockRuns.getStreamId(runIndex),
+        firstSequence,
+        count,
+        this::addLateRecords);
     if (formatVersion >= 3 && CorrectionIds.isCorrectionStream(blockRuns.getStreamId(runIndex))) {
       corrections.add(
           new RepeatedCorrections.AcceptedRun(
@@ -184,6 +195,16 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
       range.addQuarantinedRecords(
           createQuarantine(rangeRecordCount, offsets, CorrectionIds.CORRECTED_REASON));
     }
+  }
+
+  private void addLateRecords(IntervalSet.Interval offsets, MissedWindows windows) {
+    lateRecords.add(
+        LateRecords.newBuilder()
+            .setRangeIndex(plan.getRangesCount())
+            .setFirstRecordIndex(Math.toIntExact(rangeRecordCount + offsets.start()))
+            .setRecordCount(Math.toIntExact(offsets.end() - offsets.start()))
+            .setMissedWindows(windows)
+            .build());
   }
 
   private void quarantineRepeatedCorrections() {

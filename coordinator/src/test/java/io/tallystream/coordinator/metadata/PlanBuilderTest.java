@@ -10,6 +10,10 @@ import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.LateRecords;
+import io.tallystream.protocol.proto.LateRuns;
+import io.tallystream.protocol.proto.MissedWindows;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PlanBuilderTest {
+  private final HistoryChain history = new HistoryChain();
   private final SequenceIndex index = new SequenceIndex(new PackedIdSet(4), 1);
 
   @Test
@@ -62,6 +67,38 @@ class PlanBuilderTest {
     assertThat(planQuarantines(runs)).containsExactly("2=repeated_correction");
   }
 
+  @Test
+  void listsLateRecordsOfAnEarlierResolutionInTheHeader() {
+    RunList lateRuns = new RunList();
+    lateRuns.addRun(1, 1, 6, 2, 0);
+    MissedWindows windows = MissedWindows.newBuilder().setWindowCount(3).build();
+    history.applyResolution(
+        ForkResolution.newBuilder()
+            .addLateRuns(
+                LateRuns.newBuilder().setRuns(lateRuns.encodeRuns()).setMissedWindows(windows))
+            .build());
+    history.applyResolution(ForkResolution.getDefaultInstance());
+    RunList runs = new RunList();
+    runs.addRun(1, 2, 0, 10, 0);
+    runs.addRun(1, 1, 5, 10, 0);
+
+    assertThat(buildPlan(runs).getManifest().getHeader().getLateRecordsList())
+        .containsExactly(
+            LateRecords.newBuilder()
+                .setFirstRecordIndex(11)
+                .setRecordCount(2)
+                .setMissedWindows(windows)
+                .build());
+  }
+
+  private BatchPlan buildPlan(RunList runs) {
+    return planRuns(runs)
+        .buildPlan(
+            BatchAllocation.getDefaultInstance(),
+            BatchHeader.getDefaultInstance(),
+            new ExcludedRecords(new SegmentBlocks()));
+  }
+
   private static void addCorrections(RunList runs, int planVersion, long... sequences) {
     for (long sequence : sequences) {
       CorrectionIds.CorrectionId id = CorrectionIds.deriveId(31, sequence, planVersion);
@@ -71,13 +108,7 @@ class PlanBuilderTest {
 
   /** Returns the index and the reason of each quarantined record. */
   private List<String> planQuarantines(RunList runs) {
-    BatchPlan plan =
-        planRuns(runs)
-            .buildPlan(
-                BatchAllocation.getDefaultInstance(),
-                BatchHeader.getDefaultInstance(),
-                new ExcludedRecords(new SegmentBlocks()));
-    return plan.getRanges(0).getQuarantinedRecordsList().stream()
+    return buildPlan(runs).getRanges(0).getQuarantinedRecordsList().stream()
         .flatMap(
             record ->
                 IntStream.rangeClosed(0, record.getFollowingRecordCount())
@@ -107,8 +138,7 @@ class PlanBuilderTest {
   }
 
   private PlanBuilder planRuns(RunList runs) {
-    PlanBuilder builder =
-        new PlanBuilder(index, new CorrectedIds(List.of()), /* formatVersion= */ 3);
+    PlanBuilder builder = new PlanBuilder(index, history, /* formatVersion= */ 3);
     builder.planRanges(
         BatchAllocation.newBuilder()
             .addRanges(AllocatedRange.newBuilder().addBlockRuns(runs.encodeRuns()))

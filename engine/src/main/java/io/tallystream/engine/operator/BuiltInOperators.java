@@ -10,6 +10,8 @@ import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** The operators that call no function of the job. */
 final class BuiltInOperators {
@@ -140,11 +142,18 @@ final class BuiltInOperators {
       target.clear();
       int firstRowOfGroup = 0;
       int missedCount = 0;
+      long minStart = Long.MIN_VALUE;
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        if (rowIndex == 0 || origins[rowIndex] != origins[rowIndex - 1]) {
+          int skipCount = context.getMissedWindowCount(origins[rowIndex]);
+          minStart = skipCount == 0 ? Long.MIN_VALUE : findMinStart(rowIndex, skipCount);
+        }
         long time = source.getLong(timeField, rowIndex);
         long start = window.getLastStart(time);
         for (; start + window.sizeMillis() > time; start -= window.slideMillis()) {
-          if (window.isClosed(start, watermarkMillis) || context.hasWindowLeft(start)) {
+          if (start < minStart
+              || window.isClosed(start, watermarkMillis)
+              || context.hasWindowLeft(start)) {
             missedStarts = RowBatch.ensureLength(missedStarts, missedCount + 1);
             missedStarts[missedCount++] = start;
             continue;
@@ -171,6 +180,25 @@ final class BuiltInOperators {
           missedCount = 0;
         }
       }
+    }
+
+    /**
+     * Returns the start that follows {@code skipCount} windows of the record at {@code firstRow}.
+     */
+    private long findMinStart(int firstRow, int skipCount) {
+      return IntStream.range(firstRow, input.findOriginEnd(firstRow))
+          .mapToLong(row -> input.getColumns().getLong(timeField, row))
+          .flatMap(
+              time ->
+                  LongStream.iterate(
+                      window.getLastStart(time),
+                      start -> start + window.sizeMillis() > time,
+                      start -> start - window.slideMillis()))
+          .sorted()
+          .distinct()
+          .skip(skipCount)
+          .findFirst()
+          .orElse(Long.MAX_VALUE);
     }
   }
 }

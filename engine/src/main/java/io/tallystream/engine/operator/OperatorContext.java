@@ -45,6 +45,11 @@ public interface OperatorContext {
     return false;
   }
 
+  /** Returns how many of its earliest windows a record missed in an abandoned batch. */
+  default int getMissedWindowCount(int origin) {
+    return 0;
+  }
+
   /** Returns this partition's part of a lookup table. Available after the shuffle. */
   default RowHashTable getLookupTable(String name) {
     throw new IllegalStateException(

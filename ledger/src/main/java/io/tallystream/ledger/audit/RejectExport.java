@@ -4,20 +4,15 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
-import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.FormulaEscape;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RejectFilters;
-import io.tallystream.protocol.RunList;
-import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Turns stored rejects into rows that can be corrected and sent again. A record that may already be
@@ -84,7 +79,6 @@ public final class RejectExport {
 
   private RejectPager.RowConverter createConverter(RejectRows rejects) {
     ConflictOriginals originals = ConflictOriginals.readEntry(rejects.entry, schemas);
-    Set<RecordId> uncountedIds = readUncountedIds(rejects.entry);
     return (row, exported) -> {
       if (!RejectFilters.matchesRow(query.getRejectFilter(), rejects.rows, row)) {
         return;
@@ -100,7 +94,7 @@ public final class RejectExport {
       }
       RecordId id = RecordId.readRow(rejects.rows, row);
       String reason = rejects.getReason(row);
-      if (query.getCorrectReusedIds() || !mayBeCounted(id, reason, uncountedIds)) {
+      if (query.getCorrectReusedIds() || !mayBeCounted(rejects, row)) {
         CorrectionIds.CorrectionId correctionId = rejects.deriveCorrectionId(row);
         exported.setLong(1, target, correctionId.streamId());
         exported.setLong(2, target, correctionId.sequence());
@@ -115,21 +109,10 @@ public final class RejectExport {
     };
   }
 
-  private static boolean mayBeCounted(RecordId id, String reason, Set<RecordId> uncountedIds) {
-    return PartialRejects.isPartial(reason)
-        ? !uncountedIds.contains(id)
-        : CorrectionIds.isReusedId(reason) || reason.equals(CorrectionIds.REPEATED_REASON);
-  }
-
-  private static Set<RecordId> readUncountedIds(PartitionRows entry) {
-    Set<RecordId> ids = new HashSet<>();
-    RunList runs =
-        entry.getUncountedRuns().isEmpty()
-            ? new RunList()
-            : RunList.decodeRuns(entry.getUncountedRuns());
-    for (int run = 0; run < runs.getRunCount(); run++) {
-      ids.add(new RecordId(runs.getSiteId(run), runs.getStreamId(run), runs.getFirstSequence(run)));
-    }
-    return ids;
+  private static boolean mayBeCounted(RejectRows rejects, int row) {
+    String reason = rejects.getReason(row);
+    return rejects.isPartlyCounted(row)
+        || CorrectionIds.isReusedId(reason)
+        || reason.equals(CorrectionIds.REPEATED_REASON);
   }
 }

@@ -1,13 +1,17 @@
 package io.tallystream.ledger.audit;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.data.Schema;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RejectFilters;
+import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.RejectFilter;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The stored rejects of one batch and partition, and what has become of them as of a state. */
 final class RejectRows {
@@ -29,16 +33,30 @@ final class RejectRows {
   private final ReasonReader reasons;
   private final AuditState state;
   private final List<RejectFilter> dismissals;
+  private final Set<RecordId> uncountedIds;
 
   RejectRows(PartitionRows entry, Schema rejectSchema, AuditState state) {
     this.entry = entry;
     this.state = state;
     rows = EncodedRowsCodec.decodeRows(entry.getRows(), rejectSchema);
     reasons = new ReasonReader(rows);
+    uncountedIds = readUncountedIds(entry);
     dismissals =
         state.listDismissals().stream()
             .filter(filter -> RejectFilters.coversBatch(filter, entry.getBatch()))
             .toList();
+  }
+
+  private static Set<RecordId> readUncountedIds(PartitionRows entry) {
+    Set<RecordId> ids = new HashSet<>();
+    RunList runs =
+        entry.getUncountedRuns().isEmpty()
+            ? new RunList()
+            : RunList.decodeRuns(entry.getUncountedRuns());
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      ids.add(new RecordId(runs.getSiteId(run), runs.getStreamId(run), runs.getFirstSequence(run)));
+    }
+    return ids;
   }
 
   long getSiteId(int row) {
@@ -49,20 +67,39 @@ final class RejectRows {
     return reasons.getReason(row);
   }
 
+  boolean isPartlyCounted(int row) {
+    return PartialRejects.isPartial(getReason(row))
+        && !uncountedIds.contains(RecordId.readRow(rows, row));
+  }
+
   CorrectionIds.CorrectionId deriveCorrectionId(int row) {
-    return CorrectionIds.deriveId(rows, row, entry.getPlanVersion());
+    return deriveCorrectionId(row, entry.getPlanVersion());
+  }
+
+  private CorrectionIds.CorrectionId deriveCorrectionId(int row, int planVersion) {
+    if (planVersion < 3 || !isPartlyCounted(row)) {
+      return CorrectionIds.deriveId(rows, row, planVersion);
+    }
+    RecordId id = RecordId.readRow(rows, row);
+    String reason = getReason(row);
+    return CorrectionIds.derivePartialId(
+        id.streamId(),
+        id.sequence(),
+        PartialRejects.isPart(reason) ? 0 : PartialRejects.parseMissedWindowCount(reason));
   }
 
   /**
-   * A fork may have abandoned a batch of release 0.1 with this reject, whose export is still valid.
+   * A fork may have abandoned a batch of an earlier plan version with this reject, whose export is
+   * still valid.
    */
   private boolean isCorrected(int row) {
     return hasCorrection(row, entry.getPlanVersion())
+        || (entry.getPlanVersion() >= 3 && isPartlyCounted(row) && hasCorrection(row, 2))
         || (entry.getPlanVersion() != 0 && hasCorrection(row, 0));
   }
 
   private boolean hasCorrection(int row, int planVersion) {
-    CorrectionIds.CorrectionId id = CorrectionIds.deriveId(rows, row, planVersion);
+    CorrectionIds.CorrectionId id = deriveCorrectionId(row, planVersion);
     // A record under a shared id may correct the other reject, so both stay open until dismissed.
     return state.containsRecord(getSiteId(row), id.streamId(), id.sequence())
         && !(planVersion == 0

@@ -7,7 +7,9 @@ import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.protocol.CorrectionIds;
@@ -94,6 +96,26 @@ class AuditStateTest {
     }
 
     assertThat(resolutions).containsExactly("corrected", "open");
+  }
+
+  @Test
+  void closesPartlyCountedRejectByItsOwnCorrectionIdOrThatOfVersionTwo() {
+    Schema schema =
+        new Schema(JobSchemas.RECORD_ID_FIELDS).appendFields(List.of(Field.ofString("reason")));
+    Columns rejects = new Columns(schema, 1);
+    rejects.setString(3, rejects.addRows(1), PartialRejects.formatMissedWindowsReason(2));
+    PartitionRows entry =
+        PartitionRows.newBuilder().setPlanVersion(3).setRows(RowCodec.encodeRows(rejects)).build();
+    CorrectionIds.CorrectionId partialId = CorrectionIds.derivePartialId(0, 0, 2);
+
+    for (CorrectionIds.CorrectionId id : List.of(partialId, CorrectionIds.deriveId(0, 0, 2))) {
+      AuditState state = new AuditState(1, 100);
+      acceptRecord(state, 0, id.streamId(), id.sequence());
+      RejectRows rows = new RejectRows(entry, schema, state);
+
+      assertThat(rows.deriveCorrectionId(0)).isEqualTo(partialId);
+      assertThat(rows.getResolution(0).label).isEqualTo("corrected");
+    }
   }
 
   private void acceptRecord(AuditState state, long siteId, long streamId, long sequence) {
