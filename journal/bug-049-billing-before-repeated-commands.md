@@ -25,8 +25,13 @@ So is an export that is sent before a close that can be repeated.
 A block with a conflict was discarded, so that the conflict could not take its original's id, and its other records lost their stage. The resolution now lists the ids that such a block awaits, and the leader plans it once the index has them.
 That outlasts the hold and a second fork (`ForkIT.billsBlockOfConflictInItsStageAfterTheOriginal`, `BlockExporterTest`). The list is one log entry, so it ends at 50,000 conflicts.
 
-A stage names blocks, so it cannot order a record that must be sent again because the workers lack it.
-Its new block may also hold current input, and a plan takes whole blocks. `resolve-fork` then still says to postpone the close, and the record follows every repeated upgrade and load. Both remain known issues.
+## Usage that the workers lack
+
+A stage named only blocks, so a record that had to be resent followed every repeated command. On real processes, it was billed in another period after a table load, and a postponed close included its adjustment.
+
+A stage now also lists the ids that its blocks lack. The leader plans any block whose new ids are all among those, and refuses the next command until it has them all, or until `end-hold --skip-missing-ids`.
+A plan takes whole blocks, so the operator must resend each stage's records apart from other input. Planning a part of a block was considered and rejected: the release of that batch would delete the rest.
+The list is one log entry, so beyond 100,000 runs the resends still follow all commands. See `ForkIT.billsResentUsageBeforeTheCommandsThatItPreceded`.
 
 ## Full logs
 

@@ -1,6 +1,7 @@
 package io.tallystream.cli;
 
 import io.tallystream.cluster.ClusterRecovery;
+import io.tallystream.cluster.config.ConfigurationException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,9 +24,28 @@ final class ClusterEndHoldCommand implements Callable<Integer> {
           "Bill all input, but close no window and expire no key until the export is sent.")
   private boolean keepWindowsOpen;
 
+  @Option(
+      names = "--skip-missing-ids",
+      description =
+          "Only let the next abandoned command proceed without the records that must be resent before it. If they arrive later, they are billed after it.")
+  private boolean skipMissingIds;
+
   @Override
   public Integer call() {
-    new ClusterRecovery(directoryOption.openCluster().getConfig()).endHold(keepWindowsOpen);
+    if (skipMissingIds && keepWindowsOpen) {
+      throw new ConfigurationException("--skip-missing-ids excludes --keep-windows-open");
+    }
+    ClusterRecovery recovery = new ClusterRecovery(directoryOption.openCluster().getConfig());
+    if (skipMissingIds) {
+      recovery.skipMissingIds();
+      command
+          .commandLine()
+          .getErr()
+          .println(
+              "The next command awaits no resends. If it did, postpone the period closes until the export is sent; their totals then include their abandoned adjustments.");
+      return ExitCode.SUCCESS;
+    }
+    recovery.endHold(keepWindowsOpen);
     command.commandLine().getErr().println("Billing is not held.");
     return ExitCode.SUCCESS;
   }

@@ -58,11 +58,17 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
     ForkResolution resolution = summary.resolution();
     recovery.resolveFork(fork.historyNumber(), resolution);
     progress.println("The fork is resolved. Send the exported records; each id is billed once.");
-    boolean canRepeatCloses = waitForEarlierUsage(config, summary, progress);
+    boolean canRepeatCloses =
+        waitForEarlierUsage(config, summary, progress) || resolution.getHold().getAwaitsCloses();
     if (!summary.abandonedCommands().isEmpty()) {
       progress.printf(
           "The audit trail lists these abandoned commands, to be repeated in this order: %s.%n",
           String.join("; ", summary.abandonedCommands()));
+    }
+    if (!summary.missingIdsFileNames().isEmpty()) {
+      progress.printf(
+          "Usage from before some of them must be resent: %s. Such a command is refused, and names its file, until those records are billed.%n",
+          String.join(", ", summary.missingIdsFileNames()));
     }
     if (!summary.hasDismissedIds()) {
       progress.println(

@@ -2,6 +2,7 @@ package io.tallystream.cli;
 
 import static io.tallystream.cli.Tally.runTally;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.Json;
@@ -264,10 +265,54 @@ class ForkIT {
                   cluster.directory)
               .errors();
 
-      assertThat(instructions).contains("Do not repeat a period close");
+      assertThat(instructions).contains("missing-ids-1.csv");
       assertThat(refusal).contains("original records");
       assertThat(runTally("period", "close", "2024-03-01", "-d", cluster.directory).errors())
+          .contains("nothing was changed", "missing-ids-1.csv");
+      cluster.runClusterCommand("end-hold", "--skip-missing-ids").requireSuccess();
+      assertThat(runTally("period", "close", "2024-03-01", "-d", cluster.directory).errors())
           .contains("nothing was closed");
+    }
+  }
+
+  @Test
+  void billsResentUsageBeforeTheCommandsThatItPreceded() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      String firstRow = "1,1,0,200,2024-03-10T00:00:00Z,500,0\n";
+      String secondRow = "1,1,1,200,2024-03-10T00:00:00Z,30,0\n";
+      String adjustmentRow = "1,1,2,200,2024-03-10T00:00:00Z,7,0\n";
+      Object[] closeCommand = {"period", "close", "2024-03-01", "-d", cluster.directory};
+      startAfterBackup(cluster);
+      cluster.postCsvRows("worker-0", firstRow);
+      waitForRows(cluster, "/v1/totals", 1);
+      loadCycleDay(cluster, 200, 15);
+      cluster.postCsvRows("worker-0", secondRow);
+      waitForRows(cluster, "/v1/totals", 2);
+      runTally(closeCommand).requireSuccess();
+      cluster.postCsvRows("worker-0", adjustmentRow);
+      waitForRows(cluster, "/v1/totals", 3);
+      cluster.runClusterCommand("stop").requireSuccess();
+      runShell(cluster, "rm -r data/worker-* && cp -a night/worker-* data");
+
+      restoreAndResolveFork(cluster);
+      Path exportFile = directory.resolve("abandoned/records.csv");
+      cluster.postCsvRows("worker-0", firstRow + secondRow + adjustmentRow);
+      assertThat(cluster.sendFile(exportFile).errors()).contains("first repeat the commands");
+      assertThatThrownBy(() -> loadCycleDay(cluster, 200, 15))
+          .hasMessageContaining("missing-ids-1.csv");
+      cluster.postCsvRows("worker-0", firstRow);
+      waitForRows(cluster, "/v1/totals", 1);
+      loadCycleDay(cluster, 200, 15);
+      assertThat(runTally(closeCommand).errors()).contains("missing-ids-2.csv");
+      assertThat(directory.resolve("abandoned/missing-ids-2.csv")).content().contains("1,1,1,1");
+      cluster.postCsvRows("worker-0", firstRow + secondRow);
+      waitForRows(cluster, "/v1/totals", 2);
+      runTally(closeCommand).requireSuccess();
+      cluster.sendFile(exportFile).requireSuccess();
+
+      assertThat(waitForRows(cluster, "/v1/totals", 3))
+          .map(row -> row.path("uplink_bytes").asLong())
+          .containsExactlyInAnyOrder(500L, 30L, 7L);
     }
   }
 

@@ -262,6 +262,7 @@ final class AbandonedBatches {
           });
     }
     correctedIds.visitIds(ids::removeId);
+    stages.setCorrectedRuns(correctedIds.listRuns());
     idsByJobVersion.values().forEach(versionIds -> correctedIds.visitIds(versionIds::removeId));
     return correctedIds;
   }

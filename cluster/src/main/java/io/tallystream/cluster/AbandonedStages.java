@@ -21,6 +21,9 @@ import java.util.List;
  * assigns the stored blocks to them. The stages end before the first batch that is not listed.
  */
 final class AbandonedStages {
+  /** Bounds the resolution's log entry to a few MB. */
+  private static final int MAX_MISSING_RUN_COUNT = 100_000;
+
   private record Stage(HoldStage condition, RecordIdSet ids, SegmentBlocks blocks) {}
 
   private final long plannedBatch;
@@ -42,6 +45,7 @@ final class AbandonedStages {
   private final CommandCounts initialCounts;
   private CommandCounts counts;
   private long lastBatch;
+  private Columns correctedRuns = new RecordIdSet().listRuns();
 
   AbandonedStages(Metadata metadata) {
     plannedBatch = metadata.getPlannedBatch();
@@ -57,6 +61,10 @@ final class AbandonedStages {
       hold.listExemptBlocks().forEach(exemptBlocks::addBlocks);
       for (HoldStage stage : hold.getHold().getStagesList()) {
         stage.getBlocksList().forEach(earlierStageBlocks::addBlocks);
+        earlierStageIds.addRuns(RecordIdSet.decodeRuns(stage.getMissingRuns()).listRuns());
+      }
+      for (HoldStage stage : hold.listReachedStages()) {
+        exemptIds.addRuns(RecordIdSet.decodeRuns(stage.getMissingRuns()).listRuns());
       }
     }
   }
@@ -136,9 +144,50 @@ final class AbandonedStages {
   }
 
   List<HoldStage> listStages() {
-    return stages.stream()
-        .map(stage -> stage.condition.toBuilder().addAllBlocks(stage.blocks.listBlocks()).build())
-        .toList();
+    List<RecordIdSet> missingIds = listMissingIds();
+    List<HoldStage> holdStages = new ArrayList<>();
+    for (int index = 0; index < stages.size(); index++) {
+      Stage stage = stages.get(index);
+      HoldStage.Builder holdStage =
+          stage.condition.toBuilder().addAllBlocks(stage.blocks.listBlocks());
+      if (!missingIds.get(index).isEmpty()) {
+        holdStage.setMissingRuns(missingIds.get(index).encodeRuns());
+      }
+      holdStages.add(holdStage.build());
+    }
+    return holdStages;
+  }
+
+  /** Sets the ids that no sender must resend. */
+  void setCorrectedRuns(Columns runs) {
+    correctedRuns = runs;
+  }
+
+  /** Returns each stage's ids that its blocks lack, or empty sets if those are too many. */
+  List<RecordIdSet> listMissingIds() {
+    Columns storedRuns = listStoredRuns();
+    List<RecordIdSet> idsByStage = new ArrayList<>();
+    long runCount = 0;
+    for (Stage stage : stages) {
+      RecordIdSet ids = new RecordIdSet();
+      ids.addRuns(stage.ids.listRuns());
+      ids.removeRuns(storedRuns);
+      ids.removeRuns(correctedRuns);
+      runCount += ids.listRuns().getRowCount();
+      idsByStage.add(ids);
+    }
+    if (runCount > MAX_MISSING_RUN_COUNT) {
+      idsByStage.replaceAll(ids -> new RecordIdSet());
+    }
+    return idsByStage;
+  }
+
+  /** Returns whether {@link #listMissingIds} has all ids of {@code runs}. */
+  boolean awaitsRuns(Columns runs) {
+    RecordIdSet remainingIds = new RecordIdSet();
+    remainingIds.addRuns(runs);
+    listMissingIds().forEach(ids -> remainingIds.removeRuns(ids.listRuns()));
+    return remainingIds.isEmpty();
   }
 
   /** Describes the commands between the stages, oldest first. */

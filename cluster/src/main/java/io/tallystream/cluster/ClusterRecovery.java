@@ -148,6 +148,14 @@ public final class ClusterRecovery {
     }
   }
 
+  /** Returns once the next abandoned command awaits no resends. */
+  public void skipMissingIds() {
+    if (!Polling.waitUntil(REPORT_TIMEOUT, history::requestMissingIdsSkip)) {
+      throw new ClusterException(
+          "no leader confirmed the skip within %d s".formatted(REPORT_TIMEOUT.toSeconds()));
+    }
+  }
+
   /** Returns once every worker has reread its unreleased data, and repair has finished. */
   public void scrubWorkers(Duration timeout) {
     if (!scrubEnabled) {

@@ -32,7 +32,16 @@ public final class HistoryClient {
 
   /** Asks the leader to end a resolution's hold, and returns whether billing is no longer held. */
   public boolean requestHoldEnd(boolean keepsWindowsOpen) {
-    String path = keepsWindowsOpen ? "/v1/history/billing-resumption" : "/v1/history/hold-end";
+    return requestHoldChange(
+        keepsWindowsOpen ? "/v1/history/billing-resumption" : "/v1/history/hold-end");
+  }
+
+  /** Asks the leader to stop awaiting resends, and returns whether the next command awaits none. */
+  public boolean requestMissingIdsSkip() {
+    return requestHoldChange("/v1/history/missing-ids-skip");
+  }
+
+  private boolean requestHoldChange(String path) {
     return client.startUploads(coordinators, path, "{}").stream()
         .flatMap(upload -> upload.join().stream())
         .anyMatch(NodeHttpClient.Response::isOk);

@@ -70,6 +70,7 @@ public final class RecordExporter {
    * @param runsBeforeLastUpgrade the ids that preceded the last abandoned upgrade or period close,
    *     and that the hold cannot plan before it, if they are known
    * @param abandonedCommands describes the commands that the audit trails list, oldest first
+   * @param missingIdsFileNames the files with the ids to resend before one of those commands
    * @param hasDismissedIds false if the dismissed rejects are too many for the resolution
    */
   public record Summary(
@@ -85,6 +86,7 @@ public final class RecordExporter {
       Columns exemptRuns,
       Optional<Columns> runsBeforeLastUpgrade,
       List<String> abandonedCommands,
+      List<String> missingIdsFileNames,
       boolean hasDismissedIds) {}
 
   private final ClusterConfig config;
@@ -175,6 +177,8 @@ public final class RecordExporter {
       writeIds(outputDirectory.resolve(CORRECTED_IDS_FILE), correctedIds);
       names.add(0, CORRECTED_IDS_FILE);
     }
+    List<String> missingIdsFileNames = writeMissingIds(outputDirectory);
+    names.addAll(0, missingIdsFileNames);
     if (blocks.getConflictCount() == 0) {
       Files.delete(outputDirectory.resolve(CONFLICTS_FILE));
       names.remove(CONFLICTS_FILE);
@@ -214,6 +218,7 @@ public final class RecordExporter {
         abandoned.getStages().listFirstStageRuns(),
         abandoned.findRunsBeforeLastUpgrade(),
         abandoned.getStages().listCommands(),
+        missingIdsFileNames,
         abandoned.hasAllDismissedIds());
   }
 
@@ -229,7 +234,10 @@ public final class RecordExporter {
                         .setAwaitsCloses(
                             abandoned
                                 .findRunsBeforeLastUpgrade()
-                                .filter(runs -> runs.getRowCount() == 0)
+                                .filter(
+                                    runs ->
+                                        runs.getRowCount() == 0
+                                            || abandoned.getStages().awaitsRuns(runs))
                                 .isPresent()));
     // Current input would close the windows, or expire the keys, of the exported records.
     return dependsOnTime
@@ -237,6 +245,20 @@ public final class RecordExporter {
             hold.orElseGet(() -> BillingHold.newBuilder().setPlansAllInput(true))
                 .setHoldsEventTime(true))
         : hold;
+  }
+
+  /** Returns the names of the written files. No command follows the last stage, so it has none. */
+  private List<String> writeMissingIds(Path outputDirectory) throws IOException {
+    List<String> names = new ArrayList<>();
+    List<RecordIdSet> idsByStage = abandoned.getStages().listMissingIds();
+    for (int index = 0; index < idsByStage.size() - 1; index++) {
+      if (!idsByStage.get(index).isEmpty()) {
+        String name = "missing-ids-%d.csv".formatted(index + 1);
+        writeIds(outputDirectory.resolve(name), idsByStage.get(index));
+        names.add(name);
+      }
+    }
+    return names;
   }
 
   private static void writeIds(Path path, RecordIdSet ids) throws IOException {

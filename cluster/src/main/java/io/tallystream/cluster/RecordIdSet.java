@@ -113,8 +113,10 @@ final class RecordIdSet {
   void removeRuns(Columns runs) {
     for (int row = 0; row < runs.getRowCount(); row++) {
       long start = runs.getLong(SEQUENCE_FIELD, row) - 1;
-      getIntervals(StreamKey.fromRow(runs, row))
-          .removeInterval(start, start + runs.getLong(3, row));
+      IntervalSet intervals = intervalsByStream.get(StreamKey.fromRow(runs, row));
+      if (intervals != null) {
+        intervals.removeInterval(start, start + runs.getLong(3, row));
+      }
     }
   }
 

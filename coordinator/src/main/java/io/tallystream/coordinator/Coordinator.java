@@ -283,6 +283,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
     return getLeader().map(current -> current.endHold(/* keepsWindowsOpen= */ false)).orElse(false);
   }
 
+  /** Like {@link #endHold}, but only the next abandoned command stops waiting for resends. */
+  public boolean skipMissingIds() {
+    return getLeader().map(Leader::skipMissingIds).orElse(false);
+  }
+
   /** Like {@link #endHold}, but the watermark and the expiry time stay fixed. */
   public boolean resumeBilling() {
     return getLeader().map(current -> current.endHold(/* keepsWindowsOpen= */ true)).orElse(false);

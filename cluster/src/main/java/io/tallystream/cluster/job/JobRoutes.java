@@ -156,6 +156,13 @@ public final class JobRoutes {
     JobVersion version = coordinator.getMetadata().getJobRegistry().getVersion();
     OptionalLong plannedBatch = coordinator.getMetadata().findCommandBatch(command.getId());
     Optional<String> jobStall = coordinator.findJobStall();
+    // An upgrade may be the only way to end a stall.
+    Optional<String> missingIds =
+        jobStall.isEmpty()
+                && List.of(JobCommands.UPGRADE, JobCommands.LOOKUP_TABLE)
+                    .contains(command.getType())
+            ? new HoldView(coordinator.getMetadata()).describeMissingIds()
+            : Optional.empty();
     if (plannedBatch.isPresent()) {
       responder.sendResponse(createResult(plannedBatch));
     } else if (baseVersionNumber > version.getNumber()) {
@@ -164,6 +171,9 @@ public final class JobRoutes {
       responder.sendResponse(createResult(OptionalLong.of(JobCommands.REFUSED_BATCH)));
     } else if (jobStall.isPresent() && !JobCommands.canReplan(command)) {
       responder.sendResponse(createStallRefusal(jobStall.get()));
+    } else if (missingIds.isPresent()) {
+      responder.sendResponse(
+          HttpResponse.createError(409, "nothing was changed. " + missingIds.get()));
     } else if (new HoldView(coordinator.getMetadata()).closesPeriodOfHeldBlocks(command)) {
       responder.sendResponse(
           HttpResponse.createError(

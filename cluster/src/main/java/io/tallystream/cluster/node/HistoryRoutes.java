@@ -78,6 +78,7 @@ final class HistoryRoutes {
                     : HttpResponse.createUnavailable("this coordinator does not lead")));
     addHoldRoute(context, "/v1/history/hold-end", coordinator::endHold);
     addHoldRoute(context, "/v1/history/billing-resumption", coordinator::resumeBilling);
+    addHoldRoute(context, "/v1/history/missing-ids-skip", coordinator::skipMissingIds);
     addRoute(
         context,
         "PUT",

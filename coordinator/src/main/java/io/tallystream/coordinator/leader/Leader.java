@@ -251,6 +251,10 @@ public final class Leader {
     return getStatus().fullyReplicated();
   }
 
+  public boolean skipMissingIds() {
+    return new ForkResolver(context, state.shards, forks).skipMissingIds();
+  }
+
   public boolean endHold(boolean keepsWindowsOpen) {
     return new ForkResolver(context, state.shards, forks).endHold(keepsWindowsOpen);
   }

@@ -7,9 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * The immutable set of the ids whose rejects were corrected or dismissed in an abandoned history.
- */
+/** An immutable set of an abandoned history's ids, such as those of its corrected rejects. */
 final class CorrectedIds {
   private record StreamKey(long siteId, long streamId) {}
 

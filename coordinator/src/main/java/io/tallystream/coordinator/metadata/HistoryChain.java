@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.metadata;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.protocol.CommandCounter;
 import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -119,6 +120,32 @@ public final class HistoryChain {
       resolution =
           resolution.toBuilder().clearDeferredBlocks().addAllDeferredBlocks(unplanned).build();
     }
+  }
+
+  /** Removes those of the hold's missing runs whose ids {@code metadata} has all accepted. */
+  void removeAcceptedRuns(Metadata metadata) {
+    for (int index = 0; index < resolution.getHold().getStagesCount(); index++) {
+      ByteString runs = resolution.getHold().getStages(index).getMissingRuns();
+      if (!runs.isEmpty()) {
+        setMissingRuns(index, MissingIds.removeAcceptedRuns(runs, metadata));
+      }
+    }
+  }
+
+  void skipMissingIds(int historyNumber, int reachedStageCount) {
+    if (historyNumber == resolution.getHistoryNumber() && resolution.hasHold()) {
+      for (int index = 0; index < reachedStageCount; index++) {
+        setMissingRuns(index, ByteString.EMPTY);
+      }
+      replaceHold(resolution.getHold().toBuilder().clearAwaitsCloses());
+    }
+  }
+
+  private void setMissingRuns(int stageIndex, ByteString runs) {
+    BillingHold hold = resolution.getHold();
+    replaceHold(
+        hold.toBuilder()
+            .setStages(stageIndex, hold.getStages(stageIndex).toBuilder().setMissingRuns(runs)));
   }
 
   void endHold(int historyNumber) {

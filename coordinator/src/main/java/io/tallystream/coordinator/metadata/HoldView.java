@@ -17,7 +17,10 @@ import java.util.stream.IntStream;
 
 /** Decides what the hold of the latest fork resolution in {@code metadata} still delays. */
 public record HoldView(Metadata metadata) {
-  /** Returns whether only the {@link #listExemptBlocks exempt blocks} may be planned. */
+  /**
+   * Returns whether only the {@link #listExemptBlocks exempt blocks} and {@link MissingIds} may be
+   * planned.
+   */
   public boolean isBillingHeld() {
     long untilNumber = getHold().getUntilJobVersionNumber();
     return metadata.getHistory().getResolution().hasHold()
@@ -34,10 +37,30 @@ public record HoldView(Metadata metadata) {
 
   /** Returns the blocks, planned or not, whose preceding abandoned commands have been repeated. */
   public List<BlockInterval> listExemptBlocks() {
-    return getHold().getStagesList().stream()
-        .takeWhile(this::isReached)
-        .flatMap(stage -> stage.getBlocksList().stream())
-        .toList();
+    return listReachedStages().stream().flatMap(stage -> stage.getBlocksList().stream()).toList();
+  }
+
+  public List<HoldStage> listReachedStages() {
+    return getHold().getStagesList().stream().takeWhile(this::isReached).toList();
+  }
+
+  /** Describes the records that must be resent before the next abandoned command, if any. */
+  public Optional<String> describeMissingIds() {
+    List<HoldStage> stages = countRemainingStages() == 0 ? List.of() : listReachedStages();
+    return IntStream.range(0, stages.size())
+        .filter(index -> !stages.get(index).getMissingRuns().isEmpty())
+        .mapToObj(
+            index -> {
+              RunList runs = RunList.decodeRuns(stages.get(index).getMissingRuns());
+              return "Usage that preceded the next abandoned command is not billed yet: run_count=%d, from site_id=%d, stream_id=%d, sequence=%d. Resend the records that missing-ids-%d.csv of the export lists, without other new records and while no other sender uses the same workers. If they are lost, run `tally cluster end-hold --skip-missing-ids`."
+                  .formatted(
+                      runs.getRunCount(),
+                      runs.getSiteId(0),
+                      runs.getStreamId(0),
+                      runs.getFirstSequence(0),
+                      index + 1);
+            })
+        .findFirst();
   }
 
   /** Returns the blocks whose conflicts await their originals. The end of the hold frees none. */
@@ -72,9 +95,7 @@ public record HoldView(Metadata metadata) {
     return getHold().getStagesList().stream()
         .dropWhile(this::isReached)
         .anyMatch(
-            stage ->
-                stage.getBlocksCount() > 0
-                    && stage.getClosedThrough().compareTo(closedThrough) < 0);
+            stage -> hasUsage(stage) && stage.getClosedThrough().compareTo(closedThrough) < 0);
   }
 
   /**
@@ -82,7 +103,7 @@ public record HoldView(Metadata metadata) {
    */
   public Optional<String> findAwaitedClose() {
     return getHold().getStagesList().stream()
-        .filter(stage -> getHold().getAwaitsCloses() && stage.getBlocksCount() > 0)
+        .filter(stage -> getHold().getAwaitsCloses() && hasUsage(stage))
         .map(HoldStage::getClosedThrough)
         .filter(date -> date.compareTo(JobCommands.getClosedThrough(getVersion())) > 0)
         .findFirst();
@@ -101,6 +122,10 @@ public record HoldView(Metadata metadata) {
   /** Returns the number of abandoned commands that have yet to be repeated. */
   public long countRemainingStages() {
     return getHold().getStagesList().stream().dropWhile(this::isReached).count();
+  }
+
+  private static boolean hasUsage(HoldStage stage) {
+    return stage.getBlocksCount() > 0 || !stage.getMissingRuns().isEmpty();
   }
 
   private boolean isReached(HoldStage stage) {

@@ -154,6 +154,9 @@ public final class Metadata {
       case FORK_RESOLUTION -> applyResolution(entry.getForkResolution());
       case HOLD_END -> history.endHold(entry.getHoldEnd());
       case BILLING_RESUMPTION -> history.resumeBilling(entry.getBillingResumption());
+      case MISSING_IDS_SKIP ->
+          history.skipMissingIds(
+              entry.getMissingIdsSkip(), new HoldView(this).listReachedStages().size());
 
       case BODY_NOT_SET -> throw new MalformedDataException("metadata entry has no known body");
     }
@@ -480,6 +483,7 @@ public final class Metadata {
             builder.buildPlan(allocation, header.build(), excludedRecords).toByteArray()));
     allocation.getRangesList().forEach(range -> plannedBlocks.addBlocks(range.getBlocks()));
     history.removeDeferredBlocks(plannedBlocks);
+    history.removeAcceptedRuns(this);
     updateIndexSize();
     long eventTimeMillis = Math.min(builder.getMaxAcceptedEventTime(), header.getCutTimeMillis());
     if (!allocation.hasTimes() && eventTimeMillis > watermarkMillis.orElse(Long.MIN_VALUE)) {
@@ -563,6 +567,7 @@ public final class Metadata {
 
   private void applyResolution(ForkResolution resolution) {
     history.applyResolution(resolution);
+    history.removeAcceptedRuns(this);
     resolution
         .getSupersededBlocksList()
         .forEach(blocks -> excludedRecords.releaseUnplannedBlocks(blocks, releasedBlocks));

@@ -139,6 +139,7 @@ public final class ForkDetector {
           "",
           hold.isBillingHeld()
               ? "Since the fork was resolved, new records are stored but not billed, and a command waits for the records that preceded it."
+                  + hold.describeMissingIds().map(text -> " " + text).orElse("")
               : "Since the fork was resolved, no window closes and no key expires.");
     } else {
       context.alarms.clearAlarm(BILLING_HELD, "");

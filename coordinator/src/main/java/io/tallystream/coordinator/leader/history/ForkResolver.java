@@ -66,6 +66,16 @@ public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetecto
     return false;
   }
 
+  /** Proposes to stop awaiting resends, and returns whether the next command awaits none. */
+  public boolean skipMissingIds() {
+    if (new HoldView(context.metadata).describeMissingIds().isEmpty()) {
+      return true;
+    }
+    int historyNumber = context.metadata.getHistory().getResolution().getHistoryNumber();
+    context.appendEntry(MetadataEntry.newBuilder().setMissingIdsSkip(historyNumber), () -> {});
+    return false;
+  }
+
   /**
    * Logs the resolution if history {@code historyNumber} has forked and can continue.
    *

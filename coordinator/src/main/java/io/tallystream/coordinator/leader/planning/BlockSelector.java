@@ -10,6 +10,7 @@ import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.metadata.MissingIds;
 import io.tallystream.coordinator.metadata.SegmentBlocks;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.IntervalSet.Interval;
@@ -249,10 +250,13 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     }
     SegmentBlocks exemptBlocks = new SegmentBlocks();
     hold.listExemptBlocks().forEach(exemptBlocks::addBlocks);
+    MissingIds missingIds = new MissingIds(metadata);
     for (Candidates candidates : segments) {
       IntervalSet indexes = exemptBlocks.getBlocks(candidates.segment);
       candidates.blocks.removeIf(
-          block -> !indexes.containsInterval(block.index(), block.index() + 1));
+          block ->
+              !indexes.containsInterval(block.index(), block.index() + 1)
+                  && !missingIds.coversBlock(block.encodedRuns()));
     }
   }
 
