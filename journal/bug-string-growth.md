@@ -2,6 +2,12 @@
 
 An independent, model-run check got a false `job_error` with 60 MB of strings in each of two partitions. With one partition, the ledger node ran out of heap. Release 0.2.0 has both bugs.
 
-**The alarm.** The partition's string array grew inside `setString`, and the sandbox counted that as the job's allocation. A large array now grows between calls, and keeps 512 KiB free; a call that writes more can still trigger it. The sandbox also checks that the call which it measured is still running; that race has no test. `StringGrowthTest` failed without the fix. With 130 MB in one partition and heaps of 400 MB, one of two runs still had a `job_error`, whose cause was not isolated.
+**The alarm.** The partition's string array grew inside `setString`, and the sandbox counted that as the job's allocation. The sandbox now also checks that the call which it measured is still running; that race has no test.
 
-**Still open** (`known-bugs/string_growth_stops_ledger.py`). By reading, the ledger rebuilds a whole partition in memory to merge its changelog, and no limit on state considers the ledger's heap. Growing the array by a quarter instead of doubling it did not help. Neither a merge in pieces nor such a limit was built.
+**The ledger** rebuilds a partition to merge its changelog. It held the strings twice while their array grew or was compacted, and the image twice more. It exited at 136 MB in a heap of 400 MB. Since a [waiting site](bug-waiting-site-affects-others.md) keeps keys from expiring, that also happened to a job that release 0.2.0 could run.
+
+**Failed attempts.** Growing the array by a quarter did not help the ledger. Growing it between the job's calls left a `job_error` in one of two runs.
+
+**Fix.** `StringHeap` keeps strings in pages of up to 64 KiB, so growth copies none. A compaction must free a fifth of them, and the ledger writes a merged image chunk by chunk. With the same heaps, 192 MB were then published without an alarm, and the case with a waiting site passed. Reading a string costs one more array access, which was not measured. See `RowStoreTest.growsWithoutCopyingStrings` and `StringGrowthTest`; the writing in chunks has no test of its memory.
+
+**Still open** (`known-bugs/partition_exceeds_ledger_heap.py`). One partition must fit the ledger's heap, which no limit on state considers. By reading, it must fit three times to seed a copy or a worker.

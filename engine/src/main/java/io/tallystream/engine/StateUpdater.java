@@ -105,8 +105,6 @@ final class StateUpdater {
       }
     } else if (rowCount > 0) {
       CallMonitor monitor = CallMonitor.getCurrent();
-      // The sandbox would count the growth of the table during a call as the job's allocation.
-      rows.reserveStringHeadroom();
       monitor.startStep(STEP_NAME, inputRow, input, context);
       try {
         updateRowByRow(context, expiry, expiryByOrigin, rejections);
@@ -146,7 +144,6 @@ final class StateUpdater {
       saveRows(start, end);
       try {
         for (int index = start; index < end; index++) {
-          rows.reserveStringHeadroom();
           updateRow(index);
         }
         for (int index = start; index < end; index++) {

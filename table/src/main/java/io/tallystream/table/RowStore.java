@@ -1,7 +1,6 @@
 package io.tallystream.table;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
@@ -9,22 +8,20 @@ import java.util.Arrays;
 
 /**
  * Dense rows in row-major pages, so that one row costs one cache miss and growth copies at most one
- * page. A string cell holds {@code offset << 32 | length} into a UTF-8 heap. Not thread-safe.
+ * page. A string cell refers to a {@link StringHeap}, and its low 32 bits are the length. Not thread-safe.
  */
 public final class RowStore {
   private static final int PAGE_SHIFT = 12;
   private static final int PAGE_ROWS = 1 << PAGE_SHIFT;
   private static final long[] EMPTY_PAGE = new long[0];
   private static final int MIN_COMPACTION_BYTES = 4096;
-  private static final int STRING_HEADROOM_BYTES = 512 << 10;
-  private static final int MAX_STRING_HEAP_BYTES = Integer.MAX_VALUE - 8;
 
   private final int fieldCount;
   private final boolean[] stringFields;
   private long[][] pages = new long[0][];
   private int capacity;
   private int rowCount;
-  private ByteWriter stringHeap = new ByteWriter(0);
+  private StringHeap stringHeap = new StringHeap();
   private long compactedStringBytes;
   private long clearedStringBytes;
 
@@ -64,31 +61,12 @@ public final class RowStore {
   }
 
   public ByteSlice getUtf8(int fieldIndex, int rowIndex) {
-    long cell = getLong(fieldIndex, rowIndex);
-    return stringHeap.asSlice((int) (cell >>> 32), (int) cell);
+    return stringHeap.getUtf8(getLong(fieldIndex, rowIndex));
   }
 
   /** Sets a field that is not part of the key. The old text stays until {@link #compactStrings}. */
   public void setUtf8(int fieldIndex, int rowIndex, ByteSlice text) {
-    reserveStringBytes(text.length());
-    setLong(fieldIndex, rowIndex, (long) stringHeap.getLength() << 32 | text.length());
-    stringHeap.writeBytes(text);
-  }
-
-  /** Grows a large string heap early, so that the next calls of {@link #setUtf8} do not copy it. */
-  public void reserveStringHeadroom() {
-    if (stringHeap.getLength() >= 4 * STRING_HEADROOM_BYTES) {
-      reserveStringBytes(STRING_HEADROOM_BYTES);
-    }
-  }
-
-  private void reserveStringBytes(int byteCount) {
-    int requiredBytes = Math.addExact(stringHeap.getLength(), byteCount);
-    if (requiredBytes > stringHeap.asSlice().array().length) {
-      ByteWriter enlarged = createStringHeap(requiredBytes);
-      enlarged.writeBytes(stringHeap.asSlice());
-      stringHeap = enlarged;
-    }
+    setLong(fieldIndex, rowIndex, stringHeap.appendUtf8(text));
   }
 
   /** Copies the fields from {@code firstField} to {@code endField}, exclusive, into a row. */
@@ -192,33 +170,32 @@ public final class RowStore {
    * Rewrites string cells.
    */
   public void compactStrings() {
-    long changedBytes = stringHeap.getLength() - compactedStringBytes + 2 * clearedStringBytes;
+    long changedBytes = stringHeap.getByteCount() - compactedStringBytes + 2 * clearedStringBytes;
     if (changedBytes < MIN_COMPACTION_BYTES + compactedStringBytes + (long) Long.BYTES * rowCount) {
       return;
     }
-    int liveBytes = 0;
+    long liveBytes = 0;
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      liveBytes += getRowBytes(rowIndex) - fieldCount * Long.BYTES;
+      liveBytes += getRowBytes(rowIndex) - (long) fieldCount * Long.BYTES;
     }
-    ByteWriter compacted = createStringHeap(liveBytes);
+    // A copy needs the live strings' memory twice, so it must free at least a fifth of the heap.
+    if (5 * liveBytes <= 4 * stringHeap.getByteCount()) {
+      copyLiveStrings();
+    }
+    compactedStringBytes = stringHeap.getByteCount();
+    clearedStringBytes = 0;
+  }
+
+  private void copyLiveStrings() {
+    StringHeap compacted = new StringHeap();
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
         if (stringFields[fieldIndex]) {
-          ByteSlice text = getUtf8(fieldIndex, rowIndex);
-          setLong(fieldIndex, rowIndex, (long) compacted.getLength() << 32 | text.length());
-          compacted.writeBytes(text);
+          setLong(fieldIndex, rowIndex, compacted.appendUtf8(getUtf8(fieldIndex, rowIndex)));
         }
       }
     }
     stringHeap = compacted;
-    compactedStringBytes = compacted.getLength();
-    clearedStringBytes = 0;
-  }
-
-  /** Partitions grow in step, so doubling would double a worker's state within one batch. */
-  private static ByteWriter createStringHeap(int requiredBytes) {
-    return new ByteWriter(
-        (int) Math.min(MAX_STRING_HEAP_BYTES, requiredBytes + requiredBytes / 4L));
   }
 
   boolean isString(int fieldIndex) {
@@ -226,7 +203,7 @@ public final class RowStore {
   }
 
   long getRetainedBytes() {
-    return (long) capacity * fieldCount * Long.BYTES + stringHeap.asSlice().array().length;
+    return (long) capacity * fieldCount * Long.BYTES + stringHeap.getCapacityBytes();
   }
 
   /** Appends a row of zeros and returns its index. */
@@ -364,12 +341,10 @@ public final class RowStore {
   }
 
   private void prefetchStrings(int fieldIndex, int[] rowIndexes, int start, int end) {
-    byte[] heap = stringHeap.asSlice().array();
     long sum = 0;
     for (int index = start; index < end; index++) {
       long cell = rowIndexes[index] < 0 ? 0 : getLong(fieldIndex, rowIndexes[index]);
-      int offset = (int) (cell >>> 32);
-      sum += (int) cell == 0 ? 0 : heap[offset] + heap[offset + (int) cell - 1];
+      sum += stringHeap.prefetchUtf8(cell);
     }
     prefetchSum += sum;
   }

@@ -131,11 +131,7 @@ final class Compactor {
     }
     SinkChange.Builder change = SinkChange.newBuilder();
     if (merge.ofState()) {
-      change.setCompactedState(
-          files.writeStateImage(
-              merge.version().partition(),
-              merge.batch(),
-              reader.mergeState(merge.version().state())));
+      change.setCompactedState(mergeState(merge));
     } else {
       change.setCompacted(mergeKeyedRows(merge));
     }
@@ -146,6 +142,14 @@ final class Compactor {
       }
     }
     return true;
+  }
+
+  private StoredSnapshot mergeState(Merge merge) throws IOException {
+    PartitionIndex.Version version = merge.version();
+    return files.writeStateImage(
+        version.partition(),
+        merge.batch(),
+        version.state().isEmpty() ? onChunk -> {} : reader.readContent(version.state())::writeImage);
   }
 
   /**

@@ -16,6 +16,9 @@ import io.tallystream.protocol.proto.StoredCommit;
 import io.tallystream.protocol.proto.StoredSnapshot;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -154,14 +157,23 @@ final class SinkFiles {
   }
 
   /** Writes the chunks of a state's image to the state log and syncs it. */
-  StoredSnapshot writeStateImage(int partition, long batch, List<ByteSlice> chunks)
+  StoredSnapshot writeStateImage(int partition, long batch, Consumer<Consumer<ByteSlice>> chunkSource)
       throws IOException {
     StoredSnapshot.Builder image =
         StoredSnapshot.newBuilder().setPartition(partition).setBatch(batch);
-    for (ByteSlice chunk : chunks) {
-      image.addChunks(stateLog.appendBytes(chunk));
+    try {
+      chunkSource.accept(
+          chunk -> {
+            try {
+              image.addChunks(stateLog.appendBytes(chunk));
+            } catch (IOException failure) {
+              throw new UncheckedIOException(failure);
+            }
+          });
+    } catch (UncheckedIOException failure) {
+      throw Objects.requireNonNull(failure.getCause());
     }
-    if (!chunks.isEmpty()) {
+    if (image.getChunksCount() > 0) {
       stateLog.sync();
     }
     return image.build();

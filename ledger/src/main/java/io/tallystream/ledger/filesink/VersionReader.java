@@ -163,9 +163,12 @@ final class VersionReader {
 
   /** Returns an image of a state; none if {@code layers} hold no state. */
   List<ByteSlice> mergeState(Layers layers) throws IOException {
-    return layers.isEmpty()
-        ? List.of()
-        : decodeOrFail(() -> replayLayers(layers).getContent().writeImage());
+    return layers.isEmpty() ? List.of() : readContent(layers).writeImage();
+  }
+
+  /** Returns the state in {@code layers}, which must not be empty. */
+  StateContent readContent(Layers layers) throws IOException {
+    return decodeOrFail(() -> replayLayers(layers).getContent());
   }
 
   /** As {@link #mergeState}, but a few changes may follow the image. */
@@ -224,7 +227,7 @@ final class VersionReader {
       onRows.accept(decodeOrFail(() -> trackRows(layers, filter)));
       return;
     }
-    StateContent content = decodeOrFail(() -> replayLayers(layers).getContent());
+    StateContent content = readContent(layers);
     RowStore rows = content.rows();
     Columns chunk = new Columns(schemas.outputSchema(), 0);
     int[] rowIndexes = new int[CHUNK_ROW_COUNT];

@@ -16,6 +16,8 @@ import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** A view of everything that a partition carries from one batch to the next. */
 public record StateContent(
@@ -38,27 +40,36 @@ public record StateContent(
   /** Returns the steps that build this state. Only the first is a reset, and it has no rows. */
   public List<StateStep> listImageSteps() {
     List<StateStep> steps = new ArrayList<>();
-    steps.add(StateStep.newBuilder().setReset(shape).setSweep(sweep).build());
-    lookups
-        .getTables()
-        .forEach(
-            (name, lookup) -> {
-              addLookupSteps(name, lookup.current(), true, steps);
-              addLookupSteps(name, lookup.staged(), false, steps);
-            });
-    int rowCount = 0;
-    for (EncodedRows chunk : encodeChunks(rows, shape.getLayout())) {
-      steps.add(StateStep.newBuilder().setRowCount(rowCount).setAppendedRows(chunk).build());
-      rowCount += chunk.getRowCount();
-    }
+    visitImageSteps(steps::add);
     return steps;
   }
 
   /** Returns {@link #listImageSteps} as encoded {@link StateChanges} of one step each. */
   public List<ByteSlice> writeImage() {
-    return listImageSteps().stream()
-        .map(step -> ByteSlice.wrap(StateChanges.newBuilder().addSteps(step).build().toByteArray()))
-        .toList();
+    List<ByteSlice> chunks = new ArrayList<>();
+    writeImage(chunks::add);
+    return chunks;
+  }
+
+  /** Passes the chunks of {@link #writeImage()} to {@code onChunk}, and retains none. */
+  public void writeImage(Consumer<ByteSlice> onChunk) {
+    visitImageSteps(
+        step -> onChunk.accept(ByteSlice.wrap(StateChanges.newBuilder().addSteps(step).build().toByteArray())));
+  }
+
+  private void visitImageSteps(Consumer<StateStep> onStep) {
+    onStep.accept(StateStep.newBuilder().setReset(shape).setSweep(sweep).build());
+    lookups
+        .getTables()
+        .forEach(
+            (name, lookup) -> {
+              addLookupSteps(name, lookup.current(), true, onStep);
+              addLookupSteps(name, lookup.staged(), false, onStep);
+            });
+    encodeChunks(
+        rows,
+        shape.getLayout(),
+        (chunk, firstRow) -> onStep.accept(StateStep.newBuilder().setRowCount(firstRow).setAppendedRows(chunk).build()));
   }
 
   /** Returns the number of rows that {@link #computeDigest} reads. */
@@ -105,9 +116,10 @@ public record StateContent(
   }
 
   private static void addLookupSteps(
-      String name, RowHashTable table, boolean current, List<StateStep> steps) {
+      String name, RowHashTable table, boolean current, Consumer<StateStep> onStep) {
     TableLayout layout = describeTable(table);
-    List<EncodedRows> chunks = encodeChunks(table.getRows(), layout);
+    List<EncodedRows> chunks = new ArrayList<>();
+    encodeChunks(table.getRows(), layout, (chunk, firstRow) -> chunks.add(chunk));
     for (int index = 0; index == 0 || index < chunks.size(); index++) {
       LookupChange.Builder change =
           LookupChange.newBuilder()
@@ -116,7 +128,7 @@ public record StateContent(
               .setFirst(index == 0)
               .addAllRows(chunks.subList(index, Math.min(chunks.size(), index + 1)))
               .setLast(current && index >= chunks.size() - 1);
-      steps.add(StateStep.newBuilder().addLookups(change).build());
+      onStep.accept(StateStep.newBuilder().addLookups(change).build());
     }
   }
 
@@ -124,8 +136,7 @@ public record StateContent(
     return TableLayouts.describeSchema(table.getSchema(), table.getKeyFieldCount());
   }
 
-  private static List<EncodedRows> encodeChunks(RowStore table, TableLayout layout) {
-    List<EncodedRows> chunks = new ArrayList<>();
+  private static void encodeChunks(RowStore table, TableLayout layout, ObjIntConsumer<EncodedRows> onChunk) {
     Columns chunk = new Columns(TableLayouts.createSchema(layout), 0);
     boolean hasStrings = layout.getStringFieldsList().contains(true);
     for (int start = 0; start < table.getRowCount(); start += chunk.getRowCount()) {
@@ -136,8 +147,7 @@ public record StateContent(
       }
       chunk.clear();
       table.exportRows(start, count, chunk);
-      chunks.add(RowCodec.encodeRows(chunk));
+      onChunk.accept(RowCodec.encodeRows(chunk), start);
     }
-    return chunks;
   }
 }

@@ -1,4 +1,4 @@
-"""One partition's strings grow to about 130 MB in heaps of 400 MB. The ledger node stops without a memory alarm.
+"""One partition's state fits its worker's heap, and outgrows the ledger node's 128 MiB. The ledger node stops without a memory alarm.
 
 --control has 64 partitions."""
 import time
@@ -10,7 +10,7 @@ HEADER = "site_id,stream_id,sequence,session\n"
 
 def run_case(work_directory):
     job = format_job_configuration(work_directory, "SessionJob", restart_after="PT1H")
-    cluster = Cluster(work_directory, coordinator_count=1, partition_count=64 if IS_CONTROL else 1, configuration=job)
+    cluster = Cluster(work_directory, coordinator_count=1, partition_count=64 if IS_CONTROL else 1, configuration=job + 'jvm_options.ledger = ["-Xmx128m", "-XX:ActiveProcessorCount=2"]')
     cluster.start_cluster()
     sent_count, alarm_codes = 0, set()
     for _ in range(24):
