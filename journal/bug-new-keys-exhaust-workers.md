@@ -18,4 +18,4 @@ With long keys, a task still exhausted its heap in two of three runs, and the st
 
 **Tests.** `RowHashTableTest.keepsAtMostAQuarterOfUnusedStringCapacityAtEverySize`, `LeaderFaultsTest.limitsUnpublishedRecordsToTheKeysThatStillFit`, `countsEachSlidingWindowOfAnUnpublishedRecordAsAKey`, `countsLongUnpublishedRecordsByTheirBytes` and `scalesRangesToTheSmallestHeap`, and `BacklogGuardTest.keepsTheLimitOnStateIfJobHasNoWindows`.
 
-The weights have a cost, which an independent, model-run check showed. With 60 windows per record and heaps of 256 MiB, about 22,000 waiting records count as an outage's backlog. A peak slightly above the limit then stopped billing at `state_memory_full`, although the waiting records would have closed its windows. The fix stays, because the crash loop was worse.
+The weights [stopped billing at a short peak](bug-sliding-peak-stops-billing.md), which is fixed.

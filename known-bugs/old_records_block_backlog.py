@@ -1,4 +1,4 @@
-"""A windowed job never drains an outage's backlog if its blocks with an old record alone exceed the state memory.
+"""A windowed job never drains an outage's backlog if its blocks with an old record alone exceed 60% of the heaps.
 
 --control leaves out the old records."""
 import time
@@ -6,7 +6,7 @@ import time
 from harness import Cluster, IS_CONTROL, START_MILLIS, format_job_configuration, read_file, report_result, run_isolated, write_file
 
 HEADER = "site_id,stream_id,sequence,subscriber,event_time,bytes\n"
-SUBSCRIBER_COUNT, WINDOW_COUNT, OLD_WINDOW_INDEX = 50_000, 200, 45
+SUBSCRIBER_COUNT, WINDOW_COUNT, OLD_WINDOW_INDEX = 50_000, 320, 45
 
 
 def format_record(window_index, subscriber):

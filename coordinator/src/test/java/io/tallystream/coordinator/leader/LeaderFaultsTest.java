@@ -15,6 +15,13 @@ import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import io.tallystream.protocol.IntervalSet.Interval;
+import io.tallystream.protocol.proto.MapExpansion;
+import io.tallystream.protocol.proto.PlanRange;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.tuple;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -316,6 +323,57 @@ class LeaderFaultsTest {
     assertThat(countUnpublishedBlocks(0, 0, 8 << 20)).isEqualTo(16);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    // Input is refused from 410 MiB per worker. A heap's 60% are 614 MiB, and its 70% are 716 MiB.
+    "420, 60, 4000, 200",
+    "620, 60, 4000, 200",
+    "690, 60, 4000, 0",
+    "620, 1000, 4000, 0",
+    "420, 1, 60000, 200",
+    "590, 1, 60000, 0",
+    "420, 0, 60000, 0"
+  })
+  void plansAWindowedBacklogBeyondTheStateLimitWhileAStepFitsTheHeaps(
+      long partitionMebibytes, int windowsPerRow, int blockRecordCount, int expectedBlockCount) {
+    FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of());
+    cluster.publishBatches(1);
+    reportState(cluster, partitionMebibytes << 20);
+    extendReports(cluster, report -> report.setMaxWindowsPerRow(windowsPerRow));
+    cluster.waitForAlarm("state_memory_full");
+
+    for (int count = 0; count < 200; count++) {
+      cluster.writeBlock(blockRecordCount);
+    }
+    cluster.simulator.runFor(120_000);
+
+    assertThat(cluster.getMetadata().getPlannedBlocks().getBlocks(TestCluster.SEGMENT).listIntervals())
+        .containsExactly(new Interval(0, 1 + expectedBlockCount));
+  }
+
+  @Test
+  void keepsTheOutputLimitOfARangeOfWideRecords() {
+    FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of());
+    reportState(cluster, 0);
+    extendReports(cluster, report -> report.setMapExpansion(MapExpansion.newBuilder().setBatch(1)));
+    cluster.publishBatches(2);
+    cluster.setStalled(true);
+    cluster.blockBytes = 1 << 20;
+
+    for (int count = 0; count < 32; count++) {
+      cluster.writeBlock(100);
+    }
+    cluster.waitUntil("a plan", () -> cluster.getMetadata().hasPlan(3));
+
+    assertThat(cluster.getMetadata().getPlan(3).getRangesList())
+        .extracting(PlanRange::getRecordCount, PlanRange::getOutputLimitBytes)
+        .containsExactly(tuple(800, 64L << 20));
+  }
+
+  private static void extendReports(FakeCluster cluster, Consumer<WorkerReport.Builder> change) {
+    cluster.workers.forEach(worker -> worker.reportChange = worker.reportChange.andThen(change));
+  }
+
   /**
    * Writes 100 blocks while no batch is published, and checks that all are published afterwards.
    */
@@ -325,10 +383,7 @@ class LeaderFaultsTest {
         new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MAX_BACKLOG_MILLIS, 60_000));
     cluster.publishBatches(1);
     reportState(cluster, partitionBytes);
-    for (FakeWorker worker : cluster.workers) {
-      worker.reportChange =
-          worker.reportChange.andThen(report -> report.setMaxWindowsPerRow(windowsPerRow));
-    }
+    extendReports(cluster, report -> report.setMaxWindowsPerRow(windowsPerRow));
     cluster.simulator.runFor(3_000);
     Metadata metadata = cluster.getMetadata();
     long firstBatch = metadata.getPlannedBatch();

@@ -32,7 +32,7 @@ final class BacklogGuard {
     long windowRecordCount = BatchLimits.computeLimits(state).windowRecordCount();
     List<Shortage> shortages = StateMemoryPolicy.listBacklogShortages(state, windowRecordCount);
     state.runs.setScansBacklog(!shortages.isEmpty());
-    boolean isFull = shortages.stream().anyMatch(Shortage::refusesInput);
+    boolean isFull = StateMemoryPolicy.isBacklogStopped(state, windowRecordCount);
     if (!isFull) {
       excessRecordCount = 0;
     }

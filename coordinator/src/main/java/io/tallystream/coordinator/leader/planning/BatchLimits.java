@@ -34,10 +34,21 @@ record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
   private static final long MIN_HEAP_BYTES = 64 << 20;
 
   static BatchLimits computeLimits(ClusterState state) {
-    return computeLimits(
-        state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_RECORDS),
-        state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_BYTES),
-        listHeapBytes(state));
+    long configuredBytes = state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_BYTES);
+    BatchLimits limits =
+        computeLimits(
+            state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_RECORDS),
+            configuredBytes,
+            listHeapBytes(state));
+    long rangeBytes = computeRangeBytes(state);
+    if (configuredBytes > 0 || rangeBytes == state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_BYTES)) {
+      return limits;
+    }
+    // Ranges share their batch's output limit, so the batch shrinks with the ranges of small heaps.
+    return MapOutputLimits.computeLimits(state)
+        .map(outputLimits -> Math.min(limits.byteCount, outputLimits.countFullRanges() * rangeBytes))
+        .map(byteCount -> new BatchLimits(limits.recordCount, byteCount, limits.windowRecordCount))
+        .orElse(limits);
   }
 
   /** Returns the records of one map task, which any live worker may have to run. */

@@ -73,7 +73,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
       state.runs.ignoreDuplicateEventTimes(MAX_INDEX_INTERVALS);
     }
     List<Candidates> segments = listCandidates();
-    Optional<MapOutputLimits> outputLimits = computeOutputLimits();
+    Optional<MapOutputLimits> outputLimits = MapOutputLimits.computeLimits(state);
     long recordBudget =
         Math.min(
             maxRecordCount,
@@ -161,7 +161,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
       candidates.selectedCount = candidates.blocks.size();
     }
     return new OldestBlocks(
-        createRanges(segments, computeOutputLimits()), sumSelectedBytes(segments), recordCount);
+        createRanges(segments, MapOutputLimits.computeLimits(state)), sumSelectedBytes(segments), recordCount);
   }
 
   private static long sumSelectedBytes(List<Candidates> segments) {
@@ -215,14 +215,6 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     removeDeferredBlocks(segments);
     segments.removeIf(candidates -> candidates.blocks.isEmpty());
     return segments;
-  }
-
-  private Optional<MapOutputLimits> computeOutputLimits() {
-    return MapOutputLimits.computeLimits(
-        state.workers.getWorkers().stream()
-            .filter(WorkerView::isLive)
-            .map(WorkerView::getReport)
-            .toList());
   }
 
   private Candidates findCandidates(SegmentView segment) {

@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader.planning;
 
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.protocol.proto.MapExpansion;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.List;
@@ -31,6 +33,14 @@ record MapOutputLimits(long batchBytes, long rangeBytes, long bytesPerRecord) {
   private static final long MEASUREMENT_WINDOW_BATCHES = 60;
 
   /** Returns the limits that follow from the live workers' reports, if the job enlarges records. */
+  static Optional<MapOutputLimits> computeLimits(ClusterState state) {
+    return computeLimits(
+        state.workers.getWorkers().stream()
+            .filter(WorkerView::isLive)
+            .map(WorkerView::getReport)
+            .toList());
+  }
+
   static Optional<MapOutputLimits> computeLimits(List<WorkerReport> reports) {
     List<MapExpansion> expansions =
         reports.stream()
@@ -62,6 +72,11 @@ record MapOutputLimits(long batchBytes, long rangeBytes, long bytesPerRecord) {
 
   long getMaxBatchRecords() {
     return Math.max(1, batchBytes / HEADROOM_FACTOR / bytesPerRecord);
+  }
+
+  /** Returns how many ranges of a batch can each have the limit {@code rangeBytes}. */
+  long countFullRanges() {
+    return Math.max(1, batchBytes / Math.max(1, rangeBytes));
   }
 
   long getMaxRangeRecords() {

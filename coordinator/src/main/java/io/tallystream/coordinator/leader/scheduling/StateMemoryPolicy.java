@@ -59,20 +59,61 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
 
   /**
    * Returns the most records for the next batch. An outage's backlog has passed no limit on state,
-   * so it is planned in small steps near that limit, and not at all beyond it.
+   * so it is planned in small steps near that limit, until {@link #isBacklogStopped}.
    *
    * @param windowRecordCount the records that may be in flight without an outage
    */
   public static long getMaxBatchRecords(
       ClusterState state, Metadata metadata, long windowRecordCount) {
-    List<Shortage> shortages = listBacklogShortages(state, windowRecordCount);
-    if (shortages.isEmpty()) {
+    if (listBacklogShortages(state, windowRecordCount).isEmpty()) {
       return countFittingRecords(state, metadata, windowRecordCount);
     }
-    return shortages.stream().anyMatch(Shortage::refusesInput)
-            || state.publication.getPublishedBatch() < metadata.getPlannedBatch()
+    return isBacklogStopped(state, windowRecordCount) || countUnpublishedRecords(state, metadata) > 0
         ? 0
         : getStepRecordCount(windowRecordCount);
+  }
+
+  /**
+   * Returns whether the state is too large for a further step of a backlog. While input is refused, only the backlog can close windows, so a job with windows may use the heap that is reserved for the loss of a failure domain.
+   */
+  public static boolean isBacklogStopped(ClusterState state, long windowRecordCount) {
+    if (listBacklogShortages(state, windowRecordCount).stream().noneMatch(Shortage::refusesInput)) {
+      return false;
+    }
+    if (getMaxWindowsPerRow(state) == 0 || !state.stateSizes.hasAllSizes()) {
+      return true;
+    }
+    // A backlog that is long only by its weights arises without an outage, and gets the higher limit.
+    boolean hasFewRecords =
+        state.runs.getPendingRecordCount() <= windowRecordCount && !state.runs.hasBacklog();
+    double growthFactor =
+        1 + (double) estimateStepBytes(state, windowRecordCount) / (double) Math.max(1, state.stateSizes.getTotalBytes());
+    for (MemoryPolicy.Worker worker : listMembers(state)) {
+      long stateBytes = (long) (growthFactor * (double) worker.stateBytes());
+      boolean fitsHeap =
+          hasFewRecords
+              ? MemoryPolicy.canHoldState(worker.heapBytes(), stateBytes)
+              : MemoryPolicy.canAdmitWithState(worker.heapBytes(), stateBytes);
+      if (worker.heapBytes() > 0 && !fitsHeap) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the state that one step may add. Its last block can exceed its record limit. */
+  private static long estimateStepBytes(ClusterState state, long windowRecordCount) {
+    int windowsPerRow = getMaxWindowsPerRow(state);
+    long blockRecordCount =
+        state.runs.streamPendingBlocks()
+            .mapToLong(block -> countWeightedRecords(windowsPerRow, block.recordCount(), block.byteCount()))
+            .max()
+            .orElse(0);
+    return (getStepRecordCount(windowRecordCount) + blockRecordCount) * ESTIMATED_KEY_BYTES;
+  }
+
+  private static long countUnpublishedRecords(ClusterState state, Metadata metadata) {
+    return metadata.countRecords(state.publication.getPublishedBatch(), metadata.getPlannedBatch());
   }
 
   /**
@@ -89,8 +130,7 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
     long unpublishedCount =
         countWeightedRecords(
             getMaxWindowsPerRow(state),
-            metadata.countRecords(
-                state.publication.getPublishedBatch(), metadata.getPlannedBatch()),
+            countUnpublishedRecords(state, metadata),
             state.publication.sumUnpublishedBytes());
     return Math.max(
         0, Math.max(keyCount, getStepRecordCount(windowRecordCount)) - unpublishedCount);

@@ -88,10 +88,11 @@ public final class RunCollector {
 
   /** Returns the encoded runs of every fetched block. */
   public List<ByteString> listPendingRuns() {
-    return pendingBySegment.values().stream()
-        .flatMap(pending -> pending.values().stream())
-        .map(PendingBlock::encodedRuns)
-        .toList();
+    return streamPendingBlocks().map(PendingBlock::encodedRuns).toList();
+  }
+
+  public Stream<PendingBlock> streamPendingBlocks() {
+    return pendingBySegment.values().stream().flatMap(pending -> pending.values().stream());
   }
 
   /** Returns the fetched blocks of {@code segment} from {@code start} up to {@code end}. */
