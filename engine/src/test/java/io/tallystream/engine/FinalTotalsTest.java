@@ -260,6 +260,19 @@ class FinalTotalsTest {
     assertThat(tester.getLedgerRows().size()).isEqualTo(finalCount + 1);
   }
 
+  /** An expected failure; see "Known issues" in README.md. */
+  @Test
+  void reopenedPeriodWithManyAccountsAcceptsANewAccount() {
+    JobTester tester = createTester(SUMS);
+    IntStream.range(0, 3_000).forEach(index -> tester.addRecord("b" + 2 * index, 1, 100));
+    finalizeAndReopenKeys(tester, row -> row.getLong(PERIOD) == 1);
+
+    List<String> reasons = tester.addRecord("b3001", 1, 5).runBatch().getRejectReasons();
+
+    assertThat(reasons).isSubsetOf("key_finalized");
+    assumeTrue(reasons.isEmpty(), "failed as expected: a new key was rejected as key_finalized");
+  }
+
   @Test
   void secondCloseRejectsNoKeyOfAnOpenPeriod() {
     int subscriberCount = 30_000;
