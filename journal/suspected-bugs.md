@@ -87,8 +87,10 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | bug 92, remainder | A hot copy that starts late loses its row history to an emptied holder | partly fixed, open | Reproduced, then 200 on real processes; two narrower cases were fixed in the simulator. Open for a copy that lacks released batches: known-bugs/lagging_copy_loses_row_history.py. [bug 92](bug-092-cold-start-discards-row-history.md) |
 | bug-009 | HTTP uploads without an answer or length | refuted | The journal leaves nothing open; a JSON POST without a length got 411. |
 | bug-014 | A running client accepts another cluster at a learned address | fixed | Java and Python each sent a record there. [bug 14](bug-014-spool-sends-to-former-cluster.md). A restarted spool did so too in a simulator test, and now stores the id. Open for workers of earlier releases, which name no cluster. |
-| bug-035 | A record misdated to the present advances its stream | open | By reading: the same input as a stream that has caught up |
-| bug-036 | The same wrong clock on every node at the first start | open | By reading: no node has another source of time; its rejects can be sent again |
+| bug-035 | A record misdated to the present advances its stream | open | 60 of 80 were late (known-bugs/misdated_record_closes_windows.py). [Why it stays](bug-035-misdated-record-closes-windows.md) |
+| bug-013 | A `send` outlasts `watermark_max_lag` or reaches no leader | open | [Both reproduced](bug-013-send-makes-rows-late.md) (known-bugs/send_without_watermark_hold.py) |
+| bug-036 | The same wrong clock on every node at the first start | open | With clocks two days behind, all 2,000 records were `implausible_time`, with no alarm. [No fix is possible](bug-036-wrong-clocks-at-start.md) |
+| README | A new key is `key_finalized` in a large reopened period | open | Reproduced in a unit test. [Why it stays](bug-tombstones-reject-new-keys.md) |
 | engine lead | Tombstones fill the heap | fixed | The cause was the buffers of replaced versions. [entry](bug-replaced-versions-keep-buffers.md) |
 | ledger lead | The conflict alarm of an abandoned batch returns after resolve-fork | fixed | [entry](bug-conflict-alarm-of-abandoned-batch.md) (simulator) |
 | clients elsewhere | A sorted grown file, a respaced file, a short row with trailing delimiters | refuted | Ran each: refused, 0 new, refused. |

@@ -1,6 +1,7 @@
 package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
 import io.tallystream.coordinator.Coordinator;
@@ -172,6 +173,20 @@ class ClockFaultsTest extends ScenarioTestBase {
 
     assertPlanTimeIsTrueTimePlus(0);
     run.finishRun();
+  }
+
+  /** An expected failure; see "Known issues" in README.md. */
+  @Test
+  void raisesAnAlarmIfEveryNodeStartsWithTheSameWrongClock() {
+    createCluster(1);
+    cluster.listNodes().forEach(node -> node.getHost().shiftWallClock(-JUMP_MILLIS));
+
+    simulator.runFor(20_000);
+
+    assertThat(getAcknowledgedCount()).isPositive();
+    assumeTrue(
+        listAlarmCodes().stream().anyMatch(code -> code.contains("clock")),
+        "failed as expected: no alarm names the clocks");
   }
 
   /** The bound is far below {@link #JUMP_MILLIS}, and above the duration of a restart. */

@@ -8,7 +8,8 @@ import java.util.Arrays;
 
 /**
  * Dense rows in row-major pages, so that one row costs one cache miss and growth copies at most one
- * page. A string cell refers to a {@link StringHeap}, and its low 32 bits are the length. Not thread-safe.
+ * page. A string cell refers to a {@link StringHeap}, and its low 32 bits are the length. Not
+ * thread-safe.
  */
 public final class RowStore {
   private static final int PAGE_SHIFT = 12;

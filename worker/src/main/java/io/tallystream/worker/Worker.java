@@ -22,7 +22,9 @@ import java.util.Optional;
 
 /** A running worker: storage, the receiver in front of it, and the executor that reads it. */
 public final class Worker {
-  /** A job with this many windows per row gets small blocks, so that one block adds little state. */
+  /**
+   * A job with this many windows per row gets small blocks, so that one block adds little state.
+   */
   private static final int MIN_EXPANDING_WINDOW_COUNT = 16;
 
   private final WorkerStorage storage;
@@ -52,7 +54,11 @@ public final class Worker {
         .roster()
         .start(() -> storage.applyCommands(StorageCommands.getDefaultInstance()).getBlocksList());
     PeerVerification.start(context);
-    Receiver receiver = new Receiver(context, storage.getBlockLog(), () -> job.expandsRecords() || job.getMaxWindowsPerRow() >= MIN_EXPANDING_WINDOW_COUNT);
+    Receiver receiver =
+        new Receiver(
+            context,
+            storage.getBlockLog(),
+            () -> job.expandsRecords() || job.getMaxWindowsPerRow() >= MIN_EXPANDING_WINDOW_COUNT);
     WorkerHealth health = storage.startHealthReports();
     SiteRedirector steering = new SiteRedirector(context, health::isDegraded);
     SiteServer.start(context, receiver, steering, job.getInputSchema());

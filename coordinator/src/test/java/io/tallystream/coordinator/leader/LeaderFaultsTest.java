@@ -1,29 +1,29 @@
 package io.tallystream.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LinkWait;
+import io.tallystream.protocol.proto.MapExpansion;
+import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.ShardHolder;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import io.tallystream.protocol.IntervalSet.Interval;
-import io.tallystream.protocol.proto.MapExpansion;
-import io.tallystream.protocol.proto.PlanRange;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.tuple;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The leader's handlers and commands, when a node fails or is slow. */
 class LeaderFaultsTest {
@@ -347,7 +347,8 @@ class LeaderFaultsTest {
     }
     cluster.simulator.runFor(120_000);
 
-    assertThat(cluster.getMetadata().getPlannedBlocks().getBlocks(TestCluster.SEGMENT).listIntervals())
+    assertThat(
+            cluster.getMetadata().getPlannedBlocks().getBlocks(TestCluster.SEGMENT).listIntervals())
         .containsExactly(new Interval(0, 1 + expectedBlockCount));
   }
 

@@ -149,7 +149,9 @@ final class Compactor {
     return files.writeStateImage(
         version.partition(),
         merge.batch(),
-        version.state().isEmpty() ? onChunk -> {} : reader.readContent(version.state())::writeImage);
+        version.state().isEmpty()
+            ? onChunk -> {}
+            : reader.readContent(version.state())::writeImage);
   }
 
   /**

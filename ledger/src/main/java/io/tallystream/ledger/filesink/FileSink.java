@@ -212,7 +212,8 @@ public final class FileSink implements StateSink {
     synchronized (files) {
       checkToken(token);
       StoredSnapshot snapshot = files.writeSnapshot(head.partition(), head.batch(), image.rows());
-      StoredSnapshot state = files.writeStateImage(head.partition(), head.batch(), image.state()::forEach);
+      StoredSnapshot state =
+          files.writeStateImage(head.partition(), head.batch(), image.state()::forEach);
       files.writeChange(
           SinkChange.newBuilder()
               .setSeeded(

@@ -17,12 +17,12 @@ import io.tallystream.protocol.proto.StoredSnapshot;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -157,8 +157,8 @@ final class SinkFiles {
   }
 
   /** Writes the chunks of a state's image to the state log and syncs it. */
-  StoredSnapshot writeStateImage(int partition, long batch, Consumer<Consumer<ByteSlice>> chunkSource)
-      throws IOException {
+  StoredSnapshot writeStateImage(
+      int partition, long batch, Consumer<Consumer<ByteSlice>> chunkSource) throws IOException {
     StoredSnapshot.Builder image =
         StoredSnapshot.newBuilder().setPartition(partition).setBatch(batch);
     try {

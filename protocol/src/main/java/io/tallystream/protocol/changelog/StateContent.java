@@ -54,7 +54,9 @@ public record StateContent(
   /** Passes the chunks of {@link #writeImage()} to {@code onChunk}, and retains none. */
   public void writeImage(Consumer<ByteSlice> onChunk) {
     visitImageSteps(
-        step -> onChunk.accept(ByteSlice.wrap(StateChanges.newBuilder().addSteps(step).build().toByteArray())));
+        step ->
+            onChunk.accept(
+                ByteSlice.wrap(StateChanges.newBuilder().addSteps(step).build().toByteArray())));
   }
 
   private void visitImageSteps(Consumer<StateStep> onStep) {
@@ -69,7 +71,9 @@ public record StateContent(
     encodeChunks(
         rows,
         shape.getLayout(),
-        (chunk, firstRow) -> onStep.accept(StateStep.newBuilder().setRowCount(firstRow).setAppendedRows(chunk).build()));
+        (chunk, firstRow) ->
+            onStep.accept(
+                StateStep.newBuilder().setRowCount(firstRow).setAppendedRows(chunk).build()));
   }
 
   /** Returns the number of rows that {@link #computeDigest} reads. */
@@ -136,7 +140,8 @@ public record StateContent(
     return TableLayouts.describeSchema(table.getSchema(), table.getKeyFieldCount());
   }
 
-  private static void encodeChunks(RowStore table, TableLayout layout, ObjIntConsumer<EncodedRows> onChunk) {
+  private static void encodeChunks(
+      RowStore table, TableLayout layout, ObjIntConsumer<EncodedRows> onChunk) {
     Columns chunk = new Columns(TableLayouts.createSchema(layout), 0);
     boolean hasStrings = layout.getStringFieldsList().contains(true);
     for (int start = 0; start < table.getRowCount(); start += chunk.getRowCount()) {

@@ -41,12 +41,14 @@ record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
             configuredBytes,
             listHeapBytes(state));
     long rangeBytes = computeRangeBytes(state);
-    if (configuredBytes > 0 || rangeBytes == state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_BYTES)) {
+    if (configuredBytes > 0
+        || rangeBytes == state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_BYTES)) {
       return limits;
     }
     // Ranges share their batch's output limit, so the batch shrinks with the ranges of small heaps.
     return MapOutputLimits.computeLimits(state)
-        .map(outputLimits -> Math.min(limits.byteCount, outputLimits.countFullRanges() * rangeBytes))
+        .map(
+            outputLimits -> Math.min(limits.byteCount, outputLimits.countFullRanges() * rangeBytes))
         .map(byteCount -> new BatchLimits(limits.recordCount, byteCount, limits.windowRecordCount))
         .orElse(limits);
   }

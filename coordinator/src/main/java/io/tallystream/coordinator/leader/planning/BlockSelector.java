@@ -161,7 +161,9 @@ record BlockSelector(ClusterState state, Metadata metadata) {
       candidates.selectedCount = candidates.blocks.size();
     }
     return new OldestBlocks(
-        createRanges(segments, MapOutputLimits.computeLimits(state)), sumSelectedBytes(segments), recordCount);
+        createRanges(segments, MapOutputLimits.computeLimits(state)),
+        sumSelectedBytes(segments),
+        recordCount);
   }
 
   private static long sumSelectedBytes(List<Candidates> segments) {

@@ -68,13 +68,16 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
     if (listBacklogShortages(state, windowRecordCount).isEmpty()) {
       return countFittingRecords(state, metadata, windowRecordCount);
     }
-    return isBacklogStopped(state, windowRecordCount) || countUnpublishedRecords(state, metadata) > 0
+    return isBacklogStopped(state, windowRecordCount)
+            || countUnpublishedRecords(state, metadata) > 0
         ? 0
         : getStepRecordCount(windowRecordCount);
   }
 
   /**
-   * Returns whether the state is too large for a further step of a backlog. While input is refused, only the backlog can close windows, so a job with windows may use the heap that is reserved for the loss of a failure domain.
+   * Returns whether the state is too large for a further step of a backlog. While input is refused,
+   * only the backlog can close windows, so a job with windows may use the heap that is reserved for
+   * the loss of a failure domain.
    */
   public static boolean isBacklogStopped(ClusterState state, long windowRecordCount) {
     if (listBacklogShortages(state, windowRecordCount).stream().noneMatch(Shortage::refusesInput)) {
@@ -83,11 +86,14 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
     if (getMaxWindowsPerRow(state) == 0 || !state.stateSizes.hasAllSizes()) {
       return true;
     }
-    // A backlog that is long only by its weights arises without an outage, and gets the higher limit.
+    // A backlog that is long only by its weights arises without an outage, and gets the higher
+    // limit.
     boolean hasFewRecords =
         state.runs.getPendingRecordCount() <= windowRecordCount && !state.runs.hasBacklog();
     double growthFactor =
-        1 + (double) estimateStepBytes(state, windowRecordCount) / (double) Math.max(1, state.stateSizes.getTotalBytes());
+        1
+            + (double) estimateStepBytes(state, windowRecordCount)
+                / (double) Math.max(1, state.stateSizes.getTotalBytes());
     for (MemoryPolicy.Worker worker : listMembers(state)) {
       long stateBytes = (long) (growthFactor * (double) worker.stateBytes());
       boolean fitsHeap =
@@ -105,8 +111,12 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
   private static long estimateStepBytes(ClusterState state, long windowRecordCount) {
     int windowsPerRow = getMaxWindowsPerRow(state);
     long blockRecordCount =
-        state.runs.streamPendingBlocks()
-            .mapToLong(block -> countWeightedRecords(windowsPerRow, block.recordCount(), block.byteCount()))
+        state
+            .runs
+            .streamPendingBlocks()
+            .mapToLong(
+                block ->
+                    countWeightedRecords(windowsPerRow, block.recordCount(), block.byteCount()))
             .max()
             .orElse(0);
     return (getStepRecordCount(windowRecordCount) + blockRecordCount) * ESTIMATED_KEY_BYTES;

@@ -1,0 +1,27 @@
+"""One record of a stream's ordered backlog is misdated to the present. The following records are rejected as late.
+
+--control dates it correctly."""
+import time
+
+from harness import Cluster, IS_CONTROL, START_MILLIS, format_job_configuration, report_result, run_isolated
+
+RECORD_COUNT, REQUEST_RECORD_COUNT, MISDATED_SEQUENCE = 80, 20, 10
+
+
+def format_record(sequence):
+    event_time = START_MILLIS if sequence == MISDATED_SEQUENCE and not IS_CONTROL else START_MILLIS - 600_000 + 1_000 * sequence
+    return f"1,1,{sequence},7,{event_time},100\n"
+
+
+def run_case(work_directory):
+    cluster = Cluster(work_directory, coordinator_count=1, worker_count=2, configuration=format_job_configuration(work_directory, "IntervalUsageJob"))
+    cluster.start_cluster()
+    for start in range(0, RECORD_COUNT, REQUEST_RECORD_COUNT):
+        cluster.post_records("site_id,stream_id,sequence,subscriber,event_time,bytes\n" + "".join(map(format_record, range(start, start + REQUEST_RECORD_COUNT))))
+        cluster.require_outcomes(start + REQUEST_RECORD_COUNT)
+        time.sleep(1)
+    reasons = cluster.count_reject_reasons()
+    return report_result("rejects={}", f"rejects={reasons}", not reasons)
+
+
+run_isolated(run_case)
