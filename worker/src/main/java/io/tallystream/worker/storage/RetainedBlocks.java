@@ -53,6 +53,9 @@ final class RetainedBlocks {
   /** A drain ends only once a report has the expiries of all its segments, however many. */
   private static final long MIN_EXPIRY_REPORT_MILLIS = 600_000;
 
+  /** Capacity that stays free for this long is no fluctuation of the unreleased log. */
+  private static final long STABLE_CAPACITY_MILLIS = 300_000;
+
   /** The list has the age of about this many blocks, which stand for their predecessors. */
   private static final int LISTED_AGE_COUNT = 1_024;
 
@@ -86,6 +89,7 @@ final class RetainedBlocks {
   private int blockCount;
   private long unlistedBytes;
   private long capacityBytes;
+  private long lastAtLimitMillis;
 
   RetainedBlocks(WorkerContext context, BlobStore store) {
     this.context = context;
@@ -221,8 +225,14 @@ final class RetainedBlocks {
   void runMaintenance(long spareDiskBytes) {
     capacityBytes = Math.min(maxBytes, spareDiskBytes);
     if (hasCapacity()) {
-      // Repair restores what a disk shortage deleted. The factor ignores a fluctuating capacity.
-      expiries.values().removeIf(expiry -> expiry.capacityBytes() < capacityBytes / 2);
+      // Repair restores what a disk shortage deleted, unless the capacity merely fluctuates.
+      long thresholdBytes =
+          context.getMonotonicMillis() - lastAtLimitMillis > STABLE_CAPACITY_MILLIS
+              ? capacityBytes / 16 * 15
+              : capacityBytes / 2;
+      expiries.values().removeIf(expiry -> expiry.capacityBytes() < thresholdBytes);
+    } else {
+      lastAtLimitMillis = context.getMonotonicMillis();
     }
     expireOldestBlocks();
     bytesGauge.set(store.getReleasedBytes());

@@ -476,6 +476,29 @@ class BlockStorageTest {
   }
 
   @Test
+  void repairsBlocksThatASmallCapacityDecreaseDeletedOnceTheCapacityIsStable() {
+    TestWorkers cluster =
+        new TestWorkers(1, "a", Map.of(StorageSettings.DISK_RESERVE_BYTES, 50_000, StorageSettings.LOG_FILE_BYTES, 8_192));
+    TestWorker worker = cluster.getWorker(0);
+    cluster.connectSite(0).sendAcknowledgedFrames(400, 200);
+    worker.releaseAllBlocks();
+    cluster.simulator.runFor(3_000);
+    long retainedBytes = worker.getMetric("retained_block_bytes");
+    SimulatedDisk disk = worker.host.getDisk();
+    long reducedBytes = disk.getUsedBytes() + 100_000 + retainedBytes / 4;
+    disk.setCapacityBytes(reducedBytes);
+    cluster.simulator.runFor(5_000);
+    disk.setCapacityBytes(reducedBytes + retainedBytes / 4);
+    cluster.simulator.runFor(60_000);
+    assertThat(worker.getInventory().getExpiredBlocksList()).isNotEmpty();
+
+    cluster.simulator.runFor(250_000);
+
+    assertThat(worker.getInventory().getExpiredBlocksList()).isEmpty();
+    assertThat(worker.getInventory().getHasRetentionCapacity()).isTrue();
+  }
+
+  @Test
   void reportsTheRecentExpiriesOfAllSegments() {
     TestWorkers cluster = new TestWorkers(1, "a", Map.of(StorageSettings.RETAINED_BLOCK_BYTES, 0));
     TestWorker worker = cluster.getWorker(0);
