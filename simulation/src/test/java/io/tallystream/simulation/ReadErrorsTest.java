@@ -96,6 +96,45 @@ class ReadErrorsTest extends ScenarioTestBase {
     run.finishRun();
   }
 
+  @SeededTest
+  void reportsIncompleteRepairWhileBadSectorMayHideTheOnlyCopy(long seed) {
+    startCluster(seed);
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
+    ActiveFault thirdWorkerOutage = faults.killNodes(List.of(getWorker(2)));
+    simulator.runFor(3_000);
+    ActiveFault restart = faults.killNodes(List.of(getWorker(0)));
+    wipeNodes(List.of(getWorker(1)));
+    SimulatedDisk disk = getWorker(0).getHost().getDisk();
+    List<String> names =
+        disk.listFiles().stream().filter(name -> name.startsWith("block-")).toList();
+    disk.setUnreadablePages((name, pageIndex) -> names.contains(name));
+    List.of(restart, thirdWorkerOutage, outage).forEach(ActiveFault::endFault);
+    simulator.runFor(20_000);
+    faults.killNodes(List.of(getWorker(1), getLeader())).endFault();
+    simulator.runFor(20_000);
+
+    assertThat(cluster.isFullyReplicated()).isFalse();
+    assertThat(waitForAlarm("Reads fail on worker-0")).contains("only copy");
+
+    disk.setUnreadablePages((name, pageIndex) -> false);
+    faults.killNodes(List.of(getWorker(0))).endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
+  void repairsBadSectorAfterRestartOfAllWorkersAndEarlierDiskReplacement(long seed) {
+    startCluster(seed);
+    wipeNodes(List.of(getWorker(1)));
+    simulator.runFor(20_000);
+    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    cluster.getDamagedDomains().clear();
+
+    faults.killNodes(List.of(getWorker(1), getWorker(2))).endFault();
+    restartWithBadSectors(getWorker(0));
+
+    run.finishRun();
+  }
+
   /** Returns the names of the block files, once repair is complete. */
   private List<String> restartWithBadSectors(SimulatedNode worker) {
     ActiveFault outage = faults.killNodes(List.of(worker));

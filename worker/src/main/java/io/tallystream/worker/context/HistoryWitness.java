@@ -48,6 +48,7 @@ public final class HistoryWitness {
   private long settledBatch;
   private boolean writing;
   private boolean verified;
+  private boolean startedEmpty;
 
   /** Whether no other node is ahead. That allows input, but is no evidence for other nodes. */
   private boolean hasCurrentDirectory;
@@ -67,6 +68,7 @@ public final class HistoryWitness {
     file = new TwoSlotFile(environment.getDisk(), FILE_NAME);
     stored = readFile(file);
     current = stored;
+    startedEmpty = stored.getStartedEmpty() || !stored.hasMark();
     previousStoredBatch = getMark().getBatch();
     settledBatch = previousStoredBatch;
   }
@@ -88,6 +90,16 @@ public final class HistoryWitness {
   /** Returns the id of the fence if it is reconciled, and otherwise 0. */
   long getReconciledFenceId() {
     return current.getFenceReconciled() ? getWorkerFence().getId() : 0;
+  }
+
+  /** Returns whether no reconciliation has followed a start on an empty data directory. */
+  public boolean hasStartedEmpty() {
+    return startedEmpty;
+  }
+
+  void clearStartedEmpty() {
+    startedEmpty = false;
+    setState(current.toBuilder());
   }
 
   void markFenceReconciled() {
@@ -203,7 +215,7 @@ public final class HistoryWitness {
   }
 
   private void setState(HistoryUpdate.Builder state) {
-    current = state.build();
+    current = state.setStartedEmpty(startedEmpty).build();
     writeIfChanged();
   }
 

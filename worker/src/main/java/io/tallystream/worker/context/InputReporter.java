@@ -34,6 +34,9 @@ public final class InputReporter {
 
   public void handlePoll(WorkerPoll poll) {
     reconciled |= poll.getReconciledInventoryId() == inventoryId;
+    if (reconciled && history.hasStartedEmpty()) {
+      history.clearStartedEmpty();
+    }
     if (needsFenceReconciliation()
         && poll.getReconciledInventoryId() == getFenceReconciliationId()) {
       history.markFenceReconciled();
@@ -44,6 +47,7 @@ public final class InputReporter {
     refusalReporter.accept(report);
     report
         .setUnreconciledInventoryId(reconciled ? 0 : inventoryId)
+        .setStartedEmpty(history.hasStartedEmpty())
         .setReconciledFenceId(history.getReconciledFenceId())
         .setFenceReconciliationId(needsFenceReconciliation() ? getFenceReconciliationId() : 0);
   }

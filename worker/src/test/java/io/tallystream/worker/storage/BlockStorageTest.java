@@ -478,7 +478,11 @@ class BlockStorageTest {
   @Test
   void repairsBlocksThatASmallCapacityDecreaseDeletedOnceTheCapacityIsStable() {
     TestWorkers cluster =
-        new TestWorkers(1, "a", Map.of(StorageSettings.DISK_RESERVE_BYTES, 50_000, StorageSettings.LOG_FILE_BYTES, 8_192));
+        new TestWorkers(
+            1,
+            "a",
+            Map.of(
+                StorageSettings.DISK_RESERVE_BYTES, 50_000, StorageSettings.LOG_FILE_BYTES, 8_192));
     TestWorker worker = cluster.getWorker(0);
     cluster.connectSite(0).sendAcknowledgedFrames(400, 200);
     worker.releaseAllBlocks();

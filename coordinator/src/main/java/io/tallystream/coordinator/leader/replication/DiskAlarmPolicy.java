@@ -25,6 +25,9 @@ public record DiskAlarmPolicy(ClusterState state) implements Policy {
   @Override
   public List<Command> planCommands() {
     List<Command> commands = new ArrayList<>();
+    boolean mayHideOnlyCopy =
+        WorkerRegistry.countUnreadableDomains(state.workers.getWorkers())
+            >= state.cluster.getDurableDomainCount();
     for (WorkerView worker : state.workers.getWorkers()) {
       StorageInventory storage = worker.getReport().getStorage();
       commands.add(
@@ -32,8 +35,13 @@ public record DiskAlarmPolicy(ClusterState state) implements Policy {
               ? new RaiseAlarm(
                   DISK_UNREADABLE,
                   worker.name,
-                  "Reads fail on %s, which keeps the data: %s."
-                      .formatted(worker.name, storage.getUnreadable().getError()))
+                  "Reads fail on %s, which keeps the data: %s.%s"
+                      .formatted(
+                          worker.name,
+                          storage.getUnreadable().getError(),
+                          mayHideOnlyCopy
+                              ? " It may be the only copy of acknowledged records, so keep this disk."
+                              : ""))
               : new ClearAlarm(DISK_UNREADABLE, worker.name));
       commands.add(
           worker.isLive()

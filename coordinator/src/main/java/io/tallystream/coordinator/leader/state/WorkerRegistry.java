@@ -317,16 +317,25 @@ public final class WorkerRegistry {
     return worker.report.getStorage().getDiskLevelValue() < limit.getNumber();
   }
 
-  /** Returns the number of domains in which read errors may hide a live worker's blocks. */
+  /**
+   * Returns the number of domains in which read errors may hide a live worker's blocks. Beside an
+   * incomplete scan, an emptied worker counts too, since it may have held a hidden block's other
+   * copy.
+   */
   public static int countUnreadableDomains(Collection<WorkerView> workers) {
+    boolean anyScanIncomplete = workers.stream().anyMatch(WorkerRegistry::hasIncompleteScan);
     return countDomains(
         workers.stream()
             .filter(
                 worker ->
                     worker.hasUnreadableBlocks()
-                        || (worker.live
-                            && worker.report.getStorage().getUnreadable().getIncompleteScan()))
+                        || hasIncompleteScan(worker)
+                        || (anyScanIncomplete && worker.report.getStartedEmpty()))
             .toList());
+  }
+
+  private static boolean hasIncompleteScan(WorkerView worker) {
+    return worker.live && worker.report.getStorage().getUnreadable().getIncompleteScan();
   }
 
   /** Returns whether data that no inventory lists may exist behind a read error. */

@@ -1,0 +1,12 @@
+# `fully_replicated` was true while a bad sector hid the only copy
+
+An independent, model-run check of storage showed it. Two workers acknowledged 100 records without a leader. One returned on an empty disk, and the other with an unreadable page. `fully_replicated` became true, so the runbook allowed discarding the disk with the only copy.
+
+The leader waited only if two domains had read errors. It did not combine one such domain with another's lost disk.
+
+A worker that starts without a `history` file now stores and reports that until it is reconciled. Beside an incomplete scan, its domain counts as unreadable, and `disk_unreadable` says to keep the disk.
+
+The cost: after this double fault, `fully_replicated`, the watermark, closes and drains wait until the page is readable or the operator has replaced it with zeros.
+Counting every restarted worker would also cover a rolled-back or corrupt second disk, which is outside the fault model. It was not chosen, because a power loss with one bad sector would then need an operator.
+
+`ReadErrorsTest.reportsIncompleteRepairWhileBadSectorMayHideTheOnlyCopy` fails without the fix.
