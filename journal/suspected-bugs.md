@@ -32,7 +32,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | docs 35 | Losing all copies of an unplanned block raises no alarm | fixed | For a leader that saw the block; simulated leader only. [entry](bug-lost-unplanned-block-no-alarm.md) |
 | docs 37 | After a full restart, input waits for a majority of the coordinators | open | It needs no leader, but that majority and a copy of each shard must answer, to rule out a partial restore. [bug 46](bug-046-restored-workers-acknowledge.md) |
 | docs 39, journal 20 | On Java 20 and later, an endless job call keeps a core busy | partly fixed, open | [Fixed for the job's own code](bug-endless-call-on-java-20.md), by a unit test on Java 25; open for loops inside the JDK. An allocating thread was not tried |
-| docs 40, journal 33 | Valid records are rejected as `output_limit` or as poison | open | After a sudden rise in `flatMap` output, 257,992 of 300,000 became open rejects; none was lost (known-bugs/sudden_expansion.py). [No fix was attempted](bug-sudden-expansion.md). A finite call over 100 ms after three poison calls: a rule in docs/job-api.md, not run |
+| docs 40, journal 33 | Valid records are rejected as `output_limit` or as poison | open | After a sudden rise in `flatMap` output, 257,992 of 300,000 became open rejects; none was lost (known-bugs/sudden_expansion.py). [A higher limit stalled the batch](bug-sudden-expansion.md). A finite call over 100 ms after three poison calls: a rule in docs/job-api.md, not run |
 | docs 41, journal 22 | A ledger that takes over 1 s a batch throttles input on idle nodes | fixed | [Entry](bug-slow-ledger-throttles-input.md). Its second part, one limited site holding a gateway's others, is a limit in docs/client.md; not run. Nor was a cold start on 2 CPUs |
 | docs 42, journal 39 | On a local cluster, every user of the machine can send and read | limit | True, but a limit that docs/security.md states; TLS prevents it |
 | docs 43, journal 38 | Certificates cannot rotate with overlap; a node that was down accepts a revoked credential | limit | Stated limits. Old and new credentials both worked; `revoke` ended both, and one issued afterwards worked. A restarted worker acknowledged the revoked site while the coordinator was paused, and for three requests after it resumed; then 401. Renewal by restart and a new authority: by reading |
