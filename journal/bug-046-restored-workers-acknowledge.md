@@ -18,6 +18,11 @@ which it had committed with the third, and [without the gate](metadata-log.md#pr
 `ForkTest.acknowledgesNothingOnRestoredWorkersBeforeTheLedgerIsCompared` fails without the fix. `RepairTest.confirmsMembershipAfterRestartWithoutLeader` had been weakened with it, and again cuts all power at once.
 The two `WithoutLeader` scenarios of `ForkTest` check that restored workers still refuse input.
 
+## A recent snapshot
+
+On real processes, all workers were restored from a snapshot that preceded ten acknowledged, unplanned records. The cluster started without them and without an alarm (`known-bugs/recent_snapshot_passes_for_power_loss.py`).
+No fix is possible while workers alone acknowledge: only their disks had those records, so every disk equals that after a power loss at the time of the snapshot. The allowance of two writes without a leader was not tried.
+
 ## Three finds of a second test
 
 An independent, model-run test of these fixes found the following. Each has a scenario in `ForkTest`.
