@@ -12,5 +12,11 @@ The costs: a single ledger node now needs a majority of the coordinators and one
 
 ## Coordinators on old disks
 
-If all coordinators are restored to before the replacement, they confirm the former process. On real processes it showed batch 4 after batch 17, until the leader found the fork. That is a known issue, and no fix was attempted.
-To that process and the coordinators, it equals a restart of all coordinators, during which reads continue. Only the workers can tell them apart, so a fix would make those reads wait for the workers.
+Coordinators that were all restored to before the replacement confirmed the former process. On real processes it showed batch 4 after batch 17, until the leader found the fork.
+
+To that process and the coordinators, this equals a restart of all coordinators; only the workers can tell them apart. Each answer now names the coordinator's start. A read needs one coordinator that has run since an earlier confirmation,
+or a leader that has compared its log with the workers. The first attempt used the leader's condition for fencing a started shard, and failed: the former process satisfied that itself.
+
+The cost: after all coordinators were down at once, reads wait for a leader and the workers, as after a power loss. By reading, a coordinator that was cut off with the former process, and is not restarted, can still vouch for restored ones.
+
+`ForkTest.answersNoReadBetweenARestartOfAllCoordinatorsAndTheComparisonWithWorkers` shows it.

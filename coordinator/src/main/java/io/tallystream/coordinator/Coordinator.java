@@ -139,7 +139,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
     messenger.setHandler(
         Envelope.BodyCase.LEDGER_VIEW,
         new LedgerViewServer(
-                environment, messenger, log, () -> coordinator.metadata.getLedgerView())
+                environment,
+                messenger,
+                log,
+                () -> coordinator.metadata.getLedgerView(),
+                () -> coordinator.getLeader().filter(Leader::hasVerifiedHistory).isPresent())
             ::handleRequest);
     log.start(coordinator);
     messenger.setHandler(Envelope.BodyCase.HISTORY_VERIFICATION, coordinator::sendLogMark);

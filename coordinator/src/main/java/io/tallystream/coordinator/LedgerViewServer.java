@@ -16,6 +16,7 @@ import io.tallystream.runtime.log.AtomicFiles;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,15 +40,21 @@ final class LedgerViewServer {
   private final Messenger messenger;
   private final MetadataLog log;
   private final Supplier<LedgerView> appliedView;
+  private final BooleanSupplier isHistoryVerified;
   private Map<String, Long> requestIdsBySender = new TreeMap<>();
   private @Nullable LedgerView storedView;
   private boolean checking;
+
+  /** The id of the first request since this start, which is random. */
+  private long startNonce;
 
   LedgerViewServer(
       NodeEnvironment environment,
       Messenger messenger,
       MetadataLog log,
-      Supplier<LedgerView> appliedView) {
+      Supplier<LedgerView> appliedView,
+      BooleanSupplier isHistoryVerified) {
+    this.isHistoryVerified = isHistoryVerified;
     this.messenger = messenger;
     this.log = log;
     this.appliedView = appliedView;
@@ -65,6 +72,9 @@ final class LedgerViewServer {
   }
 
   void handleRequest(String sender, Envelope envelope) {
+    if (startNonce == 0) {
+      startNonce = envelope.getLedgerView().getRequestId();
+    }
     requestIdsBySender.put(sender, envelope.getLedgerView().getRequestId());
     startCheck();
   }
@@ -123,6 +133,8 @@ final class LedgerViewServer {
                         LedgerViewMessage.newBuilder()
                             .setRequestId(requestId)
                             .setView(view)
+                            .setStartNonce(startNonce)
+                            .setHistoryVerified(isHistoryVerified.getAsBoolean())
                             .setProvisional(provisional))));
   }
 }

@@ -94,6 +94,24 @@ class ForkTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void answersNoReadBetweenARestartOfAllCoordinatorsAndTheComparisonWithWorkers(long seed) {
+    startCluster(seed);
+    run.waitForBatches(10);
+    ActiveFault workerOutage = faults.killNodes(cluster.listNodes(Role.WORKER));
+    ActiveFault coordinatorOutage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
+    simulator.runFor(3_000);
+    long readCount = getCount("ledger_read_status_200");
+
+    coordinatorOutage.endFault();
+    simulator.runFor(20_000);
+    assertThat(getCount("ledger_read_status_200")).isEqualTo(readCount);
+
+    workerOutage.endFault();
+    run.waitUntil("a read", () -> getCount("ledger_read_status_200") > readCount);
+    run.finishRun();
+  }
+
+  @SeededTest
   void staysStoppedWhenTheOnlyDisagreeingNodeIsEmptied(long seed) {
     startCluster(seed);
     Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(listCoordinatorsAndWorkers());

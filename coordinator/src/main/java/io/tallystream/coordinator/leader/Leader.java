@@ -259,6 +259,10 @@ public final class Leader {
     return new ForkResolver(context, state.shards, forks).endHold(keepsWindowsOpen);
   }
 
+  public boolean hasVerifiedHistory() {
+    return forks.isVerifiedByWorkers();
+  }
+
   public void resolveFork(int historyNumber, ForkResolution request) {
     new ForkResolver(context, state.shards, forks).resolveFork(historyNumber, request);
   }

@@ -112,7 +112,7 @@ public final class LedgerReader {
             onFailure.accept(
                 new ReadFailure(
                     ReadFailure.Kind.UNAVAILABLE,
-                    "no majority of the coordinators confirms which nodes hold the ledger"));
+                    "no majority of the coordinators confirms which nodes hold the ledger, or all have restarted and no leader has compared their log with the workers"));
             return;
           }
           queryAllShards(

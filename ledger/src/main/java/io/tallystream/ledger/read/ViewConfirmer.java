@@ -28,6 +28,10 @@ import java.util.stream.Stream;
  *
  * <p>A provisional answer may come from an old disk. It counts only if every ledger node adds the
  * latest view that it knows, which includes each one in which it was fenced as a holder.
+ *
+ * <p>If all coordinators have restarted, they may have been restored to before this process was
+ * replaced. A round therefore also needs one that has run since an earlier round, or a leader that
+ * has compared the log with the workers.
  */
 final class ViewConfirmer {
   private static final long ROUND_TIMEOUT_MILLIS = 1_000;
@@ -46,6 +50,12 @@ final class ViewConfirmer {
   /** When each other ledger node was last heard from. */
   private final Map<String, Long> heardMillisByPeer = new TreeMap<>();
 
+  private final Map<String, Long> noncesByCoordinator = new TreeMap<>();
+
+  /** The values of {@link #noncesByCoordinator} at the last successful round. */
+  private Set<Long> verifiedNonces = Set.of();
+
+  private boolean hasVerifiedResponder;
   private LedgerView fencedView = LedgerView.getDefaultInstance();
   private long confirmedMillis = NEVER_MILLIS;
   private List<Consumer<Optional<LedgerView>>> roundWaiters = List.of();
@@ -146,13 +156,17 @@ final class ViewConfirmer {
     responders.clear();
     provisionalResponders.clear();
     respondingPeers.clear();
+    // A started node serves no shard until a leader has compared the log with the workers.
+    hasVerifiedResponder = confirmedMillis == NEVER_MILLIS;
     requestId = environment.getRandom().nextLong() | 1;
     roundMillis = environment.getEventLoop().getMonotonicMillis();
     sendRequests();
   }
 
   private void sendRequests() {
-    coordinatorNames.stream().filter(name -> !responders.contains(name)).forEach(this::sendRequest);
+    coordinatorNames.stream()
+        .filter(name -> !hasVerifiedResponder || !responders.contains(name))
+        .forEach(this::sendRequest);
     if (!provisionalResponders.isEmpty()) {
       heardMillisByPeer.keySet().forEach(this::sendRequest);
     }
@@ -170,6 +184,9 @@ final class ViewConfirmer {
   private void handleMessage(String sender, LedgerViewMessage message) {
     boolean fromPeer =
         heardMillisByPeer.replace(sender, environment.getEventLoop().getMonotonicMillis()) != null;
+    if (coordinatorNames.contains(sender)) {
+      noncesByCoordinator.put(sender, message.getStartNonce());
+    }
     if (fromPeer && !message.hasView()) {
       if (message.getRequestId() != 0 && confirmedMillis != NEVER_MILLIS) {
         sendMessage(sender, message.toBuilder().setView(LedgerViews.mergeViews(view, fencedView)));
@@ -178,6 +195,9 @@ final class ViewConfirmer {
         && message.getRequestId() == requestId
         && (fromPeer || coordinatorNames.contains(sender))) {
       roundView = LedgerViews.mergeViews(roundView, message.getView());
+      hasVerifiedResponder |=
+          !fromPeer
+              && (message.getHistoryVerified() || verifiedNonces.contains(message.getStartNonce()));
       if (fromPeer) {
         respondingPeers.add(sender);
       } else if (!message.getProvisional()) {
@@ -194,8 +214,11 @@ final class ViewConfirmer {
         Stream.concat(responders.stream(), provisionalResponders.stream()).distinct().count();
     if (2 * responders.size() > coordinatorNames.size()) {
       identity.handleLoggedProcess(LedgerViews.getProcess(roundView, nodeName));
-      acceptView(roundView);
+      if (hasVerifiedResponder) {
+        acceptView(roundView);
+      }
     } else if (2 * answerCount > coordinatorNames.size()
+        && hasVerifiedResponder
         && confirmedMillis != NEVER_MILLIS
         && respondingPeers.size() == heardMillisByPeer.size()) {
       acceptView(LedgerViews.mergeViews(LedgerViews.mergeViews(view, fencedView), roundView));
@@ -208,6 +231,7 @@ final class ViewConfirmer {
       environment.getEventLoop().execute(onChanged);
     }
     confirmedMillis = environment.getEventLoop().getMonotonicMillis();
+    verifiedNonces = Set.copyOf(noncesByCoordinator.values());
     finishRound(Optional.of(view));
   }
 

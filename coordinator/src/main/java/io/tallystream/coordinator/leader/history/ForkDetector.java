@@ -102,6 +102,11 @@ public final class ForkDetector {
     return !isHalted() && verifier.hasComparedWorkers();
   }
 
+  /** Returns whether the workers rule out a restore of the log. */
+  public boolean isVerifiedByWorkers() {
+    return !isHalted() && verifier.hasAgreeingWorkers();
+  }
+
   /** Returns by node how its copy disagrees with the log. */
   Map<String, String> getDisagreements() {
     Map<String, String> descriptions = new TreeMap<>();

@@ -63,7 +63,12 @@ final class StartVerifier {
 
   /** Returns whether the workers have been compared, apart from those of one failure domain. */
   boolean hasComparedWorkers() {
-    return isVerified()
+    return isVerified() || hasAgreeingWorkers();
+  }
+
+  /** As {@link #hasComparedWorkers}, but shards that have kept running do not suffice. */
+  boolean hasAgreeingWorkers() {
+    return hasVerifiedWorker
         || (!agreeingWorkers.isEmpty() && WorkerRegistry.countDomains(listAwaitedWorkers()) <= 1);
   }
 
