@@ -160,7 +160,7 @@ record CsvHeader(
 
   /**
    * Refuses a row that has enough values to be a record under any delimiter, which would otherwise
-   * be skipped. A title may contain another delimiter than the header's once.
+   * be skipped. A title may always contain another delimiter than the header's once.
    */
   private void checkTitleRows(byte[] prefix, FieldNames names) {
     if (lineNumber == 1) {
@@ -170,7 +170,7 @@ record CsvHeader(
       int minValueCount = Math.max(rowDelimiter == delimiter ? 2 : 3, names.countRequiredFields());
       for (CsvRecord row : readLeadingRows(prefix, rowDelimiter)) {
         if (row.getStartingLineNumber() < lineNumber
-            && (countValues(row) >= minValueCount
+            && ((countValues(row) >= minValueCount && !isTitleCell(row, rowDelimiter, names))
                 || countFieldNames(row, names) >= Math.max(2, names.countRequiredFields()))) {
           throw createLineError(
               row.getStartingLineNumber(),
@@ -179,6 +179,16 @@ record CsvHeader(
         }
       }
     }
+  }
+
+  /** Returns whether {@code row} is one split cell with too few numbers to be a record. */
+  private boolean isTitleCell(CsvRecord row, char rowDelimiter, FieldNames names) {
+    String line = String.join(String.valueOf(rowDelimiter), row.getFields());
+    return line.matches("(\"[^\"]*\"|[^%1$s]*)[%1$s]*".formatted(delimiter))
+        && row.getFields().stream()
+                .filter(value -> value.chars().anyMatch(Character::isDigit))
+                .count()
+            < names.countRequiredNumericFields();
   }
 
   private static long countFieldNames(CsvRecord row, FieldNames names) {

@@ -1,6 +1,7 @@
 package io.tallystream.formats;
 
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import java.util.HashMap;
@@ -43,6 +44,14 @@ final class FieldNames {
 
   int countRequiredFields() {
     return listMissingRequiredNames(new boolean[firstOmissibleField]).size();
+  }
+
+  /** Counts the required fields whose every valid value contains a digit. */
+  long countRequiredNumericFields() {
+    return schema.fields().stream()
+        .limit(firstOmissibleField)
+        .filter(field -> !field.optional() && field.type() != FieldType.STRING)
+        .count();
   }
 
   /** Returns the cell of a field that the input does not have; 0 is also the empty string. */
