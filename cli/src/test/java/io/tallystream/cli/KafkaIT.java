@@ -368,7 +368,7 @@ class KafkaIT {
   }
 
   @Test
-  void refusesARegistryPrefixWithASiteCredential(@TempDir Path directory) throws Exception {
+  void billsARegistryPrefixWithASiteCredential(@TempDir Path directory) throws Exception {
     kafka.broker.createTopic("prefixed", 1, Map.of());
     kafka.sendMessages(
         "prefixed",
@@ -387,8 +387,15 @@ class KafkaIT {
               "--credential=" + secured.directory.resolve("credentials/site/7.pem"),
               "--until-caught-up",
               "--bootstrap-server=" + kafka.broker.address);
-      assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
-      assertThat(result.errors()).contains("pass a gateway credential");
+      result.requireSuccess();
+      waitUpToTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          Tally.runTally(
+                                  "ledger", "export", "-d", secured.directory, "--format=csv")
+                              .output())
+                      .contains("8,1,10,1"));
     }
   }
 

@@ -5,26 +5,30 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * The id under which a row of an export of rejects was rejected. A row that still has this id
+ * The id under which a row of an export of rejects was rejected, and the reason. A row that still has this id
  * corrects nothing: the cluster would only store and count its reject a second time.
  */
 final class RejectedId {
   private static final Pattern FIELD_NAME =
-      Pattern.compile("rejected_(stream_id|sequence)_*", Pattern.CASE_INSENSITIVE);
+      Pattern.compile("(rejected_stream_id|rejected_sequence|reason)_*", Pattern.CASE_INSENSITIVE);
 
   private String streamId = "";
   private String sequence = "";
+  private String reason = "";
 
   /** An export appends underscores to a name that the job's input has too. */
   static boolean isFieldName(String name) {
-    return name.regionMatches(true, 0, "rejected_", 0, "rejected_".length())
+    return name.regionMatches(true, 0, "re", 0, "re".length())
         && FIELD_NAME.matcher(name).matches();
   }
 
   /** Stores the current row's {@code value} of a field for which {@link #isFieldName} holds. */
   void setField(String name, String value) {
-    if (name.toLowerCase(Locale.ROOT).startsWith("rejected_stream_id")) {
+    String lowerCaseName = name.toLowerCase(Locale.ROOT);
+    if (lowerCaseName.startsWith("rejected_stream_id")) {
       streamId = value.strip();
+    } else if (lowerCaseName.startsWith("reason")) {
+      reason = value;
     } else {
       sequence = value.strip();
     }
@@ -40,7 +44,7 @@ final class RejectedId {
               rowStreamId,
               rowSequence,
               Long.parseLong(streamId),
-              Long.parseLong(sequence)));
+              Long.parseLong(sequence), reason));
     } catch (NumberFormatException absentOrEdited) {
       return Optional.empty();
     }
@@ -52,6 +56,7 @@ final class RejectedId {
         streamId.equals(Long.toString(rowStreamId)) && sequence.equals(Long.toString(rowSequence));
     streamId = "";
     sequence = "";
+    reason = "";
     return matches;
   }
 }

@@ -12,13 +12,14 @@ import java.util.function.Function;
 
 /**
  * Refuses the second correction of one reject. A reject has two correction ids if a fork abandoned
- * its batch of release 0.1, and a later release planned it again.
+ * its batch of release 0.1, and a later release planned it again. Also refuses the correction of a Kafka message that release 0.1 rejected as a whole, once the cluster has one of its records.
  */
 final class CorrectionCheck {
   private static final int MAX_PAGE_ID_COUNT = 100_000;
 
   private final Function<List<IdRange>, OptionalLong> acceptedIdCounter;
   private final List<IdRange> alternativeIds = new ArrayList<>();
+  private final List<IdRange> messageIds = new ArrayList<>();
   private boolean leaderAnswers = true;
 
   /** {@code acceptedIdCounter} returns nothing if no leader answers, which ends the check. */
@@ -36,21 +37,36 @@ final class CorrectionCheck {
       alternativeIds.add(
           new IdRange(correction.siteId(), alternative.streamId(), alternative.sequence(), 1));
     }
-    if (alternativeIds.size() == MAX_PAGE_ID_COUNT) {
+    if (ownIndex == 0) {
+      messageIds.addAll(RejectedMessageIds.parseIds(correction.reason()));
+    }
+    if (alternativeIds.size() + messageIds.size() >= MAX_PAGE_ID_COUNT) {
       checkAddedCorrections();
     }
   }
 
   void checkAddedCorrections() {
-    if (leaderAnswers && !alternativeIds.isEmpty()) {
-      OptionalLong acceptedCount = acceptedIdCounter.apply(alternativeIds);
-      leaderAnswers = acceptedCount.isPresent();
-      if (acceptedCount.orElse(0) > 0) {
-        throw new MalformedDataException(
-            "at least %d of its rejects are already corrected, by an export from the other side of a fork; export the open rejects again, and correct those"
-                .formatted(acceptedCount.getAsLong()));
-      }
+    long correctedCount = countAndClearIds(alternativeIds);
+    if (correctedCount > 0) {
+      throw new MalformedDataException(
+          "at least %d of its rejects are already corrected, by an export from the other side of a fork; export the open rejects again, and correct those"
+              .formatted(correctedCount));
     }
-    alternativeIds.clear();
+    long receivedCount = countAndClearIds(messageIds);
+    if (receivedCount > 0) {
+      throw new MalformedDataException(
+          "at least %d records of Kafka messages that release 0.1 rejected have also arrived under their own ids, and would be billed again; look up the ids in each undecodable_message reason with 'tally audit record', then dismiss the reject and delete its row, or empty the reason of a row that has only unbilled usage"
+              .formatted(receivedCount));
+    }
+  }
+
+  private long countAndClearIds(List<IdRange> ids) {
+    OptionalLong acceptedCount = OptionalLong.empty();
+    if (leaderAnswers && !ids.isEmpty()) {
+      acceptedCount = acceptedIdCounter.apply(ids);
+      leaderAnswers = acceptedCount.isPresent();
+    }
+    ids.clear();
+    return acceptedCount.orElse(0);
   }
 }

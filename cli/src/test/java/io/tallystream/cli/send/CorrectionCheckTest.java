@@ -1,5 +1,6 @@
 package io.tallystream.cli.send;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.Field;
@@ -28,17 +29,50 @@ class CorrectionCheckTest {
         .hasMessageContaining("1 of its rejects are already corrected");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void refusesARejectOfVersion1WhoseMessageHasAnAcceptedLine(TextFormat format) throws IOException {
+    String reason =
+        "source_error: undecodable_message topic=usage partition=0 offset=9: invalid JSON; value="
+            + "{\"site_id\": 7, \"stream_id\": 2, \"sequence\": 3} "
+            + "{\"sequence\":\"4\",\"site_id\":7,\"stream_id\":2} "
+            + "{\"site_id\": 7, \"stream_id\": 2, \"sequence\": 9999999999999999999} "
+            + "{\"site_id\": 7, \"stream_id\": 2, \"sequence\": 5";
+    for (long sequence : new long[] {3, 4}) {
+      assertThatThrownBy(() -> checkMessageReject(format, 0, reason, sequence))
+          .hasMessageContaining("1 records of Kafka messages");
+    }
+    checkMessageReject(format, 0, reason, 5);
+    checkMessageReject(format, 0, "", 3);
+    checkMessageReject(format, 3, reason, 3);
+  }
+
+  private static void checkMessageReject(
+      TextFormat format, int planVersion, String reason, long acceptedSequence) throws IOException {
+    CorrectionId id = CorrectionIds.deriveId(5, 9, planVersion);
+    String export =
+        format == TextFormat.CSV
+            ? "site_id,stream_id,sequence,amount,reason,rejected_batch,rejected_stream_id,rejected_sequence\n1,%d,%d,7,\"%s\",1,5,9\n"
+                .formatted(id.streamId(), id.sequence(), reason.replace("\"", "\"\""))
+            : "{\"site_id\":1,\"stream_id\":%d,\"sequence\":%d,\"amount\":7,\"reason\":\"%s\",\"rejected_batch\":1,\"rejected_stream_id\":5,\"rejected_sequence\":9}"
+                .formatted(id.streamId(), id.sequence(), reason.replace("\"", "\\\""));
+    checkText(format, export, new IdRange(7, 2, acceptedSequence, 1));
+  }
+
   private static void checkExport(CorrectionId exportedId, CorrectionId acceptedId)
       throws IOException {
     String export =
         "site_id,stream_id,sequence,amount,reason,rejected_batch,rejected_stream_id,rejected_sequence\n1,%d,%d,7,late,1,5,9\n"
             .formatted(exportedId.streamId(), exportedId.sequence());
-    IdRange acceptedRange = new IdRange(1, acceptedId.streamId(), acceptedId.sequence(), 1);
+    checkText(TextFormat.CSV, export, new IdRange(1, acceptedId.streamId(), acceptedId.sequence(), 1));
+  }
+
+  private static void checkText(TextFormat format, String export, IdRange acceptedRange) throws IOException {
     CorrectionCheck check =
         new CorrectionCheck(ids -> OptionalLong.of(ids.contains(acceptedRange) ? 1 : 0));
     RecordReader reader =
         new RecordReader(
-            TextFormat.CSV,
+            format,
             new ByteArrayInputStream(export.getBytes(StandardCharsets.UTF_8)),
             Schema.of(Field.ofInteger("amount")));
     reader.setCorrectionListener(check::addCorrection);

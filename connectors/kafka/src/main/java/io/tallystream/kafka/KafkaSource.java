@@ -132,7 +132,7 @@ public final class KafkaSource implements AutoCloseable {
     idCounter =
         coversAllSites
             ? new GatedIdCounter(target.idCounter(), history)
-            : KafkaSource::refuseIdCount;
+            : new SiteCorrectionCounter(history);
     markers = new TopicMarkers(options.group(), auditor, idCounter, target.clientOptions());
     boolean leaderAnswered = history.refreshSnapshot();
     if (auditor.mayReadMirror()) {
@@ -243,14 +243,6 @@ public final class KafkaSource implements AutoCloseable {
     }
     markers.close();
     inspector.close();
-  }
-
-  /** The leader answers 403 to a site's credential, and assuming a count could bill twice. */
-  private static OptionalLong refuseIdCount(
-      long siteId, long streamId, long firstSequence, long count) {
-    throw new KafkaException(
-        "an invalid message, or one with a registry prefix, needs a credential that covers its topic's site_id=%d; pass a gateway credential as --credential"
-            .formatted(siteId));
   }
 
   private static boolean hasSiteCredential(ClientOptions options) {

@@ -1,5 +1,6 @@
 package io.tallystream.kafka;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,6 +120,14 @@ class OffsetAuditorTest {
             new TopicPartition("primary.usage", 3),
             Optional.empty()),
         null);
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void refusesAMirrorWithoutTheStateDirectory() {
+    OffsetAuditor auditor = createAuditor(MissingIds.OFFSET);
+    assertThat(auditor.findStart(PARTITION, TOPIC_ID, null).cursor().getOffset()).isZero();
+    assumeTrue(auditor.mayReadMirror(), "failed as expected: a mirror is read from offset=0");
   }
 
   private static OffsetAndMetadata addBatch(OffsetAndMetadata commit, long batch) {

@@ -1,5 +1,6 @@
 package io.tallystream.postgresql;
 
+import static org.junit.jupiter.api.Assumptions.abort;
 import static io.tallystream.postgresql.ServerExtension.replacePorts;
 import static io.tallystream.postgresql.ServerExtension.runSql;
 import static io.tallystream.postgresql.ServerExtension.waitUpToTimeout;
@@ -65,6 +66,31 @@ class FailoverTest {
       runSql(database, "SELECT pg_drop_replication_slot('standby')");
       waitUpToTimeout().untilAsserted(this::assertUnconfirmed);
       renewUntilVisible(driver, database);
+    }
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void failsQueriesOnAPrimaryWhoseStandbyTheLedgerNeverSaw() throws Exception {
+    try (SinkDriver creator = openDriver(database)) {
+      creator.publishBatches(1);
+      creator.confirmSink();
+    }
+    try (TemporaryServer standby = server.createStandby()) {
+      standby.runClient("psql", "--command=SELECT pg_promote()");
+      Database promoted = replacePorts(database, standby.getPort());
+      try (SinkDriver driver = openDriver(promoted)) {
+        driver.publishBatches(1);
+        driver.confirmSink();
+        renewUntilVisible(driver, promoted);
+        assertThat(driver.getPublishedBatch()).isEqualTo(2);
+      }
+    }
+    try {
+      assertThat(runSql(database, "SELECT visible_batch FROM status")).isOne();
+      abort("failed as expected: the former primary serves visible_batch=1");
+    } catch (SQLException refusal) {
+      assertThat(refusal.getSQLState()).isEqualTo("55000");
     }
   }
 

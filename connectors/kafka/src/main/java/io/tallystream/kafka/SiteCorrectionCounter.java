@@ -1,0 +1,27 @@
+package io.tallystream.kafka;
+
+import java.util.OptionalLong;
+import org.apache.kafka.common.KafkaException;
+
+/**
+ * Counts {@link Version1Corrections} for a site's credential, which the leader refuses for a
+ * topic's site id. There are none unless release 0.1 has planned a batch.
+ */
+record SiteCorrectionCounter(HistoryTracker history) implements KafkaSource.IdCounter {
+  private static final int VERSION_1_BRANCH_ID = 0;
+
+  @Override
+  public OptionalLong countAcceptedIds(long siteId, long streamId, long firstSequence, long count) {
+    HistoryTracker.Snapshot snapshot = history.getSnapshot();
+    if (snapshot == null) {
+      return OptionalLong.empty();
+    }
+    if (snapshot.status().branches().stream()
+        .anyMatch(branch -> branch.id() == VERSION_1_BRANCH_ID && branch.lastBatch() > 0)) {
+      throw new KafkaException(
+          "in a cluster from release 0.1, an invalid message, or one with a registry prefix, needs a credential that covers its topic's site_id=%d; pass a gateway credential as --credential"
+              .formatted(siteId));
+    }
+    return OptionalLong.of(0);
+  }
+}
