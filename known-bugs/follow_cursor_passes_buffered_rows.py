@@ -12,7 +12,7 @@ def run_case(work_directory):
     for sequence in range(3):
         cluster.post_records(format_records(create_records(sequence, sequence + 1)))
         cluster.require_outcomes(sequence + 1)
-    last_batch = max(row["ledger_batch"] for row in cluster.read_rows("/v1/totals"))
+    last_batch = cluster.read_rows("/v1/status")[0]["visible_batch"]
     command = cluster.create_command("ledger", "follow", "--format=jsonl", "--from-batch=1", f"--to-batch={last_batch}", f"--cursor={work_directory}/feed.cursor")
 
     def count_followed_rows():

@@ -16,9 +16,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.NavigableSet;
+import java.util.HashSet;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
@@ -112,7 +112,7 @@ final class IdAssigner {
     if (sentCount == 0
         && sourceName == null
         && !isUsed(stream)
-        && markers.countRows(leastRowHashes) > 0) {
+        && appendsSentRows(0)) {
       throw new MalformedDataException(
           "it has rows of a file that was sent with another first record, and would bill them again; restore that record, or give --source-name if all rows are new usage");
     }
@@ -360,21 +360,23 @@ final class IdAssigner {
     if (usedCount >= hash.getRowCount()) {
       return false;
     }
-    NavigableSet<Long> sample = new TreeSet<>();
+    Set<Long> page = new HashSet<>();
+    Set<Long> candidates = new HashSet<>();
     rowHashes.visitHashes(
         usedCount,
         hash.getRowCount(),
         rowHash -> {
-          sample.add(rowHash);
-          if (sample.size() > ContentHash.MAX_SAMPLE_SIZE) {
-            sample.pollLast();
+          page.add(rowHash);
+          if (page.size() == ContentHash.MAX_SAMPLE_SIZE) {
+            candidates.addAll(markers.listRows(List.copyOf(page)));
+            page.clear();
           }
         });
-    if (markers.countRows(List.copyOf(sample)) == 0) {
-      return false;
+    candidates.addAll(markers.listRows(List.copyOf(page)));
+    if (!candidates.isEmpty()) {
+      rowHashes.visitHashes(0, usedCount, candidates::remove);
     }
-    rowHashes.visitHashes(0, usedCount, sample::remove);
-    return markers.countRows(List.copyOf(sample)) > 0;
+    return !candidates.isEmpty();
   }
 
   /** Hashes the first {@code rowCount} records without an id. */

@@ -86,6 +86,13 @@ final class SourceMarkers {
     return store.countIds(createRowMarkers(rowHashes));
   }
 
+  /** Returns those of {@code rowHashes} that were added, for any file. */
+  List<Long> listRows(List<Long> rowHashes) {
+    return store.listAcceptedIds(createRowMarkers(rowHashes)).stream()
+        .map(IdRange::firstSequence)
+        .toList();
+  }
+
   /** Records that {@code source} continues the {@code stream} of an earlier release. */
   void addAlias(StreamIdentity source, StreamIdentity stream) throws InterruptedException {
     addMarkers(

@@ -92,6 +92,17 @@ class IdAssignerTest {
   }
 
   @Test
+  void refusesALargeFileThatContainsASmallSentOne() throws Exception {
+    String largeFile =
+        IntStream.range(0, 20_000).mapToObj(Integer::toString).collect(Collectors.joining("/"));
+    for (String row : List.of("a", "b", "c", "d", "e")) {
+      sendFile(row, null, false);
+      assertThatThrownBy(() -> sendFile("first/" + row + "/" + largeFile, null, false))
+          .hasMessageContaining("another first record");
+    }
+  }
+
+  @Test
   void refusesASmallSentFileAppendedToALargeOne() throws Exception {
     String largeFile =
         IntStream.range(0, 20_000).mapToObj(Integer::toString).collect(Collectors.joining("/"));

@@ -306,7 +306,7 @@ final class ConsumerSession implements AutoCloseable {
     if (records.isEmpty() && next.offset() <= cursor.getFetchPosition().offset()) {
       return 0;
     }
-    stalls.resetPartition(partition);
+    stalls.recordFetch(partition);
     if (!state.isCatchingUp()) {
       auditor.clearBlock(partition);
     }

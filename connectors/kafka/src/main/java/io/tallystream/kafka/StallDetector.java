@@ -21,8 +21,6 @@ final class StallDetector {
    */
   private static final int ALARM_ROUND = PROBE_ROUND + 2;
 
-  private static final int RESTART_ROUND = 15;
-
   interface Listener {
     /** The log has no readable message at the fetch offset; they end at {@code stableOffset}. */
     void handleLogEnd(TopicPartition partition, long stableOffset);
@@ -42,6 +40,7 @@ final class StallDetector {
   private final Map<TopicPartition, Integer> roundCounts = new HashMap<>();
 
   private final Set<TopicPartition> unreadablePartitions = new HashSet<>();
+  private final FetchRotation rotation = new FetchRotation();
   private long roundDueNanos = System.nanoTime();
 
   StallDetector(
@@ -60,6 +59,12 @@ final class StallDetector {
     stableOffsets.remove(partition);
     roundCounts.remove(partition);
     unreadablePartitions.remove(partition);
+    rotation.endWait(partition);
+  }
+
+  void recordFetch(TopicPartition partition) {
+    resetPartition(partition);
+    rotation.recordFetch(partition);
   }
 
   boolean isRoundDue() {
@@ -69,6 +74,7 @@ final class StallDetector {
   /** Throws a retriable exception if only a new consumer can read a partition. */
   void runRound(Map<TopicPartition, Long> fetchOffsets) {
     roundDueNanos = System.nanoTime() + ROUND_INTERVAL.toNanos();
+    rotation.startRound();
     fetchOffsets.forEach(
         (partition, offset) -> {
           CompletableFuture<ListOffsetsResultInfo> stableOffset = stableOffsets.get(partition);
@@ -94,6 +100,7 @@ final class StallDetector {
       return;
     }
     int roundCount = roundCounts.merge(partition, 1, Integer::sum);
+    boolean timedOut = rotation.countWaitingRound(partition);
     boolean unreadable = unreadablePartitions.contains(partition);
     if (roundCount == PROBE_ROUND) {
       LogProbe.Extent extent = probe.readBatch(partition, offset);
@@ -104,7 +111,7 @@ final class StallDetector {
       }
     } else if (roundCount == ALARM_ROUND && unreadable) {
       listener.handleStall(partition);
-    } else if (roundCount >= RESTART_ROUND && !unreadable && !isConsumerThrottled.getAsBoolean()) {
+    } else if (timedOut && !unreadable && !isConsumerThrottled.getAsBoolean()) {
       // The client ignores a leader whose epoch is below one that it has seen, as after a restore.
       throw new TimeoutException(
           "the consumer does not fetch %s at offset=%s, which is readable"

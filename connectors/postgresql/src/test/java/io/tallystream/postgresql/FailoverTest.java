@@ -73,7 +73,6 @@ class FailoverTest {
   @Test
   void failsQueriesOnAPrimaryWhoseStandbyTheLedgerNeverSaw() throws Exception {
     try (SinkDriver creator = openDriver(database)) {
-      creator.publishBatches(1);
       creator.confirmSink();
     }
     try (TemporaryServer standby = server.createStandby()) {
@@ -83,12 +82,12 @@ class FailoverTest {
         driver.publishBatches(1);
         driver.confirmSink();
         renewUntilVisible(driver, promoted);
-        assertThat(driver.getPublishedBatch()).isEqualTo(2);
+        assertThat(driver.getPublishedBatch()).isOne();
       }
     }
     try {
-      assertThat(runSql(database, "SELECT visible_batch FROM status")).isOne();
-      abort("failed as expected: the former primary serves visible_batch=1");
+      assertThat(runSql(database, "SELECT visible_batch FROM status")).isZero();
+      abort("failed as expected: the former primary serves visible_batch=0");
     } catch (SQLException refusal) {
       assertThat(refusal.getSQLState()).isEqualTo("55000");
     }
