@@ -18,3 +18,5 @@ Not covered: a copy that the ledger never saw as a standby and that replaces a r
 machine whose clock stood still.
 
 `FailoverTest` shows it.
+
+`FailoverTest.failsQueriesOnAPrimaryWhoseStandbyTheLedgerNeverSaw` is expected to fail. That server receives nothing after the copy, exactly like a single server under a stopped cluster, which must stay readable.

@@ -15,3 +15,5 @@ means, is not recognized. A pipe carries no acknowledgement, so such a program h
 
 An independent, model-run check found that `follow --cursor | store` was refused in a script with `exec > >(tee log)`, because `tee` has the same parent. A reader whose
 output is its parent's now counts as the last command. `AuditIT.followRefusesACursorBehindAFilter` covers it.
+
+`known-bugs/follow_cursor_passes_buffered_rows.py` shows the reader that buffers. No fix is possible: it makes the same reads as one that stores each row, for which the cursor must advance.

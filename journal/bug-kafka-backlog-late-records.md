@@ -26,4 +26,4 @@ group that could never be retired. The source now checks the owner of the offset
 watermark, since its messages wait. See `KafkaIT.holdsNoWatermarkForAGroupOfAnotherCluster`.
 
 The short timeouts remain open. With real processes, a source was killed without a backlog and started 75 s later, while another site went on sending: 9 of 25 records were late, and none if the source kept running.
-The leader cannot tell that source from a retired one, and no fix was attempted. `SourceBacklogsTest.waitsForASourceThatDiesWithAShortBacklog` is expected to fail, and is reported as skipped.
+The leader cannot tell that source from a retired one, so an attempt awaited every silent source for `watermark_max_lag`. It passed the test below and failed `forgetsASilentSourceAfterTheIdleTimeout`: each source that is stopped or gets another topic would keep all windows open for an hour, which by reading can end in `state_memory_full`. It was dropped, since late records are rejects that can be billed. `SourceBacklogsTest.waitsForASourceThatDiesWithAShortBacklog` is expected to fail, and is reported as skipped.

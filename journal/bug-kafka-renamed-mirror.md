@@ -10,3 +10,5 @@ refuses to start until an operator has set every partition's offset. Sources tha
 separate state directories. A host without the state file still cannot tell.
 
 `OffsetAuditorTest.refusesARenamedMirrorAndAFailbackUntilAnOperatorSetsTheOffsets` shows it.
+
+With real processes and the state file deleted, a renamed mirror billed 200 records for 100. Its Kafka cluster, topic name and topic id are all new, as are those of an unrelated topic, which the manual has a source read with a new state directory. A marker in the cluster would refuse both, so this stays open. `OffsetAuditorTest.refusesAMirrorWithoutTheStateDirectory` is expected to fail.

@@ -24,6 +24,9 @@ See `FrameEncoderTest.billsNoMessageWithARegistryPrefixWhoseRejectOfVersion1IsCo
 
 A group whose offsets had expired also forgot where 0.1 stopped. It now takes that from its state directory (`OffsetAuditorTest.remembersWhatVersion1HasReadAfterTheOffsetsAreDeleted`).
 
-The correction after a new group's read remains open: with real processes it billed 1,000 bytes for 500. The id index cannot decide it. A message whose position has an id, and whose lines have none, is also what a later source leaves
+The correction after a new group's read billed 1,000 bytes for 500. The id index cannot decide it. A message whose position has an id, and whose lines have none, is also what a later source leaves
 if it stops between two frames, and then rejecting it as a whole would lose the lines. Only the ledger knows the reject's plan version, and a source may not read it; no such route was attempted.
 `FrameEncoderTest.billsNoLineOfAMessageWhoseRejectOfVersion1IsOpen` is expected to fail, and is reported as skipped.
+
+`send` now checks the correction instead. It takes the ids from the message's text in the reject's reason, and refuses the file if the leader has one. With real processes and a reject of 0.1, it exited with 3 and the total stayed at 500 bytes; without the new group it billed the correction. See `CorrectionCheckTest.refusesARejectOfVersion1WhoseMessageHasAnAcceptedLine`.
+The cost: a correction of only the invalid line needs its reason emptied, and an unknown JSON member named `reason` is now subject to the limit on a value's length. Not covered: HTTP, a send without a leader, lines that are not planned yet, and ids past the reason's 1,365 characters.

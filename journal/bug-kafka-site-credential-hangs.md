@@ -4,7 +4,7 @@ An independent, model-run check gave a source a site's credential, although the 
 
 For such a message, the source [asks the leader](bug-kafka-rewind-across-upgrade.md) about the site id that it derives from the topic. The leader answered 403, which the source took for a missing leader.
 
-The source now exits at that message, with an error that asks for a gateway credential. The message stays in Kafka, and plain valid messages with the site's ids still work.
-The previous release billed these messages without asking. Doing so again would bill one twice if its reject of 0.1 was corrected.
+A first fix made the source exit at that message, with an error that asks for a gateway credential. Another such check noted that the previous release billed these messages.
+The source now reads from the cluster's history whether release 0.1 has planned a batch. If not, there is no such correction, and the check's scripts bill 10 of 10. See `KafkaIT.billsARegistryPrefixWithASiteCredential`, which replaces the test of the exit.
 
-`KafkaIT.refusesARegistryPrefixWithASiteCredential` shows it.
+In a cluster from 0.1 the source still exits, and the message stays in Kafka. Not asking would bill a corrected message twice, and answering would show one site another's ids. `SiteCorrectionCounterTest.countsCorrectionsInAClusterOfVersion1` is expected to fail.

@@ -41,7 +41,12 @@ public final class RecordReader {
 
   /** The ids of a row of a reject export: its own, and the one under which it was rejected. */
   public record Correction(
-      long siteId, long streamId, long sequence, long rejectedStreamId, long rejectedSequence, String reason) {}
+      long siteId,
+      long streamId,
+      long sequence,
+      long rejectedStreamId,
+      long rejectedSequence,
+      String reason) {}
 
   private final Schema inputSchema;
   private final FieldNames names;

@@ -5,8 +5,8 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * The id under which a row of an export of rejects was rejected, and the reason. A row that still has this id
- * corrects nothing: the cluster would only store and count its reject a second time.
+ * The id under which a row of an export of rejects was rejected, and the reason. A row that still
+ * has this id corrects nothing: the cluster would only store and count its reject a second time.
  */
 final class RejectedId {
   private static final Pattern FIELD_NAME =
@@ -44,7 +44,8 @@ final class RejectedId {
               rowStreamId,
               rowSequence,
               Long.parseLong(streamId),
-              Long.parseLong(sequence), reason));
+              Long.parseLong(sequence),
+              reason));
     } catch (NumberFormatException absentOrEdited) {
       return Optional.empty();
     }

@@ -12,7 +12,8 @@ import java.util.function.Function;
 
 /**
  * Refuses the second correction of one reject. A reject has two correction ids if a fork abandoned
- * its batch of release 0.1, and a later release planned it again. Also refuses the correction of a Kafka message that release 0.1 rejected as a whole, once the cluster has one of its records.
+ * its batch of release 0.1, and a later release planned it again. Also refuses the correction of a
+ * Kafka message that release 0.1 rejected as a whole, once the cluster has one of its records.
  */
 final class CorrectionCheck {
   private static final int MAX_PAGE_ID_COUNT = 100_000;

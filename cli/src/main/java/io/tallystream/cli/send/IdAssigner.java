@@ -14,9 +14,9 @@ import io.tallystream.formats.RowDigest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -109,10 +109,7 @@ final class IdAssigner {
     List<Long> sample =
         leastRowHashes.subList(0, Math.min(MARKED_ROW_COUNT, leastRowHashes.size()));
     long sentCount = markers.findMaxRowCount(stream);
-    if (sentCount == 0
-        && sourceName == null
-        && !isUsed(stream)
-        && appendsSentRows(0)) {
+    if (sentCount == 0 && sourceName == null && !isUsed(stream) && appendsSentRows(0)) {
       throw new MalformedDataException(
           "it has rows of a file that was sent with another first record, and would bill them again; restore that record, or give --source-name if all rows are new usage");
     }

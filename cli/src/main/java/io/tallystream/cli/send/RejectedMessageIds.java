@@ -16,7 +16,8 @@ final class RejectedMessageIds {
           .map(
               field ->
                   Pattern.compile(
-                      "\"" + field.name() + "\"\\s*:\\s*\"?(\\d{1,19})\\D", Pattern.CASE_INSENSITIVE))
+                      "\"" + field.name() + "\"\\s*:\\s*\"?(\\d{1,19})\\D",
+                      Pattern.CASE_INSENSITIVE))
           .toList();
 
   private RejectedMessageIds() {}

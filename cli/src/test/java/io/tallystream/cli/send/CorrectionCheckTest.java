@@ -1,6 +1,5 @@
 package io.tallystream.cli.send;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.Field;
@@ -16,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CorrectionCheckTest {
   @ParameterizedTest
@@ -64,10 +64,12 @@ class CorrectionCheckTest {
     String export =
         "site_id,stream_id,sequence,amount,reason,rejected_batch,rejected_stream_id,rejected_sequence\n1,%d,%d,7,late,1,5,9\n"
             .formatted(exportedId.streamId(), exportedId.sequence());
-    checkText(TextFormat.CSV, export, new IdRange(1, acceptedId.streamId(), acceptedId.sequence(), 1));
+    checkText(
+        TextFormat.CSV, export, new IdRange(1, acceptedId.streamId(), acceptedId.sequence(), 1));
   }
 
-  private static void checkText(TextFormat format, String export, IdRange acceptedRange) throws IOException {
+  private static void checkText(TextFormat format, String export, IdRange acceptedRange)
+      throws IOException {
     CorrectionCheck check =
         new CorrectionCheck(ids -> OptionalLong.of(ids.contains(acceptedRange) ? 1 : 0));
     RecordReader reader =

@@ -69,6 +69,7 @@ final class ConsumerSession implements AutoCloseable {
   private final StallDetector stalls;
   private final boolean compacted;
   private final Metric connectionTotal;
+  private final Metric receivedBytes;
   private final Map<TopicPartition, PartitionState> partitions = new HashMap<>();
   private int limitedSiteCount;
   private long connectionCount;
@@ -101,6 +102,7 @@ final class ConsumerSession implements AutoCloseable {
             () -> ((Number) throttleMillis.metricValue()).doubleValue() > 0,
             new StallListener());
     connectionTotal = getMetric(consumer, "connection-creation-total");
+    receivedBytes = getMetric(consumer, "incoming-byte-total");
     this.topicIds = topicIds;
     this.client = client;
     this.encoder = encoder;
@@ -159,7 +161,7 @@ final class ConsumerSession implements AutoCloseable {
     ConsumerRecords<byte[], byte[]> messages;
     try {
       if (stalls.isRoundDue()) {
-        stalls.runRound(getFetchOffsets());
+        stalls.runRound(getFetchOffsets(), ((Number) receivedBytes.metricValue()).longValue());
       }
       budget.startPoll();
       messages = consumer.poll(POLL_TIMEOUT);

@@ -21,6 +21,8 @@ final class StallDetector {
    */
   private static final int ALARM_ROUND = PROBE_ROUND + 2;
 
+  private static final int RESTART_ROUND = 15;
+
   interface Listener {
     /** The log has no readable message at the fetch offset; they end at {@code stableOffset}. */
     void handleLogEnd(TopicPartition partition, long stableOffset);
@@ -36,7 +38,7 @@ final class StallDetector {
   private final Map<TopicPartition, CompletableFuture<ListOffsetsResultInfo>> stableOffsets =
       new HashMap<>();
 
-  /** The consecutive rounds in which a partition had readable messages and no fetch. */
+  /** The unexplained rounds in which a partition had readable messages and no fetch. */
   private final Map<TopicPartition, Integer> roundCounts = new HashMap<>();
 
   private final Set<TopicPartition> unreadablePartitions = new HashSet<>();
@@ -72,9 +74,9 @@ final class StallDetector {
   }
 
   /** Throws a retriable exception if only a new consumer can read a partition. */
-  void runRound(Map<TopicPartition, Long> fetchOffsets) {
+  void runRound(Map<TopicPartition, Long> fetchOffsets, long receivedBytes) {
     roundDueNanos = System.nanoTime() + ROUND_INTERVAL.toNanos();
-    rotation.startRound();
+    rotation.startRound(receivedBytes);
     fetchOffsets.forEach(
         (partition, offset) -> {
           CompletableFuture<ListOffsetsResultInfo> stableOffset = stableOffsets.get(partition);
@@ -99,9 +101,11 @@ final class StallDetector {
       listener.handleLogEnd(partition, stableOffset);
       return;
     }
-    int roundCount = roundCounts.merge(partition, 1, Integer::sum);
-    boolean timedOut = rotation.countWaitingRound(partition);
     boolean unreadable = unreadablePartitions.contains(partition);
+    if (!unreadable && rotation.explainsWait(partition)) {
+      return;
+    }
+    int roundCount = roundCounts.merge(partition, 1, Integer::sum);
     if (roundCount == PROBE_ROUND) {
       LogProbe.Extent extent = probe.readBatch(partition, offset);
       if (extent.throttled()) {
@@ -111,7 +115,7 @@ final class StallDetector {
       }
     } else if (roundCount == ALARM_ROUND && unreadable) {
       listener.handleStall(partition);
-    } else if (timedOut && !unreadable && !isConsumerThrottled.getAsBoolean()) {
+    } else if (roundCount >= RESTART_ROUND && !unreadable && !isConsumerThrottled.getAsBoolean()) {
       // The client ignores a leader whose epoch is below one that it has seen, as after a restore.
       throw new TimeoutException(
           "the consumer does not fetch %s at offset=%s, which is readable"

@@ -1,8 +1,8 @@
 package io.tallystream.kafka;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.kafka.StoredPosition.Owner;
 import java.io.IOException;

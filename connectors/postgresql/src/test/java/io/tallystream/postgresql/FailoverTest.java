@@ -1,11 +1,11 @@
 package io.tallystream.postgresql;
 
-import static org.junit.jupiter.api.Assumptions.abort;
 import static io.tallystream.postgresql.ServerExtension.replacePorts;
 import static io.tallystream.postgresql.ServerExtension.runSql;
 import static io.tallystream.postgresql.ServerExtension.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.api.sink.QueryableSink;
 import io.tallystream.api.sink.SinkSpec;
