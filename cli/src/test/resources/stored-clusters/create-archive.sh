@@ -63,5 +63,5 @@ for node in worker-{1,3}; do
   done
 done
 run_tally cluster stop
-tar --create --gzip --owner=0 --group=0 --numeric-owner --sort=name --exclude=.lock --exclude=compiler-directives.json \
+tar --create --gzip --owner=0 --group=0 --numeric-owner --sort=name --exclude=.lock --exclude=compiler-directives.json --exclude=reserve \
   --file "$archive" --directory "$cluster" cluster.conf initial.conf data

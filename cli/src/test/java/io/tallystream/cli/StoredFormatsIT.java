@@ -46,7 +46,7 @@ class StoredFormatsIT {
   @TempDir Path directory;
 
   static List<String> listReleases() {
-    return List.of("0.1.0", "cb435ba5");
+    return List.of("0.1.0", "cb435ba5", "0.3.0");
   }
 
   @BeforeAll
@@ -111,7 +111,12 @@ class StoredFormatsIT {
 
       // A worker scans a file whose summary it cannot read, which gives the same totals.
       for (String worker : List.of("worker-1", "worker-3")) {
-        int blockSummaryCount = release.equals("cb435ba5") && worker.equals("worker-1") ? 2 : 1;
+        int blockSummaryCount =
+            switch (release) {
+              case "0.1.0" -> 1;
+              case "cb435ba5" -> worker.equals("worker-1") ? 2 : 1;
+              default -> 2;
+            };
         assertThat(cluster.getPath(worker, "/metrics").body().lines())
             .as(worker)
             .contains(
