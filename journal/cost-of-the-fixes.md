@@ -1,8 +1,8 @@
 # What the fixes of 0.3.0 cost
 
-The reference workload costs the same as at `cb435ba5`. 300 workers take 3 to 14% more CPU, and after a restart of all nodes, input resumes about a second later.
+The reference workload costs 0 to 4% more CPU than at `cb435ba5`. 300 workers take 3 to 14% more CPU, and after a restart of all nodes, input resumes about a second later.
 
-Each series alternated the two versions, three times, on an otherwise idle 32-core AMD EPYC virtual machine with a shared host. All 18 runs had exact totals for 90 million keys, and none was discarded. Each cell lists the runs in order.
+Each series alternated the two versions, three times, on an otherwise idle 32-core AMD EPYC virtual machine with a shared host. All 24 runs had exact totals for 90 million keys, and none was discarded. Each cell lists the runs in order.
 
 ## The reference workload
 
@@ -15,6 +15,15 @@ Each series alternated the two versions, three times, on an otherwise idle 32-co
 | acknowledgement p99, ms | 70, 73, 70 | 71, 73, 71 |
 | visible p99, ms | 1,213, 1,198, 1,168 | 1,180, 1,223, 1,175 |
 | bytes per record to disk; between nodes | 47; 38 | 47; 38 |
+
+The same at `84e0fcca`, with the limits on memory and batches:
+
+| measure | `cb435ba5` | new |
+|---|---|---|
+| cores | 2.42, 2.32, 2.28 | 2.41, 2.36, 2.50 |
+| of the coordinators | 0.23, 0.21, 0.20 | 0.25, 0.25, 0.26 |
+| acknowledgement p99, ms | 72, 71, 71 | 70, 72, 71 |
+| visible p99, ms | 1,223, 1,175, 1,178 | 1,184, 1,182, 1,186 |
 
 ## Faults
 
