@@ -41,7 +41,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | docs 50 | No start without `sun.misc.Unsafe`; no `TCP_USER_TIMEOUT` without epoll | limit | A limit: Java 25 runs by default, and fails at once only with `--sun-misc-unsafe-memory-access=deny`; docs/operations.md now says so. With native transport off, billing resumed 0.4 s after the ledger's route had been blackholed for 60 s |
 | docs 51 | Rows damaged in a worker's memory after hashing are published | open | By reading only: the ledger does not recompute output_hash. Faulty memory is outside the fault model, and damage before hashing would pass such a check too. No cheap check closes it: the hash covers input that the ledger never sees, and large commits omit their rows |
 | journal 12 | A wrong changelog difference is served until the next digest | open, not reproduced | Two model checks on processes with faults, 118 batches: 0 differences. By reading, it needs faulty memory or an unknown defect; a digest for each batch would read the whole state on the worker and on the shard, so none was added |
-| journal 13, bug-042 | PostgreSQL resumed from a VM snapshot, or an unknown copy, shows old totals | open, not tried | By reading. Everything that a query can see, the clock included, equals a moment at which the answer was right. README. |
+| journal 13, bug-042 | PostgreSQL resumed from a VM snapshot, or an unknown copy, shows old totals | open | A standby that the ledger never saw is [reproduced](bug-042-former-primary.md). The snapshot is by reading. Everything that a query can see, the clock included, equals a moment at which the answer was right. README. |
 | journal 14 | restartAfter restarts a key early in a ledger outage | refuted | One run: 15 s restartAfter, gaps of 11 to 14 s, ledger down for 40 s: all 50 counts exact |
 | journal 15 | Correction ids of two streams collide in batches of 0.1 | fixed | Reproduced by a real upgrade: one correction closed both rejects. Both now stay open; the ids still collide. [entry](bug-shared-correction-ids.md) |
 | journal 15 | Correction ids collide for sequences from 2^38 | open | By reading: needs 64 bits of hashes to agree; no derivation from 126 to 102 bits avoids it. |
