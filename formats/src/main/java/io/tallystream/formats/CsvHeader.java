@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /**
  * The header row of a CSV input.
@@ -37,6 +38,7 @@ record CsvHeader(
 
   private static final char[] DELIMITERS = {',', ';', '\t', '|'};
   private static final int MAX_SEARCH_ROWS = 100;
+  private static final Pattern NUMBER_PREFIX = Pattern.compile("[\\s\"'+-]*\\d");
 
   /**
    * The search ignores quoting, because a title need not be valid CSV. No decoded value starts with
@@ -181,14 +183,24 @@ record CsvHeader(
     }
   }
 
-  /** Returns whether {@code row} is one split cell with too few numbers to be a record. */
+  /**
+   * Returns whether {@code row} is one split cell of prose, and not even an invalid record: it
+   * starts with text, has a space after each {@code rowDelimiter}, and has few numbers.
+   */
   private boolean isTitleCell(CsvRecord row, char rowDelimiter, FieldNames names) {
-    String line = String.join(String.valueOf(rowDelimiter), row.getFields());
+    List<String> values = row.getFields();
+    String line = String.join(String.valueOf(rowDelimiter), values);
+    long numericFieldCount = names.countRequiredNumericFields();
     return line.matches("(\"[^\"]*\"|[^%1$s]*)[%1$s]*".formatted(delimiter))
-        && row.getFields().stream()
-                .filter(value -> value.chars().anyMatch(Character::isDigit))
-                .count()
-            < names.countRequiredNumericFields();
+        && !startsWithNumber(line)
+        && values.stream().skip(1).allMatch(value -> value.isEmpty() || value.startsWith(" "))
+        && 2 * values.stream().filter(CsvHeader::startsWithNumber).count() < numericFieldCount
+        && values.stream().filter(value -> value.chars().anyMatch(Character::isDigit)).count()
+            < numericFieldCount;
+  }
+
+  private static boolean startsWithNumber(String value) {
+    return NUMBER_PREFIX.matcher(value).lookingAt();
   }
 
   private static long countFieldNames(CsvRecord row, FieldNames names) {

@@ -90,6 +90,12 @@ class CsvRowReaderTest {
         arguments(ROW.replace(',', ';') + CLEAN, "line 1: a row of 3 values precedes"),
         arguments('"' + ROW.strip() + "\",,\n" + CLEAN, "line 1: a row of 3 values precedes"),
         arguments("007,today,none\n" + CLEAN, "line 1: a row of 3 values precedes"),
+        arguments("007;2026-01-31T23:59:59Z;n/a\n" + CLEAN, "line 1: a row of 3 values precedes"),
+        arguments("\"007,today,12\",,\n" + CLEAN, "line 1: a row of 3 values precedes"),
+        arguments("unknown\ttoday\t12\n" + CLEAN, "line 1: a row of 3 values precedes"),
+        arguments("007 | today | none\n" + CLEAN, "line 1: a row of 3 values precedes"),
+        arguments(
+            "unknown | 2026-01-31T23:59:59Z | -12\n" + CLEAN, "line 1: a row of 3 values precedes"),
         arguments("Title\n\nsubscriber_id,volume\n", "line 3: missing event_time"),
         arguments(HEADER.strip() + ",Volume\n", "line 1: volume appears twice"),
         arguments(HEADER.strip() + ",rating_grp\n", "line 1: unknown field \"rating_grp\""),
