@@ -21,6 +21,7 @@ An independent, model-run test showed that receiving the first failure also let 
 
 An independent, model-run test suspected that `findCursor` on any thread, such as one that logs progress, ends the block. `SpoolAccidentTest.cursorDoesNotPassAFailedSendAfterAnotherThreadHasReadIt` showed it.
 A thread whose send failed now stays blocked until it calls `findCursor` itself, or receives the failures.
-Another thread of a pool could still pass the failed send after the logging thread's call (`cursorDoesNotPassAFailedSendOfAnotherLiveThread`). Each thread now needs its own call while a thread with a failed send is alive. Once those have terminated, any call counts, because a supervisor that reads the cursor for a replacement thread makes the same calls as a logger (`acceptsACursorFromTheReplacementOfATerminatedThread`). The manual says so.
+Another thread of a pool could still pass the failed send after the logging thread's call (`cursorDoesNotPassAFailedSendOfAnotherLiveThread`). Each thread now needs its own call.
+At first, any call counted once the threads of the failed sends had terminated, so that a supervisor could read the cursor for a replacement thread. A logger makes the same calls, so the cursor passed the failed send; so it did once such a thread was garbage-collected (`cursorDoesNotPassAFailedSendOfATerminatedThread`). That exception is gone. The cost: if a thread ends without having received its failures, its replacement's sends fail, with a message that says what to call, until it calls `findCursor` itself.
 
 An agent that catches a failed send and then sends a later cursor makes an explicit choice; that is not a bug. The records were never acknowledged, and the sending thread has received the failure, so nothing is dropped silently. A cursor is opaque text, so the client cannot tell a skip from the retry of a halved or corrected batch, and refusing both stopped the halving agent above. An agent also needs a way past a record that can never be valid. `SpoolAccidentTest.acceptsALaterCursorOnceTheSendingThreadHasReceivedTheFailure` shows the behavior.

@@ -20,17 +20,19 @@ final class CursorFailures {
   /** Those that have read the cursor since the last failure. */
   private final Set<Thread> readingThreads = Collections.newSetFromMap(new WeakHashMap<>());
 
-  private boolean cursorRead;
+  /** The size of {@link #sendingThreads}, including threads that were garbage-collected. */
+  private long sendingThreadCount;
+
   private long unreceivedCount;
   private @Nullable SendException firstFailure;
 
   void addFailure(SendException failure, Thread sendingThread) {
-    sendingThreads.add(sendingThread);
-    cursorRead = false;
-    readingThreads.clear();
     if (unreceivedCount == 0) {
+      clearFailures();
       firstFailure = failure;
     }
+    sendingThreadCount += sendingThreads.add(sendingThread) ? 1 : 0;
+    readingThreads.clear();
     unreceivedCount += unreceivedFailures.add(failure) ? 1 : 0;
   }
 
@@ -39,22 +41,16 @@ final class CursorFailures {
   }
 
   void markCursorRead(Thread readingThread) {
-    cursorRead = true;
     readingThreads.add(readingThread);
-    sendingThreads.remove(readingThread);
-    if (sendingThreads.isEmpty() || unreceivedCount == 0) {
+    sendingThreadCount -= sendingThreads.remove(readingThread) ? 1 : 0;
+    if (sendingThreadCount == 0 || unreceivedCount == 0) {
       clearFailures();
     }
   }
 
-  /**
-   * A thread that only logs the cursor does not make another one continue from it, unless that one
-   * replaces terminated threads.
-   */
+  /** A thread that only logs the cursor does not make another one continue from it. */
   boolean isBlocked(Thread sendingThread) {
-    return unreceivedCount > 0
-        && !readingThreads.contains(sendingThread)
-        && (!cursorRead || sendingThreads.stream().anyMatch(Thread::isAlive));
+    return unreceivedCount > 0 && !readingThreads.contains(sendingThread);
   }
 
   @Nullable SendException getFirstFailure() {
@@ -63,6 +59,7 @@ final class CursorFailures {
 
   void clearFailures() {
     sendingThreads.clear();
+    sendingThreadCount = 0;
     unreceivedFailures.clear();
     unreceivedCount = 0;
     firstFailure = null;

@@ -270,13 +270,25 @@ class SpoolAccidentTest {
     }
   }
 
-  @Test
-  void acceptsACursorFromTheReplacementOfATerminatedThread() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cursorDoesNotPassAFailedSendOfATerminatedThread(boolean collectsGarbage) throws Exception {
     try (TallyClient client = openClient()) {
       callOnNewThread(() -> client.sendRecords(7, createBatch(), "1".repeat(65_536)).isDone());
+      assertThat(client.getStatus().pendingRecordCount()).isZero();
+      if (collectsGarbage) {
+        System.gc();
+      }
       assertThat(client.findCursor()).isEmpty();
-      callOnNewThread(() -> client.sendRecords(7, createBatch(), "1").join());
+      assertThatThrownBy(
+              () -> callOnNewThread(() -> client.sendRecords(7, createBatch(), "2").join()))
+          .hasMessageContaining("continue from findCursor(), called on the sending thread");
+
+      callOnNewThread(
+          () -> client.sendRecords(7, createBatch(), client.findCursor().orElse("1")).join());
       assertThat(client.findCursor()).contains("1");
+      callOnNewThread(() -> client.sendRecords(7, createBatch(), "2").join());
+      assertThat(client.findCursor()).contains("2");
     }
   }
 
