@@ -1,8 +1,8 @@
 # What the fixes of 0.3.0 cost
 
-The reference workload costs 0 to 4% more CPU than at `cb435ba5`. 300 workers take 3 to 14% more CPU, and after a restart of all nodes, input resumes about a second later.
+The reference workload costs 0 to 4% more CPU than at `cb435ba5`. 300 workers take 3 to 14% more CPU (56% in one pair with unequal load on the host), and after a restart of all nodes, input resumes about a second later.
 
-Each series alternated the two versions, three times, on an otherwise idle 32-core AMD EPYC virtual machine with a shared host. All 24 runs had exact totals for 90 million keys, and none was discarded. Each cell lists the runs in order.
+Each series alternated the two versions, three times, on an otherwise idle 32-core AMD EPYC virtual machine with a shared host. All 30 runs had exact totals for 90 million keys, and none was discarded. Each cell lists the runs in order.
 
 ## The reference workload
 
@@ -55,6 +55,20 @@ Started workers now rule out a partial restore before they accept input, which p
 | seconds that the virtual CPUs waited for the host | 885, 86, 37 | 970, 35, 116 |
 
 The host was busy during the first pair, and both versions were still catching up when the measurement began. The extra CPU was not profiled.
+
+The same at `bd850ecf`, with the limits on memory and batches:
+
+| measure | `cb435ba5` | new |
+|---|---|---|
+| cores | 8.1, 7.8, 7.7 | **12.7, 8.4, 8.0** |
+| of the coordinators | 0.55, 0.49, 0.51 | 0.98, 0.64, 0.64 |
+| peak resident memory, GB | 53, 54, 51 | 57, 56, 55 |
+| acknowledgement p99, ms | 256, 255, 255 | 1,174, 258, 257 |
+| visible p99, faults included, ms | 1,478, 1,421, 1,420 | 12,727, 1,443, 1,431 |
+| longest stall, ms | 2,588, 1,638, 2,204 | 4,539, 1,747, 2,701 |
+| seconds that the virtual CPUs waited for the host | 69, 5, 3 | 708, 9, 2 |
+
+The first new run waited ten times as long for the host as its counterpart, so that pair does not isolate the cost of the fixes. All three new runs, and one old run, miss the workload's limit of 8 cores; two new runs and one old run miss its stall limit of 2.5 s.
 
 ## Not measured
 
