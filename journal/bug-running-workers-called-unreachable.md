@@ -1,5 +1,9 @@
-# Running workers are called unreachable during a fork
+# Running workers were called unreachable during a fork
 
-An independent, model-run test of recent fixes saw once that the status's Watermark line and an alarm called running workers unreachable during a fork. That alarm also mentions `remove-worker --accept-loss`.
+An independent, model-run test of recent fixes saw that the status's Watermark line and `input_unreported` called running workers unreachable during a fork. That alarm also suggests `remove-worker --accept-loss`.
+In the simulator, the alarm for a stalled release later blamed unhealthy workers too.
 
-`2cd39e29` corrected other status lines, but not these. The bug is open, with no fix and no test.
+The leader discards the reports of a worker that disagrees with its log, so that worker is not live. While the log shows a fork, the watermark is now held by "a fork", and both alarms are cleared.
+The gauge `unreachable_workers` still counts every worker that is not live.
+
+`ForkTest.callsNoRunningWorkerUnreachableDuringFork` fails without the fix.

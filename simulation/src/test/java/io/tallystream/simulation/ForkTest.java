@@ -1,11 +1,14 @@
 package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.model.WindowedUsageModel;
 import io.tallystream.simulation.runtime.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -62,6 +65,84 @@ class ForkTest extends ScenarioTestBase {
     assertStopped("worker-");
     restoreDisks(original, cluster.listNodes());
     run.finishRun();
+  }
+
+  @SeededTest
+  void resumesAfterUndoneRestoreWhoseLeaderHadHigherEpoch(long seed) {
+    startCluster(seed);
+    Map<SimulatedNode, SimulatedDisk.Image> original = restoreCoordinatorsUnderRunningWorkers();
+    for (int index = 0; index < 3; index++) {
+      faults.killNodes(List.of(getLeader())).endFault();
+      assertStopped("worker-");
+    }
+
+    restoreDisks(original, cluster.listNodes(Role.COORDINATOR));
+
+    run.waitForBatches(10);
+    run.finishRun();
+  }
+
+  /** Both leaders usually have the same epoch, and the restored one sent far more polls. */
+  @SeededTest
+  void resumesAfterUndoneRestoreWhoseLeaderHadHigherPollNumbers(long seed) {
+    startCluster(seed);
+    Map<SimulatedNode, SimulatedDisk.Image> original = restoreCoordinatorsUnderRunningWorkers();
+    simulator.runFor(200_000);
+
+    restoreDisks(original, cluster.listNodes(Role.COORDINATOR));
+
+    run.waitForBatches(10);
+    run.finishRun();
+  }
+
+  @SeededTest
+  void callsNoRunningWorkerUnreachableDuringFork(long seed) {
+    model = new WindowedUsageModel(shape.getPartitionCount());
+    startCluster(seed);
+    restoreCoordinatorsUnderRunningWorkers();
+    simulator.runFor(120_000);
+
+    TimeStatus time = getLeader().callCoordinator(role -> role.findTimeStatus().orElseThrow());
+    assertThat(time.watermarkHeldBy()).isEqualTo("a fork");
+    assertThat(cluster.findLeader().orElseThrow().status().alarms())
+        .singleElement()
+        .asString()
+        .startsWith(ALARM);
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @SeededTest
+  void resumesAfterUndoneRestoreThatALaggingWorkerFollowed(long seed) {
+    startCluster(seed);
+    List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
+    ActiveFault workerOutage = faults.killNodes(List.of(getWorker(0)));
+    simulator.runFor(10_000);
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(coordinators);
+    run.waitForBatches(20);
+    ActiveFault witnessOutage =
+        faults.killNodes(
+            cluster.listNodes().stream()
+                .filter(node -> !coordinators.contains(node) && !node.equals(getWorker(0)))
+                .toList());
+    ActiveFault coordinatorOutage = faults.killNodes(coordinators);
+    Map<SimulatedNode, SimulatedDisk.Image> original = copyDisks(coordinators);
+    restoreDisks(backup, List.of());
+    coordinatorOutage.endFault();
+    workerOutage.endFault();
+    simulator.runFor(8_000);
+    witnessOutage.endFault();
+    waitForAlarm(ALARM);
+
+    restoreDisks(original, coordinators);
+
+    simulator.runFor(30_000);
+    boolean remainedForked = getLeader().callCoordinator(role -> role.isForked());
+    wipeNodes(List.of(getWorker(0)));
+    run.waitForBatches(10);
+    run.finishRun();
+    if (remainedForked) {
+      abort("failed as expected: the fork remained until worker-0 was emptied");
+    }
   }
 
   @SeededTest
@@ -345,6 +426,19 @@ class ForkTest extends ScenarioTestBase {
     simulator.runFor(1_000);
     resumeWithoutLastCoordinator();
     assertStopped("ledger-0");
+  }
+
+  /** Returns the replaced disks, once the cluster has stopped at the fork. */
+  private Map<SimulatedNode, SimulatedDisk.Image> restoreCoordinatorsUnderRunningWorkers() {
+    List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(coordinators);
+    run.waitForBatches(20);
+    ActiveFault outage = faults.killNodes(coordinators);
+    Map<SimulatedNode, SimulatedDisk.Image> original = copyDisks(coordinators);
+    restoreDisks(backup, List.of());
+    outage.endFault();
+    assertStopped("worker-");
+    return original;
   }
 
   private void assertNoReadUntilOthersStart(List<SimulatedNode> restoredWorkers) {

@@ -49,6 +49,11 @@ public final class HistoryChain {
     return diverged;
   }
 
+  /** Returns whether the log shows a fork, during which a worker that disagrees is not live. */
+  public boolean isForked() {
+    return diverged || evidence.getDisagreementsByNodeCount() > 0;
+  }
+
   public History toProto() {
     return History.newBuilder()
         .addAllBranches(branches)

@@ -58,6 +58,11 @@ public final class Executor {
   private String leader = "";
   private long epoch;
   private long pollNumber;
+  private long acceptedPollMillis;
+
+  /** Whether this worker's history mark is that of the last accepted poll. */
+  private boolean sharesLeaderHistory;
+
   private long assignmentVersion;
   private long reportNumber;
   private long publishedBatch;
@@ -169,6 +174,9 @@ public final class Executor {
     if (poll.getEpoch() < epoch
         || (poll.getEpoch() == epoch && poll.getPollNumber() <= pollNumber)) {
       answerIgnoredPoll(sender, poll);
+      if (followsStoppedForkLeader()) {
+        abandonState();
+      }
       return;
     }
     if (worker.history().applyUpdate(poll.getHistory())) {
@@ -181,6 +189,8 @@ public final class Executor {
     }
     leader = sender;
     pollNumber = poll.getPollNumber();
+    acceptedPollMillis = context.getMonotonicMillis();
+    sharesLeaderHistory = worker.history().getMark().equals(poll.getHistory().getMark());
     if (poll.getReplanCount() != replanCount) {
       handleReplan(poll.getReplanCount());
     }
@@ -247,6 +257,16 @@ public final class Executor {
       }
       context.messenger().sendMessage(sender, Envelope.newBuilder().setHistoryReport(report));
     }
+  }
+
+  /**
+   * The epoch and the poll number of another history's leader may exceed those of the current log
+   * after an undone restore. A restart also resets them, and keeps the mark that shows a fork.
+   */
+  private boolean followsStoppedForkLeader() {
+    return worker.history().isForked()
+        && !sharesLeaderHistory
+        && context.getMonotonicMillis() - acceptedPollMillis > Timeouts.RESTART_MILLIS;
   }
 
   /** Continues with a new executor, because anything in memory may be of an abandoned history. */

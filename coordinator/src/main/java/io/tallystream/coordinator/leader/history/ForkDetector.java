@@ -88,8 +88,7 @@ public final class ForkDetector {
     return resolving
         || !disagreementsByNode.isEmpty()
         || loggingEvidence
-        || getLoggedEvidence().getDisagreementsByNodeCount() > 0
-        || context.metadata.getHistory().isDiverged();
+        || context.metadata.getHistory().isForked();
   }
 
   /** Returns whether the log must not grow, because a fork is known or suspected. */

@@ -82,6 +82,8 @@ public final class InventoryReconciler {
       completeMillis = nowMillis;
       context.alarms.clearAlarm(INPUT_UNREPORTED, "");
       advanceRound(nowMillis);
+    } else if (context.metadata.getHistory().isForked()) {
+      context.alarms.clearAlarm(INPUT_UNREPORTED, "");
     } else if (nowMillis - completeMillis > Timeouts.LOSS_MILLIS) {
       context.alarms.raiseAlarm(INPUT_UNREPORTED, "", describeHolders(holders));
     }

@@ -339,6 +339,9 @@ public final class TimePlanner {
   }
 
   private String describeWatermarkDelay() {
+    if (context.metadata.getHistory().isForked()) {
+      return "a fork";
+    }
     if (!progress.isCaughtUp(
         context.getMonotonicMillis() - context.cluster.batchIntervalMillis())) {
       List<String> unreachable =
