@@ -5,7 +5,10 @@ import static io.tallystream.cli.KafkaFixture.formatRecord;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.cli.send.AcceptedIds;
 import io.tallystream.cluster.Json;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.runtime.security.Credential;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -396,6 +399,20 @@ class KafkaIT {
                                   "ledger", "export", "-d", secured.directory, "--format=csv")
                               .output())
                       .contains("8,1,10,1"));
+
+      // In a cluster from release 0.1, the source asks for the topic's corrections.
+      AcceptedIds ids =
+          new AcceptedIds(
+              secured.openCluster().getConfig(),
+              Credential.readFile(secured.directory.resolve("credentials/site/7.pem")));
+      long topicSiteId = 1L << 60;
+      long streamId = CorrectionIds.deriveId(0, 0, /* planVersion= */ 0).streamId();
+      waitUpToTimeout()
+          .untilAsserted(() -> assertThat(ids.countRange(topicSiteId, streamId, 0, 1)).hasValue(0));
+      assertThat(ids.countRange(8, streamId, 0, 1)).isEmpty();
+      assertThat(ids.countRange(topicSiteId, 0, 0, 1)).isEmpty();
+      assertThat(ids.countRange(topicSiteId, CorrectionIds.toStreamId(1), 0, 1)).isEmpty();
+      assertThat(ids.countRange(CorrectionIds.toStreamId(0), streamId, 0, 1)).isEmpty();
     }
   }
 

@@ -129,10 +129,8 @@ public final class KafkaSource implements AutoCloseable {
     history = new HistoryTracker(target.clusterId(), target.historyReader());
     boolean coversAllSites = !hasSiteCredential(target.clientOptions());
     storesMarkers = coversAllSites;
-    idCounter =
-        coversAllSites
-            ? new GatedIdCounter(target.idCounter(), history)
-            : new SiteCorrectionCounter(history);
+    IdCounter leaderCounter = new GatedIdCounter(target.idCounter(), history);
+    idCounter = coversAllSites ? leaderCounter : new SiteCorrectionCounter(history, leaderCounter);
     markers = new TopicMarkers(options.group(), auditor, idCounter, target.clientOptions());
     boolean leaderAnswered = history.refreshSnapshot();
     if (auditor.mayReadMirror()) {

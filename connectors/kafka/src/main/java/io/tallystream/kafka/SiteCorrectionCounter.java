@@ -1,13 +1,15 @@
 package io.tallystream.kafka;
 
+import io.tallystream.protocol.TopicCorrections;
 import java.util.OptionalLong;
 import org.apache.kafka.common.KafkaException;
 
 /**
- * Counts {@link Version1Corrections} for a site's credential, which the leader refuses for a
- * topic's site id. There are none unless release 0.1 has planned a batch.
+ * Counts {@link Version1Corrections} for a site's credential, with which the leader counts only
+ * {@link TopicCorrections}. There are none unless release 0.1 has planned a batch.
  */
-record SiteCorrectionCounter(HistoryTracker history) implements KafkaSource.IdCounter {
+record SiteCorrectionCounter(HistoryTracker history, KafkaSource.IdCounter leaderCounter)
+    implements KafkaSource.IdCounter {
   private static final int VERSION_1_BRANCH_ID = 0;
 
   @Override
@@ -17,11 +19,14 @@ record SiteCorrectionCounter(HistoryTracker history) implements KafkaSource.IdCo
       return OptionalLong.empty();
     }
     if (snapshot.status().branches().stream()
-        .anyMatch(branch -> branch.id() == VERSION_1_BRANCH_ID && branch.lastBatch() > 0)) {
+        .noneMatch(branch -> branch.id() == VERSION_1_BRANCH_ID && branch.lastBatch() > 0)) {
+      return OptionalLong.of(0);
+    }
+    if (!TopicCorrections.mayHoldCorrections(siteId, streamId)) {
       throw new KafkaException(
           "in a cluster from release 0.1, an invalid message, or one with a registry prefix, needs a credential that covers its topic's site_id=%d; pass a gateway credential as --credential"
               .formatted(siteId));
     }
-    return OptionalLong.of(0);
+    return leaderCounter.countAcceptedIds(siteId, streamId, firstSequence, count);
   }
 }
