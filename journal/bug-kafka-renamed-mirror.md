@@ -6,9 +6,17 @@ records for 100 messages. A return to the first Kafka cluster billed 300 for 200
 The guard looked up the state file by topic name, and only if Kafka had no commit of a source.
 
 At its start, the source now finds the group's latest position among the file and the commits, by the batches that they name. If that is in another Kafka cluster, it
-refuses to start until an operator has set every partition's offset. Sources that read unrelated Kafka clusters under one group name therefore need
-separate state directories. A host without the state file still cannot tell.
+refuses to start until an operator has set every partition's offset. Sources that read unrelated Kafka clusters under one group name therefore needed
+separate state directories. A host without the state file still could not tell.
 
 `OffsetAuditorTest.refusesARenamedMirrorAndAFailbackUntilAnOperatorSetsTheOffsets` shows it.
 
-With real processes and the state file deleted, a renamed mirror billed 200 records for 100. Its Kafka cluster, topic name and topic id are all new, as are those of an unrelated topic, which the manual has a source read with a new state directory. A marker in the cluster would refuse both, so this stays open. `OffsetAuditorTest.refusesAMirrorWithoutTheStateDirectory` is expected to fail.
+With real processes and the state file deleted, a renamed mirror billed 200 records for 100. Its Kafka cluster, topic name and topic id are all new, as are those of an unrelated topic.
+
+`KafkaClusterMarkers` now stores in the cluster which Kafka cluster a group reads, with a generation that grows when an operator sets the offsets in another one. A source that is not in the latest generation is refused. That also covers a failback on a host whose state file predates the move, and deleted offsets in the mirror. A Kafka cluster in which the group has read without markers joins the latest generation, so an upgrade stops no source. Markers of message contents were not tried: retention gives a mirror another first message.
+
+The cost, only with `--missing-ids=offset`: one filtered id for each group and move; a source that starts without a leader waits for one; and a new, unrelated Kafka cluster needs its own group.
+
+`KafkaOffsetsIT.refusesAMirrorAndAFailbackWithoutTheStateDirectory` shows it with two brokers.
+
+What remains: earlier releases stored no marker, and their ids name neither the group nor the Kafka cluster. A source that is upgraded and moved in one step, without its state directory and without copied offsets, equals a first start. `KafkaClusterMarkersTest.refusesAMirrorOfATopicThatOnlyAnEarlierReleaseHasRead` is expected to fail.

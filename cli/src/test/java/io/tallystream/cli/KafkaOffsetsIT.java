@@ -123,6 +123,52 @@ class KafkaOffsetsIT {
   }
 
   @Test
+  void refusesAMirrorAndAFailbackWithoutTheStateDirectory(@TempDir Path directory)
+      throws Exception {
+    kafka.broker.createTopic("mirrored", 1, Map.of());
+    kafka.sendRecords("mirrored", "904", 3);
+    readTopic("mirrored").requireSuccess();
+    try (TemporaryBroker mirror = new TemporaryBroker(directory.resolve("mirror"))) {
+      mirror.createTopic("copy", 1, Map.of());
+      try (KafkaProducer<String, String> producer = mirror.createProducer(Map.of())) {
+        for (int index = 0; index < 5; index++) {
+          producer.send(new ProducerRecord<>("copy", formatRecord("904", ""))).get();
+        }
+      }
+      Object[] arguments = {
+        "kafka",
+        "--directory=" + kafka.cluster.directory,
+        "--topic=copy",
+        "--group=mirrored",
+        "--missing-ids=offset",
+        "--until-caught-up",
+        "--state-directory=" + directory.resolve("state"),
+        "--bootstrap-server=" + mirror.address
+      };
+      Tally.Result refused = Tally.runTally(arguments);
+      assertThat(refused.exitCode()).as(refused.output()).isEqualTo(ExitCode.FAILURE);
+      assertThat(refused.errors()).contains("would be billed again");
+      kafka.assertRecordCount("904", 3);
+
+      mirror
+          .admin
+          .alterConsumerGroupOffsets(
+              "mirrored", Map.of(new TopicPartition("copy", 0), new OffsetAndMetadata(3)))
+          .all()
+          .get();
+      assertThat(Tally.runTally(arguments).errors()).contains("offsets 0 to 2");
+      Tally.runTally(arguments).requireSuccess();
+      kafka.assertRecordCount("904", 5);
+    }
+
+    kafka.sendRecords("mirrored", "904", 3);
+    assertThat(readTopic("mirrored").errors()).contains("would be billed again");
+    setOffset("mirrored", new OffsetAndMetadata(5));
+    assertThat(readTopic("mirrored").errors()).contains("offsets 3 to 4");
+    kafka.assertRecordCount("904", 6);
+  }
+
+  @Test
   void outlastsABootstrapNameThatStopsResolving(@TempDir Path directory) throws Exception {
     kafka.broker.createTopic("unresolved", 1, Map.of());
     kafka.sendRecords("unresolved", "903", 1);

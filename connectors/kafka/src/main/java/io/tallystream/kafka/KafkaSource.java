@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.ClientOptions;
+import io.tallystream.client.Frame;
 import io.tallystream.client.TallyClient;
 import io.tallystream.protocol.HistoryProgress;
 import io.tallystream.runtime.Metrics;
@@ -100,6 +101,7 @@ public final class KafkaSource implements AutoCloseable {
   private final BacklogReporter backlog;
   private final IdCounter idCounter;
   private final TopicMarkers markers;
+  private final MirrorGuard mirrorGuard;
   private final boolean storesMarkers;
   private Map<String, Uuid> knownTopicIds;
   private boolean caughtUp;
@@ -139,6 +141,8 @@ public final class KafkaSource implements AutoCloseable {
           inspector.readCommitsOfTopics(), snapshot == null ? null : snapshot.status());
     }
     checkGroupOwner();
+    mirrorGuard = new MirrorGuard(this::planKafkaClusterMarker, target.clientOptions());
+    mirrorGuard.checkMarkers();
     // Sources that measure the same backlog replace one another's reports.
     String identity =
         auditor.getOwner() + " " + new TreeSet<>(options.topics()) + " " + options.group();
@@ -193,6 +197,7 @@ public final class KafkaSource implements AutoCloseable {
       inspector.checkNotCompacted();
       measureLag();
       caughtUp &= !storesMarkers || markers.checkTopics(knownTopicIds);
+      caughtUp &= mirrorGuard.isMarkerStored();
       auditor.savePositions();
     } catch (RetriableException unavailable) {
       metrics.lagOffsets.set(-1);
@@ -276,6 +281,14 @@ public final class KafkaSource implements AutoCloseable {
     } catch (RetriableException unavailable) {
       LOG.warn("The consumers will check the group's offsets: {}", unavailable.getMessage());
     }
+  }
+
+  private Optional<Frame> planKafkaClusterMarker() {
+    if (!storesMarkers || options.missingIds() != MissingIds.OFFSET) {
+      return Optional.empty();
+    }
+    return new KafkaClusterMarkers(options.group(), auditor.getOwner().kafkaClusterId(), idCounter)
+        .planMarker(auditor.classifyOffsets(inspector.readCommitsOfTopics()));
   }
 
   private void reportDeletedTopics() {
@@ -378,6 +391,9 @@ public final class KafkaSource implements AutoCloseable {
       throws IOException, InterruptedException {
     ClientOptions clientOptions = target.clientOptions();
     try {
+      if (!mirrorGuard.storeMarker(this::isStopped)) {
+        return;
+      }
       Map<String, Uuid> topicIds = readTopicIds();
       if (topicIds.isEmpty()) {
         return;

@@ -1,5 +1,6 @@
 package io.tallystream.kafka;
 
+import io.tallystream.kafka.KafkaClusterMarkers.GroupOffsets;
 import io.tallystream.kafka.StoredPosition.Owner;
 import io.tallystream.protocol.HistoryStatus;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -26,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 final class OffsetAuditor {
   private static final Logger LOG = LoggerFactory.getLogger(OffsetAuditor.class);
-  private static final String MIRROR_ADVICE =
+  static final String MIRROR_ADVICE =
       "If it is a mirror, its messages without ids would be billed again. Set the group's offsets with kafka-consumer-groups.sh --reset-offsets to the first message that is not billed";
 
   /**
@@ -103,9 +105,9 @@ final class OffsetAuditor {
     }
     commits.forEach(
         (partition, commit) -> {
-          if (commit.isEmpty() || StoredPosition.parseCommit(commit.get()) != null) {
+          if (!isSetByOperator(commit)) {
             throw new KafkaException(
-                "group=%s last read Kafka cluster=%s, but %s is in Kafka cluster=%s. %s. If the two hold different messages, give each its own --state-directory"
+                "group=%s last read Kafka cluster=%s, but %s is in Kafka cluster=%s. %s. If the two hold different messages, give each its own --group"
                     .formatted(
                         options.group(),
                         latest.owner().kafkaClusterId(),
@@ -122,6 +124,28 @@ final class OffsetAuditor {
         file.removePosition(partition);
       }
     }
+  }
+
+  synchronized GroupOffsets classifyOffsets(
+      Map<TopicPartition, Optional<OffsetAndMetadata>> commits) {
+    if (!commits.isEmpty() && commits.values().stream().allMatch(OffsetAuditor::isSetByOperator)) {
+      return GroupOffsets.SET_BY_OPERATOR;
+    }
+    List<StoredPosition> committed =
+        commits.values().stream()
+            .flatMap(commit -> commit.map(StoredPosition::parseCommit).stream())
+            .toList();
+    if (Stream.concat(committed.stream(), file.listPositions().stream())
+        .anyMatch(position -> !isFromOtherKafka(position) && position.offset() > 0)) {
+      return GroupOffsets.ADVANCED;
+    }
+    return committed.stream().allMatch(this::isFromOtherKafka)
+        ? GroupOffsets.UNKNOWN
+        : GroupOffsets.AT_START;
+  }
+
+  private static boolean isSetByOperator(Optional<OffsetAndMetadata> commit) {
+    return commit.isPresent() && StoredPosition.parseCommit(commit.get()) == null;
   }
 
   private boolean isFromOtherKafka(StoredPosition position) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * offsets with a topic. A marker is an id without a record; its layout must never change.
  */
 final class TopicMarkers implements AutoCloseable {
-  private static final long STREAM_ID = CorrectionIds.toStreamId(4);
+  static final long STREAM_ID = CorrectionIds.toStreamId(4);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
 
   private final String group;

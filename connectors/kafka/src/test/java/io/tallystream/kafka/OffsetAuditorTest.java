@@ -2,8 +2,8 @@ package io.tallystream.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tallystream.kafka.KafkaClusterMarkers.GroupOffsets;
 import io.tallystream.kafka.StoredPosition.Owner;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -122,12 +122,25 @@ class OffsetAuditorTest {
         null);
   }
 
-  /** Expected to fail; see "Known issues" in README.md. */
   @Test
-  void refusesAMirrorWithoutTheStateDirectory() {
-    OffsetAuditor auditor = createAuditor(MissingIds.OFFSET);
-    assertThat(auditor.findStart(PARTITION, TOPIC_ID, null).cursor().getOffset()).isZero();
-    assumeTrue(auditor.mayReadMirror(), "failed as expected: a mirror is read from offset=0");
+  void classifiesOnlyPositionsOfThisKafkaClusterAsAdvanced() {
+    assertThat(classifyCommit(Optional.empty())).isEqualTo(GroupOffsets.UNKNOWN);
+    assertThat(
+            classifyCommit(
+                Optional.of(createCommit(new Owner("cluster", "origin"), OLD_TOPIC_ID, 9))))
+        .isEqualTo(GroupOffsets.UNKNOWN);
+    assertThat(classifyCommit(Optional.of(new OffsetAndMetadata(9))))
+        .isEqualTo(GroupOffsets.SET_BY_OPERATOR);
+    assertThat(classifyCommit(Optional.of(createCommit(OWNER, TOPIC_ID, 0))))
+        .isEqualTo(GroupOffsets.AT_START);
+    assertThat(classifyCommit(Optional.of(createCommit(OWNER, TOPIC_ID, 9))))
+        .isEqualTo(GroupOffsets.ADVANCED);
+    saveCommit(createCommit(OWNER, TOPIC_ID, 9));
+    assertThat(classifyCommit(Optional.empty())).isEqualTo(GroupOffsets.ADVANCED);
+  }
+
+  private GroupOffsets classifyCommit(Optional<OffsetAndMetadata> commit) {
+    return createAuditor(MissingIds.OFFSET).classifyOffsets(Map.of(PARTITION, commit));
   }
 
   private static OffsetAndMetadata addBatch(OffsetAndMetadata commit, long batch) {
