@@ -78,7 +78,8 @@ public final class LedgerNode {
             Envelope.BodyCase.SEED_REQUEST)) {
       messenger.setHandler(type, this::handleWrite);
     }
-    LinkMonitor.start(environment.getEventLoop(), cluster, Role.LEDGER, messenger);
+    router.startProbing(
+        LinkMonitor.start(environment.getEventLoop(), cluster, Role.LEDGER, messenger));
     messenger.setHandler(Envelope.BodyCase.LEDGER, this::handlePeerMessage);
     messenger.setHandler(
         Envelope.BodyCase.HISTORY_VERIFICATION,

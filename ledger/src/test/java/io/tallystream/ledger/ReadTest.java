@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -223,6 +224,31 @@ class ReadTest {
     ledger.getHost("coordinator-2").killProcess();
     ledger.simulator.runFor(5_000);
     assertThat(ledger.isReady("ledger-0")).isFalse();
+  }
+
+  @Test
+  void nodeIsNotReadyWhileItsLinkToAHolderDropsLargePackets() {
+    LedgerFixture ledger = new LedgerFixture(5, 2, Map.of());
+    IntConsumer setMaxMessageBytes =
+        byteCount ->
+            ledger
+                .simulator
+                .getNetwork()
+                .setMaxMessageBytes(
+                    ledger.getHost("ledger-1"), ledger.getHost("ledger-0"), byteCount);
+    ledger.simulator.runFor(30_000);
+    assertThat(ledger.isReady("ledger-0")).isTrue();
+
+    setMaxMessageBytes.accept(1_400);
+    ledger.simulator.runFor(15_000);
+    for (int sampleIndex = 0; sampleIndex < 150; sampleIndex++) {
+      ledger.simulator.runFor(200);
+      assertThat(ledger.isReady("ledger-0")).isFalse();
+    }
+
+    setMaxMessageBytes.accept(Integer.MAX_VALUE);
+    ledger.simulator.runFor(15_000);
+    assertThat(ledger.isReady("ledger-0")).isTrue();
   }
 
   private static RowScan<List<PackedRows>> openFullScan(LedgerFixture ledger) {

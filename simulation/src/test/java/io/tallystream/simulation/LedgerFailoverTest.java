@@ -374,6 +374,29 @@ class LedgerFailoverTest extends ScenarioTestBase {
     run.finishRun();
   }
 
+  /** As after a certificate has expired, which leaves the open foreground connection intact. */
+  @SeededTest
+  void answersScansWhileOnlyTheBackgroundConnectionBetweenLedgerNodesFails(long seed) {
+    startProtectedCluster(seed, 2);
+    ActiveFault linkFault =
+        faults.withholdMessages(
+            message ->
+                message.sender().startsWith("ledger-")
+                    && message.recipient().startsWith("ledger-")
+                    && (message.envelope().getLinkProbe().getBackground()
+                        || message.envelope().getLedger().getQueryRequest().getQuery().getKind()
+                            == ShardQuery.Kind.TOTALS));
+    simulator.runFor(30_000);
+
+    assertThat(readResource(getLedgerNode(0), "/v1/totals").status()).isEqualTo(200);
+    assertThat(getLedgerNode(0).isLedgerReady()).isTrue();
+    assertThat(getLedgerNode(1).isLedgerReady()).isFalse();
+    assertThat(waitForAlarm("does not reach every other ledger node")).contains("ledger-1");
+    linkFault.endFault();
+    run.waitUntil("the readiness of ledger-1", getLedgerNode(1)::isLedgerReady);
+    run.finishRun();
+  }
+
   @SeededTest
   void nodeWithoutShardsIsNotReadyWhileOnlyHeartbeatsReachIt(long seed) {
     startProtectedCluster(seed, 2);

@@ -14,6 +14,7 @@ import io.tallystream.protocol.proto.QueryRequest;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.protocol.transport.LinkMonitor;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.protocol.transport.Requests.Deadline;
@@ -66,6 +67,7 @@ public final class QueryRouter {
   private final String nodeName;
   private final ClusterSpec cluster;
   private final ViewConfirmer views;
+  private final QueryLinkProber links;
   private final List<String> nodeNames;
   private final int shardCount;
   private final BiConsumer<ShardQuery, Consumer<ShardResult>> localExecutor;
@@ -89,6 +91,10 @@ public final class QueryRouter {
     this.cluster = cluster;
     views = new ViewConfirmer(environment, cluster, nodeName, messenger, this::redirectQueries);
     nodeNames = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
+    links =
+        new QueryLinkProber(
+            nodeNames.stream().filter(name -> !name.equals(nodeName)).toList(),
+            views::listSilentPeers);
     shardCount = cluster.getShardCount();
     eventLoop.scheduleRepeating(VIEW_CHECK_MILLIS / 2, this::checkView);
   }
@@ -122,6 +128,11 @@ public final class QueryRouter {
         });
   }
 
+  /** Starts to test the connections on which queries reach the other ledger nodes. */
+  public void startProbing(LinkMonitor monitor) {
+    links.startProbing(eventLoop, monitor);
+  }
+
   int getShardCount() {
     return shardCount;
   }
@@ -132,16 +143,16 @@ public final class QueryRouter {
 
   /** Adds what the leader needs to know about this node's process and links. */
   public void addToStatus(ShardStatus.Builder status) {
-    status.setProcessClaim(views.getProcessClaim()).addAllSilentNodes(views.listSilentPeers());
+    status.setProcessClaim(views.getProcessClaim()).addAllSilentNodes(links.listUnreachablePeers());
   }
 
   /** Returns whether this node has lately reached the coordinators and every shard's holder. */
   public boolean isConnected() {
-    List<String> silentPeers = views.listSilentPeers();
+    List<String> unreachablePeers = links.listUnreachablePeers();
     return views.hasRecentView()
         && IntStream.range(0, shardCount)
             .mapToObj(this::getHolderName)
-            .noneMatch(silentPeers::contains)
+            .noneMatch(unreachablePeers::contains)
         && (holdsShard() || !(hasOverdueCopyQuery() || hasRecentCopyFailure()));
   }
 

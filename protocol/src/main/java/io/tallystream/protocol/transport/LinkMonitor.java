@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Measures how long messages to each peer wait, with a probe that is queued behind them and that
@@ -75,6 +76,7 @@ public final class LinkMonitor {
   private final List<String> ledgerNodes;
   private final Map<Priority, Map<String, Link>> linksByPriority = new EnumMap<>(Priority.class);
   private BooleanSupplier refusesReplicas = () -> false;
+  private Consumer<String> backgroundReplyListener = peer -> {};
   private long tickCount;
   private long lastTickMillis;
   private long resumedMillis;
@@ -178,6 +180,16 @@ public final class LinkMonitor {
         Math.max(MIN_PADDING_BYTES, byteCount));
   }
 
+  /** Sends an unmeasured probe on the background connection, in large packets both ways. */
+  public void sendBackgroundProbe(String peer) {
+    transmitProbe(peer, Priority.BACKGROUND_CONTROL, getActiveMillis(), MIN_PADDING_BYTES);
+  }
+
+  /** Sets the listener that gets the sender of each reply on a background connection. */
+  public void setBackgroundReplyListener(Consumer<String> listener) {
+    backgroundReplyListener = listener;
+  }
+
   private void recordMessage(String peer, Priority priority, Envelope envelope) {
     if (!envelope.hasLinkProbe() && !envelope.hasSilentCoordinator()) {
       sentBytes += Integer.toUnsignedLong(envelope.getSerializedSize());
@@ -211,6 +223,9 @@ public final class LinkMonitor {
               .setRefusesReplicas(refusesReplicas.getAsBoolean());
       messenger.sendMessage(sender, priority, Envelope.newBuilder().setLinkProbe(reply).build());
       return;
+    }
+    if (probe.getBackground()) {
+      backgroundReplyListener.accept(sender);
     }
     Link link = getLinks(priority).get(sender);
     long sentMillis = probe.getSentMillis();
@@ -306,10 +321,14 @@ public final class LinkMonitor {
     link.usedSinceProbe = false;
     link.probedMillis = getActiveMillis();
     link.waitingSinceMillis = Math.min(link.waitingSinceMillis, link.probedMillis);
+    transmitProbe(peer, priority, link.probedMillis, paddingBytes);
+  }
+
+  private void transmitProbe(String peer, Priority priority, long sentMillis, int paddingBytes) {
     ByteString padding = UnsafeByteOperations.unsafeWrap(new byte[paddingBytes]);
     LinkProbe.Builder probe =
         LinkProbe.newBuilder()
-            .setSentMillis(link.probedMillis)
+            .setSentMillis(sentMillis)
             .setBackground(priority.isBackground())
             .setPadding(padding);
     messenger.sendMessage(peer, priority, Envelope.newBuilder().setLinkProbe(probe).build());
