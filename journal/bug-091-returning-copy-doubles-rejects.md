@@ -9,6 +9,10 @@ A page that skips batches now names the first batch whose rejects its sender sti
 A copy also holds rejects twice if two holders carried them into different batches. A simulated shard that was restored from such a copy counted 46 to 52 open rejects for 42, in 12 of 30 timings.
 The count now recognizes a repeat by its batch, so the metrics, the alarms and the budget are exact, for up to about 8 million consecutive batches with rejects.
 
-The repeats are still stored, and `GET /v1/rejects` lists them. Dropping one was not built: another copy may lack the occurrence that the holder keeps, and would lose the reject. A paged read cannot skip one either, since carrying changes their order between two pages.
+The repeats are still stored. Dropping one was not built: another copy may lack the occurrence that the holder keeps, and would lose the reject.
 
-In `OpenRejectsTest`, `copyThatMissedTheRetentionHoldsEachRejectOnce` and `countsEachRejectOnceInCopyWithOtherCarriedRejects` show the fixes, and `listsEachRejectOnceInCopyWithOtherCarriedRejects` is expected to fail.
+`GET /v1/rejects` listed them, and `ledger dismiss` counted them. A paged read cannot keep the first occurrence, since carrying changes their order between two pages. It now keeps the last, which carrying only moves further ahead.
+The count records where that one is (`RepeatedEntryIndex`, for up to 262,144 batches). `RepeatedRowFinder` omits a row only after reading it there, so a wrong index cannot hide a reject.
+The cost: after a restart or a failover, a read of stored rejects, which `audit record` needs too, waits for the first count. A reject that is carried after a running read has listed it is still listed again, as documented.
+
+In `OpenRejectsTest`, `copyThatMissedTheRetentionHoldsEachRejectOnce`, `countsEachRejectOnceInCopyWithOtherCarriedRejects` and `listsEachRejectOnceInCopyWithOtherCarriedRejects` show the fixes.

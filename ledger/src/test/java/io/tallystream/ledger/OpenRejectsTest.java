@@ -2,7 +2,6 @@ package io.tallystream.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.sink.PackedRows;
@@ -194,16 +193,48 @@ class OpenRejectsTest {
     assertThat(ledger.getMetric("ledger-0", "ledger_open_rejects")).isEqualTo(42);
   }
 
-  /** Expected to fail; see "Known issues" in README.md. */
-  @Test
-  void listsEachRejectOnceInCopyWithOtherCarriedRejects() {
-    List<Long> batches =
-        listBatches(readRejects(restoreFromCopyWithOtherCarriedRejects(23), ALL, false));
+  @ParameterizedTest
+  @ValueSource(longs = {21, 23, 26, 34})
+  void listsEachRejectOnceInCopyWithOtherCarriedRejects(long lastCopiedBatch) {
+    LedgerFixture ledger = restoreFromCopyWithOtherCarriedRejects(lastCopiedBatch);
 
-    if (batches.size() > 42) {
-      abort("failed as expected: rowCount=" + batches.size());
+    // Carrying changes which occurrence is the last, and a restart discards what was counted.
+    for (long batch = 42; batch <= 80; batch++) {
+      publishSlowly(ledger, batch);
+      if (batch % 20 == 0) {
+        restartLedgerNode(ledger);
+      }
+      assertThat(listBatches(readRejects(ledger, ALL, false))).isEqualTo(listRange(1, batch));
+      assertThat(listBatches(readRejects(ledger, ALL.toBuilder().setFirstBatch(9).build(), true)))
+          .isEqualTo(listRange(9, batch));
     }
-    assertThat(batches).isEqualTo(listRange(1, 42));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {21, 23, 26, 34})
+  void exportOmitsNoRepeatedRejectThatIsCarriedBetweenItsPages(long lastCopiedBatch) {
+    LedgerFixture ledger = restoreFromCopyWithOtherCarriedRejects(lastCopiedBatch);
+    RowScan<List<PackedRows>> scan = openScan(ledger, OPEN_REJECTS);
+    Columns export = new Columns(scan.getSchema(), 0);
+
+    Optional<List<PackedRows>> page;
+    do {
+      publishSlowly(ledger, Math.min(70, ledger.loggedBatch + 2));
+      page =
+          ledger
+              .<Optional<List<PackedRows>>>runRead(0, reader -> scan::readPage)
+              .value()
+              .orElseThrow();
+      page.ifPresent(chunks -> chunks.forEach(chunk -> chunk.appendTo(export)));
+    } while (page.isPresent());
+
+    assertThat(listBatches(export)).hasSameElementsAs(listRange(1, 42));
+  }
+
+  private static void restartLedgerNode(LedgerFixture ledger) {
+    ledger.getHost("ledger-0").killProcess();
+    ledger.getHost("ledger-0").restartProcess();
+    ledger.fenceShards();
   }
 
   /** The holder records batches again after a rollback, and carries rejects into other ones. */

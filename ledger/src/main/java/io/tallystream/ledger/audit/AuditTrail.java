@@ -253,12 +253,20 @@ public final class AuditTrail {
       }
       state = getState(batch);
     }
-    new RejectExport(spec.schemas(), query).readPage(createPager(state, query), result);
+    if (rejects.indexRepeats(writerState)) {
+      new RejectExport(spec.schemas(), query).readPage(createPager(state, query), result);
+    } else {
+      // An empty page, after which the scan asks again for the same position.
+      result
+          .setNextPosition(Math.max(1, query.getPosition()))
+          .setNextRejectOffset(query.getRejectOffset());
+    }
     return ShardResult.Outcome.FOUND;
   }
 
   private RejectPager createPager(AuditState state, ShardQuery query) {
-    return new RejectPager(store, spec.schemas().getRejectSchema(), state, query, pageBytes);
+    return new RejectPager(
+        store, spec.schemas().getRejectSchema(), state, rejects.getRepeats(), query, pageBytes);
   }
 
   /** Returns the state as of the store's last batch, which pages of the archive also advance. */

@@ -29,6 +29,7 @@ final class RejectCounter {
   private final long startBatch;
   private final Long2ObjectMap<Counts> countsBySite = new Long2ObjectRBTreeMap<>();
   private final RepeatedEntryDetector repeatedEntries = new RepeatedEntryDetector();
+  private final RepeatedEntryIndex repeats;
   private long nextBatch = 1;
 
   /** Above 0 only after a damaged item has interrupted the counting of a batch. */
@@ -36,11 +37,13 @@ final class RejectCounter {
 
   private double byteCount;
 
-  /** {@code startBatch} is the last batch of {@code store}. */
-  RejectCounter(AuditStore store, Schema rejectSchema, long startBatch) {
+  /** {@code startBatch} is the last batch of {@code store}. The pass fills {@code repeats}. */
+  RejectCounter(
+      AuditStore store, Schema rejectSchema, long startBatch, RepeatedEntryIndex repeats) {
     this.store = store;
     this.rejectSchema = rejectSchema;
     this.startBatch = startBatch;
+    this.repeats = repeats;
   }
 
   long getStartBatch() {
@@ -71,7 +74,7 @@ final class RejectCounter {
               .toList()) {
         store
             .readRejectEntries(item)
-            .forEach(entry -> countRows(new RejectRows(entry, rejectSchema, state)));
+            .forEach(entry -> countRows(new RejectRows(entry, rejectSchema, state), batch));
         readBytes += item.getPayload().getLength();
         nextItemIndex++;
       }
@@ -94,9 +97,12 @@ final class RejectCounter {
         .toList();
   }
 
-  private void countRows(RejectRows rejects) {
+  private void countRows(RejectRows rejects, long batch) {
     double rowBytes = (double) rejects.entry.getSerializedSize() / rejects.rows.getRowCount();
     boolean repeated = repeatedEntries.addEntry(rejects.entry);
+    if (repeated) {
+      repeats.addRepeat(rejects.entry, batch);
+    }
     for (int row = 0; row < rejects.rows.getRowCount(); row++) {
       if (rejects.getResolution(row) != RejectRows.Resolution.OPEN) {
         continue;

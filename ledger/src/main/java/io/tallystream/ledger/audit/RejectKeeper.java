@@ -31,6 +31,7 @@ final class RejectKeeper {
   private final JobSchemas schemas;
   private final Schema rejectSchema;
   private final AuditTrail.Options options;
+  private final RepeatedEntryIndex repeats = new RepeatedEntryIndex();
 
   /** The latest counter that has completed a pass, and its successor while that has not. */
   private @Nullable RejectCounter counter;
@@ -62,6 +63,21 @@ final class RejectKeeper {
   void discardCounts() {
     counter = null;
     nextCounter = null;
+    repeats.removeAll();
+  }
+
+  RepeatedEntryIndex getRepeats() {
+    return repeats;
+  }
+
+  /**
+   * Does one step of the first count if it is unfinished, and returns whether repeats are known.
+   */
+  boolean indexRepeats(AuditState state) throws IOException {
+    if (counter == null) {
+      countRejects(state);
+    }
+    return counter != null;
   }
 
   /** Returns the latest report, or empty before the first complete count. */
@@ -76,7 +92,7 @@ final class RejectKeeper {
             || resized
             || counter.getStartBatch() < state.getLastResolutionBatch())) {
       resized = false;
-      nextCounter = new RejectCounter(store, rejectSchema, state.getBatch());
+      nextCounter = new RejectCounter(store, rejectSchema, state.getBatch(), repeats);
     }
     boolean changed = false;
     if (nextCounter != null) {
@@ -145,6 +161,7 @@ final class RejectKeeper {
       }
       for (PartitionRows entry : entries) {
         readBytes += entry.getSerializedSize();
+        repeats.moveEntry(entry, batch);
         Columns openRows = removeClosedRows(new RejectRows(entry, rejectSchema, state));
         boolean allOpen = openRows.getRowCount() == entry.getRows().getRowCount();
         resized |= !allOpen;

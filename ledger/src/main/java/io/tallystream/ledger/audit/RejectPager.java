@@ -11,13 +11,20 @@ import io.tallystream.protocol.proto.StoredAuditItem;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
 
 /**
  * Reads one page of a query for rejects. A page is bounded by its decoded size, since one batch can
  * hold millions of rejects that take a few stored bytes each.
  */
 record RejectPager(
-    AuditStore store, Schema rejectSchema, AuditState state, ShardQuery query, long pageBytes) {
+    AuditStore store,
+    Schema rejectSchema,
+    AuditState state,
+    RepeatedEntryIndex repeats,
+    ShardQuery query,
+    long pageBytes) {
   /** Each page decodes a whole entry, so pages of this many chunks save most of that work. */
   private static final int CHUNKS_PER_PAGE = 8;
 
@@ -38,6 +45,9 @@ record RejectPager(
         allBatches
             ? Math.min(query.getRejectFilter().getLastBatch(), query.getBatch())
             : query.getBatch();
+    LongFunction<List<StoredAuditItem>> itemsByBatch =
+        batch -> store.listRejectItems(batch, batch <= maxBatch, allBatches);
+    RepeatedRowFinder repeatFinder = new RepeatedRowFinder(store, repeats, itemsByBatch);
     Columns chunk = new Columns(resultSchema, 0);
     long readBytes = 0;
     long decodedBytes = 0;
@@ -50,7 +60,7 @@ record RejectPager(
           batch == query.getPosition()
               ? query.getRejectOffset().toBuilder()
               : RejectOffset.newBuilder();
-      List<StoredAuditItem> items = store.listRejectItems(batch, batch <= maxBatch, allBatches);
+      List<StoredAuditItem> items = itemsByBatch.apply(batch);
       for (;
           offset.getItemIndex() < items.size();
           offset.setItemIndex(offset.getItemIndex() + 1).clearEntryIndex()) {
@@ -68,16 +78,21 @@ record RejectPager(
           if (entry.getBatch() < minBatch || entry.getBatch() > maxBatch) {
             continue;
           }
-          RowConverter converter =
-              converterFactory.apply(new RejectRows(entry, rejectSchema, state));
+          RejectRows rejects = new RejectRows(entry, rejectSchema, state);
+          RowConverter converter = converterFactory.apply(rejects);
+          IntPredicate isRepeated =
+              repeatFinder.findRepeatedRows(
+                  rejects, batch, offset.getItemIndex(), offset.getEntryIndex());
           int rowCount = entry.getRows().getRowCount();
           for (int row = offset.getRowIndex(); row < rowCount; chunk.clear()) {
             if (decodedBytes >= CHUNKS_PER_PAGE * chunkBytes) {
               result.setNextPosition(batch).setNextRejectOffset(offset.setRowIndex(row));
               return;
             }
-            while (row < rowCount && computeDecodedBytes(chunk) < chunkBytes) {
-              converter.appendRow(row++, chunk);
+            for (; row < rowCount && computeDecodedBytes(chunk) < chunkBytes; row++) {
+              if (!isRepeated.test(row)) {
+                converter.appendRow(row, chunk);
+              }
             }
             if (chunk.getRowCount() > 0) {
               decodedBytes += computeDecodedBytes(chunk);
