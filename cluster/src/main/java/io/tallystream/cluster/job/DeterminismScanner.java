@@ -101,7 +101,7 @@ public final class DeterminismScanner {
     loaded.checkTimeOptions();
     DeterminismScanner scanner = scanJob(loaded, FORBIDDEN_NEW_CALL);
     HashOrderAnalysis.checkClasses(scanner.scannedClasses, scanner.loader);
-    SharedStateAnalysis.checkClasses(scanner.scannedClasses);
+    SharedStateAnalysis.checkClasses(scanner.scannedClasses, scanner.loader);
     ThreadCounterAnalysis.checkClasses(scanner.scannedClasses);
     checkDomainLoadable(loaded.job().getClass());
   }

@@ -5,7 +5,6 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -56,6 +55,7 @@ final class HashOrderAnalysis extends MethodAnalysis {
   private static final Pattern HASH_TABLE =
       Pattern.compile("java/util/(concurrent/Concurrent|Identity|Weak)?Hash(Map|Set)");
 
+  private final CallGraph graph;
   private final ClassLoader loader;
 
   /** The fields, results and parameters that may hold an unordered value. */
@@ -64,13 +64,14 @@ final class HashOrderAnalysis extends MethodAnalysis {
   /** The arrays of the current method into which it stores an identity-hashed value. */
   private final Set<BasicValue> identityHashedArrays = new HashSet<>();
 
-  private HashOrderAnalysis(ClassLoader loader) {
+  private HashOrderAnalysis(CallGraph graph, ClassLoader loader) {
+    this.graph = graph;
     this.loader = loader;
   }
 
   /** Throws a {@link ConfigurationException} that names the first such use. */
   static void checkClasses(List<ClassNode> classes, ClassLoader loader) {
-    HashOrderAnalysis analysis = new HashOrderAnalysis(loader);
+    HashOrderAnalysis analysis = new HashOrderAnalysis(new CallGraph(classes), loader);
     int previousCount;
     do {
       previousCount = analysis.unorderedNames.size();
@@ -160,7 +161,8 @@ final class HashOrderAnalysis extends MethodAnalysis {
     String callee = call.owner + "." + call.name;
     boolean unordered = arguments.contains(UNORDERED);
     if (unordered
-        && (OBSERVES_ORDER.matcher(callee).matches() || arguments.contains(ORDERED_COLLECTOR))) {
+        && (OBSERVES_ORDER.matcher(callee).matches() || arguments.contains(ORDERED_COLLECTOR))
+        && !OrderIndependentCalls.isOrderIndependent(call, graph)) {
       throw createRefusal(
           call,
           "iterates over Map.of, Set.of or a hash table with enum keys, whose order differs between JVM starts; use a List, a TreeMap or a LinkedHashMap");
@@ -239,7 +241,7 @@ final class HashOrderAnalysis extends MethodAnalysis {
   }
 
   private boolean hasIdentityHashedKeys(FieldInsnNode field) {
-    return findClass(field.owner).stream()
+    return findClass(field.owner, loader).stream()
         .flatMap(owner -> Stream.of(owner.getDeclaredFields()))
         .anyMatch(
             declared ->
@@ -261,7 +263,7 @@ final class HashOrderAnalysis extends MethodAnalysis {
   private boolean isIdentityHashed(BasicValue value) {
     return IDENTITY_HASHED.equals(value)
         || (value.isReference()
-            && findClass(value.getType().getInternalName())
+            && findClass(value.getType().getInternalName(), loader)
                 .filter(type -> hasIdentityHash(type, new HashSet<>()))
                 .isPresent());
   }
@@ -291,13 +293,5 @@ final class HashOrderAnalysis extends MethodAnalysis {
     return !call.name.equals("of")
         || call.desc.startsWith("([")
         || argumentCount > (call.owner.endsWith("Map") ? 2 : 1);
-  }
-
-  private Optional<Class<?>> findClass(String internalName) {
-    try {
-      return Optional.of(Class.forName(internalName.replace('/', '.'), false, loader));
-    } catch (ClassNotFoundException | LinkageError unknown) {
-      return Optional.empty();
-    }
   }
 }

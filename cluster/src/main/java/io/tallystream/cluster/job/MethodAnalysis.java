@@ -1,6 +1,9 @@
 package io.tallystream.cluster.job;
 
 import io.tallystream.cluster.config.ConfigurationException;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -46,6 +49,32 @@ abstract class MethodAnalysis extends BasicInterpreter {
     return new ConfigurationException(
         "the job is nondeterministic: %s.%s (line %d) %s"
             .formatted(className.replace('/', '.'), method.name, lineNumber, problem));
+  }
+
+  static Optional<Class<?>> findClass(String internalName, ClassLoader loader) {
+    try {
+      return Optional.of(Class.forName(internalName.replace('/', '.'), false, loader));
+    } catch (ClassNotFoundException | LinkageError unknown) {
+      return Optional.empty();
+    }
+  }
+
+  static @Nullable AbstractInsnNode findNextInstruction(@Nullable AbstractInsnNode start) {
+    return findInstruction(start, AbstractInsnNode::getNext);
+  }
+
+  static @Nullable AbstractInsnNode findPreviousInstruction(AbstractInsnNode start) {
+    return findInstruction(start, AbstractInsnNode::getPrevious);
+  }
+
+  /** Skips labels and line numbers. */
+  private static @Nullable AbstractInsnNode findInstruction(
+      @Nullable AbstractInsnNode start, UnaryOperator<AbstractInsnNode> step) {
+    AbstractInsnNode current = start == null ? null : step.apply(start);
+    while (current != null && current.getOpcode() < 0) {
+      current = step.apply(current);
+    }
+    return current;
   }
 
   static BasicValue createValue(String internalName) {

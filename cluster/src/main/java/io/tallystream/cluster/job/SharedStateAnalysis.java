@@ -31,6 +31,9 @@ final class SharedStateAnalysis extends MethodAnalysis {
   /** An iterator, stream or Optional that belongs to one call, but whose elements are shared. */
   private static final BasicValue SHARED_ELEMENTS = createValue("tallystream/SharedElements");
 
+  /** A supplier's new object, which may be changed, but whose content may be shared. */
+  private static final BasicValue SHALLOW_COPY = createValue("tallystream/ShallowCopy");
+
   private static final int RESULT_INDEX = -1;
 
   private static final Pattern CHANGES_FIRST_ARGUMENT =
@@ -67,7 +70,8 @@ final class SharedStateAnalysis extends MethodAnalysis {
 
   private final CallGraph graph;
   private final List<MethodNode> functions;
-  private final boolean suppliersAreFactories;
+  private final AllocationAnalysis allocations;
+  private final SupplierAnalysis suppliers;
 
   /** The functions and the methods that they call. */
   private final Set<MethodNode> functionCode;
@@ -76,11 +80,13 @@ final class SharedStateAnalysis extends MethodAnalysis {
   private final Set<MethodNode> overridingFunctions = new HashSet<>();
 
   private final Set<Slot> sharedSlots = new HashSet<>();
+  private final Set<Slot> shallowCopySlots = new HashSet<>();
   private final Set<InterfaceArgument> sharedArguments = new HashSet<>();
 
-  private SharedStateAnalysis(CallGraph graph, List<ClassNode> classes) {
+  private SharedStateAnalysis(CallGraph graph, List<ClassNode> classes, ClassLoader loader) {
     this.graph = graph;
-    suppliersAreFactories = SupplierAnalysis.hasOnlyFactories(graph, classes);
+    allocations = AllocationAnalysis.analyzeMethods(graph);
+    suppliers = new SupplierAnalysis(graph, classes, allocations, loader);
     functions = graph.listFunctions();
     functionCode = graph.findTransitiveCallees(functions);
     functionCode.addAll(functions);
@@ -95,9 +101,9 @@ final class SharedStateAnalysis extends MethodAnalysis {
   }
 
   /** Throws a {@code ConfigurationException} that names the first such change. */
-  static void checkClasses(List<ClassNode> classes) {
+  static void checkClasses(List<ClassNode> classes, ClassLoader loader) {
     CallGraph graph = new CallGraph(classes);
-    SharedStateAnalysis analysis = new SharedStateAnalysis(graph, classes);
+    SharedStateAnalysis analysis = new SharedStateAnalysis(graph, classes, loader);
     int previousCount;
     do {
       previousCount = analysis.countSharedValues();
@@ -106,15 +112,17 @@ final class SharedStateAnalysis extends MethodAnalysis {
   }
 
   private int countSharedValues() {
-    return sharedSlots.size() + sharedArguments.size();
+    return sharedSlots.size() + shallowCopySlots.size() + sharedArguments.size();
   }
 
   @Override
   public @Nullable BasicValue newParameterValue(boolean isInstanceMethod, int local, Type type) {
     boolean isFunctionObject =
         isInstanceMethod && local == 0 && overridingFunctions.contains(method);
+    Slot slot = new Slot(method, local);
     return markIfShared(
-        newValue(type), isFunctionObject || sharedSlots.contains(new Slot(method, local)));
+        shallowCopySlots.contains(slot) ? SHALLOW_COPY : newValue(type),
+        isFunctionObject || sharedSlots.contains(slot));
   }
 
   @Override
@@ -130,6 +138,8 @@ final class SharedStateAnalysis extends MethodAnalysis {
     int opcode = instruction.getOpcode();
     if (opcode == Opcodes.ARETURN && SHARED.equals(value)) {
       sharedSlots.add(new Slot(method, RESULT_INDEX));
+    } else if (opcode == Opcodes.ARETURN && SHALLOW_COPY.equals(value)) {
+      shallowCopySlots.add(new Slot(method, RESULT_INDEX));
     }
     // A compiler's own caches have names that start with a dollar sign.
     if (opcode == Opcodes.PUTSTATIC
@@ -138,8 +148,15 @@ final class SharedStateAnalysis extends MethodAnalysis {
       checkNotShared(
           instruction, SHARED, "assigns the static field " + ((FieldInsnNode) instruction).name);
     }
+    BasicValue result = super.unaryOperation(instruction, value);
+    if (SHALLOW_COPY.equals(value) && result != null && result.isReference()) {
+      return markIfShared(
+          SHALLOW_COPY,
+          instruction instanceof FieldInsnNode field
+              && !allocations.isAssignedOnlyNewObjects(field));
+    }
     return markIfShared(
-        super.unaryOperation(instruction, value),
+        result,
         SHARED.equals(value) && (opcode == Opcodes.GETFIELD || opcode == Opcodes.CHECKCAST));
   }
 
@@ -149,7 +166,7 @@ final class SharedStateAnalysis extends MethodAnalysis {
     if (instruction instanceof FieldInsnNode field) {
       checkNotShared(instruction, first, "assigns the field " + field.name);
     }
-    return markIfShared(super.binaryOperation(instruction, first, second), SHARED.equals(first));
+    return markIfShared(super.binaryOperation(instruction, first, second), hasSharedContent(first));
   }
 
   @Override
@@ -182,10 +199,20 @@ final class SharedStateAnalysis extends MethodAnalysis {
     boolean returnsShared = false;
     for (MethodNode callee : graph.listCallees(call)) {
       markParameters(
-          callee, index -> index < arguments.size() && SHARED.equals(arguments.get(index)));
+          sharedSlots,
+          callee,
+          index -> index < arguments.size() && SHARED.equals(arguments.get(index)));
+      markParameters(
+          shallowCopySlots,
+          callee,
+          index -> index < arguments.size() && SHALLOW_COPY.equals(arguments.get(index)));
       // A getter's result is shared only where its receiver is.
-      returnsShared |=
-          hasSharedResult(callee) && (arguments.contains(SHARED) || readsStaticField(callee));
+      if ((hasSharedResult(callee) || shallowCopySlots.contains(new Slot(callee, RESULT_INDEX)))
+          && (arguments.stream().anyMatch(SharedStateAnalysis::hasSharedContent)
+              || readsStaticField(callee))) {
+        result = SHALLOW_COPY;
+        returnsShared |= hasSharedResult(callee);
+      }
     }
     result = markIfShared(result, returnsShared);
     return arguments.isEmpty() ? result : analyzeLibraryCall(call, arguments.get(0), result);
@@ -194,22 +221,29 @@ final class SharedStateAnalysis extends MethodAnalysis {
   /** Refuses a change of a shared {@code receiver}, and returns the value of {@code call}. */
   private @Nullable BasicValue analyzeLibraryCall(
       MethodInsnNode call, BasicValue receiver, @Nullable BasicValue result) {
-    if ((!SHARED.equals(receiver) && !SHARED_ELEMENTS.equals(receiver))
-        || (suppliersAreFactories && call.owner.equals(SupplierAnalysis.SUPPLIER_NAME))) {
+    if (!hasSharedContent(receiver) && !SHARED_ELEMENTS.equals(receiver)) {
       return result;
+    }
+    if (call.owner.equals(SupplierAnalysis.SUPPLIER_NAME) && call.name.equals("get")) {
+      return switch (suppliers.classifyResult(call)) {
+        case UNSHARED -> result;
+        case SHALLOW_COPY -> SHALLOW_COPY;
+        case SHARED -> SHARED;
+      };
     }
     String name = call.owner + "." + call.name;
     String change = "calls %s on an object".formatted(name.replace('/', '.'));
     if (CHANGES_FIRST_ARGUMENT.matcher(name).matches()) {
       checkNotShared(call, receiver, change);
-    } else if (CHANGES_ITERATED_COLLECTION.matcher(name).matches()) {
+    } else if (!SHALLOW_COPY.equals(receiver)
+        && CHANGES_ITERATED_COLLECTION.matcher(name).matches()) {
       checkNotShared(call, SHARED, change);
     }
     if (PASSES_ELEMENTS_TO_LAMBDA.matcher(name).matches()) {
       markElementParameters(call);
     }
     if (result != null && result.isReference() && RETURNS_SAME_ELEMENTS.matcher(name).matches()) {
-      return SHARED_ELEMENTS;
+      return SHALLOW_COPY.equals(receiver) ? SHALLOW_COPY : SHARED_ELEMENTS;
     }
     return markIfShared(
         result, RETURNS_CONTENT.matcher(name).matches() || RETURNS_ELEMENT.matcher(name).matches());
@@ -235,11 +269,7 @@ final class SharedStateAnalysis extends MethodAnalysis {
 
   /** Marks the declared parameters of a lambda that is the last argument of {@code call}. */
   private void markElementParameters(MethodInsnNode call) {
-    AbstractInsnNode previous = call.getPrevious();
-    while (previous != null && previous.getOpcode() < 0) {
-      previous = previous.getPrevious();
-    }
-    if (previous instanceof InvokeDynamicInsnNode lambda) {
+    if (findPreviousInstruction(call) instanceof InvokeDynamicInsnNode lambda) {
       int captureCount = Type.getArgumentTypes(lambda.desc).length;
       for (MethodNode target : graph.listCallees(lambda)) {
         markTargetParameters(target, index -> index >= captureCount);
@@ -250,11 +280,11 @@ final class SharedStateAnalysis extends MethodAnalysis {
   /** The arguments of a constructor reference do not include the new object. */
   private void markTargetParameters(MethodNode target, IntPredicate isShared) {
     int offset = target.name.equals("<init>") ? 1 : 0;
-    markParameters(target, index -> index >= offset && isShared.test(index - offset));
+    markParameters(sharedSlots, target, index -> index >= offset && isShared.test(index - offset));
   }
 
   /** {@code isShared} takes a parameter's index, which is 0 for an instance method's receiver. */
-  private void markParameters(MethodNode callee, IntPredicate isShared) {
+  private void markParameters(Set<Slot> slots, MethodNode callee, IntPredicate isShared) {
     List<Type> types = new ArrayList<>(List.of(Type.getArgumentTypes(callee.desc)));
     if ((callee.access & Opcodes.ACC_STATIC) == 0) {
       types.add(0, Type.getObjectType(graph.getOwner(callee)));
@@ -262,7 +292,7 @@ final class SharedStateAnalysis extends MethodAnalysis {
     int local = 0;
     for (int index = 0; index < types.size(); index++) {
       if (isShared.test(index)) {
-        sharedSlots.add(new Slot(callee, local));
+        slots.add(new Slot(callee, local));
       }
       local += types.get(index).getSize();
     }
@@ -286,9 +316,16 @@ final class SharedStateAnalysis extends MethodAnalysis {
   @Override
   public BasicValue merge(BasicValue first, BasicValue second) {
     if (first.isReference() && second.isReference() && !first.equals(second)) {
-      return SHARED.equals(first) || SHARED.equals(second) ? SHARED : SHARED_ELEMENTS;
+      return Stream.of(SHARED, SHARED_ELEMENTS)
+          .filter(List.of(first, second)::contains)
+          .findFirst()
+          .orElse(SHALLOW_COPY);
     }
     return super.merge(first, second);
+  }
+
+  private static boolean hasSharedContent(BasicValue value) {
+    return SHARED.equals(value) || SHALLOW_COPY.equals(value);
   }
 
   private static @Nullable BasicValue markIfShared(@Nullable BasicValue value, boolean shared) {

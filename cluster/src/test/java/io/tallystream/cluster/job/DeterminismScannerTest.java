@@ -17,6 +17,7 @@ import io.tallystream.metering.PeriodTotalsJob;
 import io.tallystream.metering.UsageTotalsJob;
 import java.io.File;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -25,6 +26,9 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -47,6 +51,7 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@SuppressWarnings("UnnecessaryLambda") // The scan of such lambdas is under test.
 class DeterminismScannerTest {
   private abstract static class FilterJob implements Job {
     static final Field KEY = Field.ofInteger("key");
@@ -173,6 +178,29 @@ class DeterminismScannerTest {
       keys.add(row.getLong(FilterJob.KEY));
     }
   }
+
+  private enum Service {
+    VOICE,
+    DATA
+  }
+
+  private static final class ServiceCharge {
+    Service service = Service.DATA;
+    long cents;
+  }
+
+  private static final class Invoice {
+    private static final Charge BASE_CHARGE = new Charge();
+    final Charge baseCharge = BASE_CHARGE;
+    final List<Long> keys = new ArrayList<>();
+    long cents;
+
+    Charge getBaseCharge() {
+      return baseCharge;
+    }
+  }
+
+  private interface CountSupplier extends Supplier<long[]> {}
 
   private static final class RuleListJob extends FilterJob {
     private static final List<BiConsumer<Row, long[]>> RULES =
@@ -460,7 +488,6 @@ class DeterminismScannerTest {
   }
 
   @Test
-  @SuppressWarnings("UnnecessaryLambda") // The scan of such lambdas is under test.
   void refusesChangesToASharedElementOfAFactorysCopy() {
     assertRefusedAsNewCode(
         "shared between calls",
@@ -657,6 +684,327 @@ class DeterminismScannerTest {
             return callCount > 5;
           }
         });
+  }
+
+  @Test
+  void acceptsFactoriesThatReadConstants() {
+    assertAccepted(
+        new FilterJob() {
+          private static final Supplier<long[]> FACTORY = () -> new long[Service.values().length];
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++FACTORY.get()[0] > 1;
+          }
+        },
+        new FilterJob() {
+          private static final Supplier<ServiceCharge> FACTORY = ServiceCharge::new;
+
+          @Override
+          boolean keepRow(Row row) {
+            ServiceCharge charge = FACTORY.get();
+            return ++charge.cents > 1 && charge.service != Service.VOICE;
+          }
+        },
+        new FilterJob() {
+          private static final Supplier<Set<Service>> FACTORY = () -> EnumSet.of(Service.DATA);
+
+          @Override
+          boolean keepRow(Row row) {
+            return FACTORY.get().add(Service.VOICE);
+          }
+        },
+        new FilterJob() {
+          private static final BigDecimal FEE = new BigDecimal(5);
+          private static final Supplier<Map<Service, long[]>> FACTORY =
+              () -> {
+                Map<Service, long[]> cents = new TreeMap<>();
+                for (Service service : Service.values()) {
+                  cents.put(service, new long[] {FEE.longValue()});
+                }
+                return cents;
+              };
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++FACTORY.get().values().iterator().next()[0] > 1;
+          }
+        });
+  }
+
+  @Test
+  void acceptsChangesToANewObjectThatRefersToSharedOnes() {
+    assertAccepted(
+        new FilterJob() {
+          private static final Supplier<Invoice> FACTORY = Invoice::new;
+
+          @Override
+          boolean keepRow(Row row) {
+            Invoice invoice = FACTORY.get();
+            invoice.keys.add(row.getLong(KEY));
+            return ++invoice.cents > invoice.getBaseCharge().cents;
+          }
+        },
+        new FilterJob() {
+          private static final List<Long> TEMPLATE = List.of(1L);
+          private static final Supplier<List<Long>> FACTORY = () -> new ArrayList<>(TEMPLATE);
+
+          @Override
+          boolean keepRow(Row row) {
+            return FACTORY.get().add(row.getLong(KEY));
+          }
+        },
+        new FilterJob() {
+          private static final long[] TEMPLATE = {1, 2};
+          private static final Supplier<long[]> FACTORY = TEMPLATE::clone;
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++FACTORY.get()[0] > 1;
+          }
+        },
+        new FilterJob() {
+          private final Charge template = new Charge();
+          private final Supplier<Charge> factory = () -> copyCharge(template);
+
+          private static Charge copyCharge(Charge original) {
+            return new Charge(original);
+          }
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++factory.get().cents > 1;
+          }
+        });
+  }
+
+  @Test
+  void acceptsAFactoryBesideOtherSuppliers() {
+    assertAccepted(
+        new FilterJob() {
+          private static final Charge LIMIT = new Charge();
+          private static final Supplier<Charge> LIMIT_SUPPLIER = () -> LIMIT;
+          private static final Supplier<Charge> FACTORY = Charge::new;
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++FACTORY.get().cents > LIMIT_SUPPLIER.get().cents;
+          }
+        },
+        new FilterJob() {
+          private static final Charge LIMIT = new Charge();
+          private final List<Supplier<Charge>> limits = List.of(() -> LIMIT);
+          private final List<Supplier<long[]>> factories =
+              List.of(() -> new long[1], (CountSupplier) () -> new long[2]);
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++factories.get(0).get()[0] > limits.get(0).get().cents;
+          }
+        },
+        new FilterJob() {
+          private static final class ChargeFactory implements Supplier<Charge> {
+            @Override
+            public Charge get() {
+              return new Charge();
+            }
+          }
+
+          private static final Supplier<Charge> FACTORY = new ChargeFactory();
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++FACTORY.get().cents > 1;
+          }
+        });
+  }
+
+  @Test
+  void refusesChangesToASharedObjectBehindASupplier() {
+    assertRefusedAsNewCode(
+        "shared between calls",
+        new FilterJob() {
+          private static final Supplier<Invoice> FACTORY = Invoice::new;
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++FACTORY.get().baseCharge.cents > 1;
+          }
+        },
+        new FilterJob() {
+          private static final Supplier<Invoice> FACTORY = Invoice::new;
+
+          private static Invoice createInvoice() {
+            return FACTORY.get();
+          }
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++createInvoice().getBaseCharge().cents > 1;
+          }
+        },
+        new FilterJob() {
+          private static final long[][] TEMPLATE = {{1}};
+          private static final Supplier<long[][]> FACTORY = TEMPLATE::clone;
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++FACTORY.get()[0][0] > 1;
+          }
+        },
+        new FilterJob() {
+          @SuppressWarnings("ImmutableEnumChecker")
+          private enum Counter {
+            INSTANCE;
+            long count;
+          }
+
+          private static final Supplier<Counter> COUNTER = () -> Counter.INSTANCE;
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++COUNTER.get().count > 1;
+          }
+        });
+  }
+
+  @Test
+  void refusesASharedCounterFromASubinterfaceOfSupplier() {
+    assertRefusedAsNewCode(
+        "shared between calls",
+        new FilterJob() {
+          private static final long[] COUNTS = new long[1];
+          private final List<Supplier<long[]>> suppliers =
+              List.of(() -> new long[1], (CountSupplier) () -> COUNTS);
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++suppliers.get(1).get()[0] > 1;
+          }
+        });
+  }
+
+  @Test
+  void acceptsACopyOfAnUnorderedCollectionThatIsSortedNext() {
+    assertAccepted(
+        new FilterJob() {
+          private static final Map<String, Long> CENTS = Map.of("44", 2L, "447", 15L);
+
+          @Override
+          boolean keepRow(Row row) {
+            List<Long> cents = new ArrayList<>(CENTS.values());
+            Collections.sort(cents);
+            return cents.get(0) > 2;
+          }
+        },
+        new FilterJob() {
+          private static final Map<String, Long> CENTS = Map.of("44", 2L, "447", 15L);
+
+          @Override
+          boolean keepRow(Row row) {
+            List<String> prefixes = CENTS.keySet().stream().collect(Collectors.toList());
+            prefixes.sort(Comparator.comparingInt(String::length).reversed());
+            return prefixes.get(0).length() > 2;
+          }
+        },
+        new FilterJob() {
+          private static final List<Long> LIMITS = new ArrayList<>(Set.of(1L, 2L));
+
+          static {
+            LIMITS.sort(null);
+          }
+
+          @Override
+          boolean keepRow(Row row) {
+            return LIMITS.get(0) > 1;
+          }
+        });
+  }
+
+  @Test
+  void acceptsACommutativeReductionOfAnUnorderedCollection() {
+    assertAccepted(
+        new FilterJob() {
+          private static final Map<String, Long> CENTS = Map.of("44", 2L, "447", 15L);
+
+          @Override
+          boolean keepRow(Row row) {
+            return CENTS.values().stream().reduce(0L, Long::sum) > 2;
+          }
+        },
+        new FilterJob() {
+          private static final Map<String, Long> CENTS = Map.of("44", 2L, "447", 15L);
+
+          @Override
+          boolean keepRow(Row row) {
+            return CENTS.values().stream().reduce(0L, (sum, cents) -> sum + cents) > 2;
+          }
+        },
+        new FilterJob() {
+          private static final Map<String, Long> CENTS = Map.of("44", 2L, "447", 15L);
+
+          @Override
+          boolean keepRow(Row row) {
+            return CENTS.values().stream()
+                    .map(BigDecimal::valueOf)
+                    .reduce(BigDecimal.ZERO, BigDecimal::add)
+                    .signum()
+                > 0;
+          }
+        });
+  }
+
+  @Test
+  void refusesAnOrderDependentReductionAndAReadBeforeSorting() {
+    assertRefusedAsNewCode(
+        "iterates over Map.of",
+        new FilterJob() {
+          private static final Map<String, Long> CENTS = Map.of("44", 2L, "447", 15L);
+
+          @Override
+          boolean keepRow(Row row) {
+            return CENTS.values().stream().reduce(0L, (sum, cents) -> 2 * sum + cents) > 20;
+          }
+        },
+        new FilterJob() {
+          private static final Map<String, Long> CENTS = Map.of("44", 2L, "447", 15L);
+
+          @Override
+          boolean keepRow(Row row) {
+            return CENTS.values().stream().reduce(0L, (sum, cents) -> cents + cents) > 20;
+          }
+        },
+        new FilterJob() {
+          private static final Map<String, Long> CENTS = Map.of("44", 2L, "447", 15L);
+
+          @Override
+          boolean keepRow(Row row) {
+            List<Long> cents = new ArrayList<>(CENTS.values());
+            long firstCents = cents.get(0);
+            Collections.sort(cents);
+            return firstCents > cents.get(0);
+          }
+        });
+  }
+
+  @Test
+  void acceptsChangesToADeepCopyOfASharedList() {
+    assertAccepted(
+        new FilterJob() {
+          private static final List<Charge> TEMPLATE = List.of(new Charge());
+
+          @Override
+          boolean keepRow(Row row) {
+            List<Charge> charges = new ArrayList<>(TEMPLATE);
+            charges.replaceAll(Charge::new);
+            return ++charges.get(0).cents > 1;
+          }
+        });
+  }
+
+  private static void assertAccepted(Job... jobs) {
+    assertThat(jobs)
+        .allSatisfy(job -> assertThatCode(() -> checkJob(job)).doesNotThrowAnyException());
   }
 
   private static void assertRefusedAsNewCode(String expectedText, Job... jobs) {

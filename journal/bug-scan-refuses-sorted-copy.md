@@ -1,0 +1,9 @@
+# The scan refused a sorted copy and a sum of a `Map.of`
+
+Found by a model-run reading of the [longer lists of the scan](bug-030-scan-misses-shared-state.md), before their release. They refused `new ArrayList<>(RATES.keySet())` although the next statement sorts it, and `RATES.values().stream().reduce(0L, Long::sum)`.
+
+Every copy into a list and every `reduce` counted as observing the order.
+
+`OrderIndependentCalls` now exempts a copy that the next statement sorts, and a reduction by one commutative operation on integers or decimals. As with a stream's `sorted`, a comparator with ties is not detected. Other copies and reductions stay refused, even if their order does not matter; `stream().sorted()` is accepted.
+
+`DeterminismScannerTest.acceptsACopyOfAnUnorderedCollectionThatIsSortedNext` and `acceptsACommutativeReductionOfAnUnorderedCollection` failed before the fix.
