@@ -60,7 +60,6 @@ public final class DeterminismScanner {
               "java/lang/(Runtime|ProcessBuilder|ProcessHandle|management/ManagementFactory)\\.",
               "java/time/Clock\\.tick(Millis|Seconds|Minutes)\\(",
               "java/time/chrono/\\w+\\.(now|dateNow)\\((?!Ljava/time/Clock;)",
-              "java/util/GregorianCalendar\\.<init>\\(L",
               "java/util/random/RandomGenerator(\\$\\w+)?\\.(getDefault|of)\\(",
               "java/util/random/RandomGeneratorFactory\\.create\\(\\)",
               "java/util/Scanner\\.<init>\\(Ljava/(io/File|nio/file/Path);",
@@ -103,6 +102,7 @@ public final class DeterminismScanner {
     HashOrderAnalysis.checkClasses(scanner.scannedClasses, scanner.loader);
     SharedStateAnalysis.checkClasses(scanner.scannedClasses, scanner.loader);
     ThreadCounterAnalysis.checkClasses(scanner.scannedClasses);
+    CalendarAnalysis.checkClasses(scanner.scannedClasses);
     checkDomainLoadable(loaded.job().getClass());
   }
 

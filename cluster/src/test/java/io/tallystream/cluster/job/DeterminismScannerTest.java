@@ -26,9 +26,11 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Calendar;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.GregorianCalendar;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -38,6 +40,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -998,6 +1001,55 @@ class DeterminismScannerTest {
             List<Charge> charges = new ArrayList<>(TEMPLATE);
             charges.replaceAll(Charge::new);
             return ++charges.get(0).cents > 1;
+          }
+        });
+  }
+
+  @Test
+  void acceptsACalendarWhoseTimeIsReplaced() {
+    assertAccepted(
+        new FilterJob() {
+          @Override
+          boolean keepRow(Row row) {
+            Calendar calendar = new GregorianCalendar(TimeZone.getTimeZone("UTC"));
+            calendar.setTimeInMillis(1_000);
+            return calendar.get(Calendar.HOUR_OF_DAY) > 7;
+          }
+        },
+        new FilterJob() {
+          @Override
+          boolean keepRow(Row row) {
+            GregorianCalendar calendar = new GregorianCalendar(TimeZone.getTimeZone("UTC"));
+            calendar.clear();
+            calendar.set(2027, Calendar.JANUARY, 1);
+            return calendar.getTimeInMillis() > 7;
+          }
+        },
+        new FilterJob() {
+          private static final ThreadLocal<Calendar> CALENDAR =
+              ThreadLocal.withInitial(() -> new GregorianCalendar(TimeZone.getTimeZone("UTC")));
+
+          @Override
+          boolean keepRow(Row row) {
+            Calendar calendar = CALENDAR.get();
+            calendar.setTimeInMillis(1_000);
+            return calendar.get(Calendar.HOUR_OF_DAY) > 7;
+          }
+        });
+  }
+
+  @Test
+  void refusesACalendarThatKeepsTheTimeOfItsCreation() {
+    assertRefusedAsNewCode(
+        "GregorianCalendar",
+        new FilterJob() {
+          @Override
+          boolean keepRow(Row row) {
+            Calendar current = new GregorianCalendar(TimeZone.getTimeZone("UTC"));
+            Calendar event = new GregorianCalendar(TimeZone.getTimeZone("UTC"));
+            event.setTimeInMillis(1_000);
+            current.clear(Calendar.MILLISECOND);
+            return event.before(current);
           }
         });
   }
