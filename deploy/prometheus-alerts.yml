@@ -66,8 +66,15 @@ groups:
           summary: "The block log of {{ $labels.instance }} is more than 80% full."
 
       - alert: TallystreamRecordsRejected
-        # While no ledger node answers, their last values count.
-        expr: (sum(tallystream_ledger_open_rejects) or sum(last_over_time(tallystream_ledger_open_rejects[1d]))) > 0
+        # While no ledger node answers, the values of the 5 minutes before that outage count.
+        expr: |
+          (
+            sum(tallystream_ledger_open_rejects)
+            or last_over_time((
+              sum(last_over_time(tallystream_ledger_open_rejects[5m]))
+              and sum(last_over_time(tallystream_ledger_open_rejects[1m]))
+            )[1d:1m])
+          ) > 0
         labels: { severity: warning }
         annotations:
           summary: Acknowledged records were rejected and are not billed.
