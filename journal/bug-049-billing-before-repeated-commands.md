@@ -31,7 +31,7 @@ A stage named only blocks, so a record that had to be resent followed every repe
 
 A stage now also lists the ids that its blocks lack. The leader plans any block whose new ids are all among those, and refuses the next command until it has them all, or until `end-hold --skip-missing-ids`.
 A plan takes whole blocks, so the operator must resend each stage's records apart from other input. Planning a part of a block was considered and rejected: the release of that batch would delete the rest.
-The list is one log entry, so beyond 100,000 runs the resends still follow all commands. See `ForkIT.billsResentUsageBeforeTheCommandsThatItPreceded`.
+The list is one log entry, so beyond 100,000 runs the resends still follow all commands (`AbandonedStagesTest`, expected to fail). See `ForkIT.billsResentUsageBeforeTheCommandsThatItPreceded`.
 
 ## Full logs
 

@@ -74,6 +74,14 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
       progress.println(
           "The dismissed rejects are too many to be remembered, so those that are valid by now are billed.");
     }
+    if (!summary.hasOpenRejectIds() || !summary.unlistedBatches().isEmpty()) {
+      progress.println(
+          "Open rejects of the abandoned batches that are valid by now are billed, because they are too many or in no audit trail. Send no reject export from before the fork.");
+    } else if (summary.rejectCount() > 0) {
+      progress.printf(
+          "Rejects of the abandoned batches are rejected again, also open ones, and mostly as corrected_before_fork; %s has their first reasons.%n",
+          RecordExporter.REJECTS_FILE);
+    }
     if (resolution.getHold().getPlansAllInput()) {
       progress.println(
           "No window closes and no key expires for now. Have the senders resend, and send any earlier export with --keep-hold. Sending records.csv then ends the hold.");

@@ -439,6 +439,56 @@ class ForkIT {
   }
 
   @Test
+  void billsRejectOnceIfItsEarlierExportIsSentAfterTheResolution() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      startAfterBackup(cluster);
+      setJobOption(cluster, "max_record_age=P30D");
+      cluster.postCsvRows("worker-0", "1,1,0,200,2024-03-20T00:00:00Z,500,0\n");
+      waitForRows(cluster, "/v1/rejects", 1);
+      Path rejectsFile = directory.resolve("rejects.csv");
+      runTally("ledger", "rejects", "--output", rejectsFile, "-d", cluster.directory)
+          .requireSuccess();
+
+      // Without the abandoned upgrade, the record is valid.
+      restoreAndResolveFork(cluster);
+      cluster.sendFile(directory.resolve("abandoned/records.csv")).requireSuccess();
+      cluster.sendFile(rejectsFile).requireSuccess();
+      cluster.postCsvRows("worker-0", "1,1,1,201,2024-03-20T00:00:00Z,7,0\n");
+
+      assertThat(waitForRows(cluster, "/v1/totals", 2))
+          .map(row -> row.path("uplink_bytes").asLong())
+          .containsExactlyInAnyOrder(500L, 7L);
+      waitForRows(cluster, "/v1/rejects", 0);
+    }
+  }
+
+  @Test
+  void resendsFileWithoutIdsBesideHeldInput() throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
+      Path file =
+          Files.writeString(
+              directory.resolve("usage.csv"),
+              "subscriber_id,event_time,uplink_bytes,downlink_bytes\n200,2024-03-10T00:00:00Z,500,0\n");
+      Object[] closeCommand = {"period", "close", "2024-03-01", "-d", cluster.directory};
+      startAfterBackup(cluster);
+      runTally("send", file, "--assign-ids", "-d", cluster.directory).requireSuccess();
+      waitForRows(cluster, "/v1/totals", 1);
+      runTally(closeCommand).requireSuccess();
+      cluster.runClusterCommand("stop").requireSuccess();
+      runShell(cluster, "rm -r data/worker-* && cp -a night/worker-* data");
+      restoreAndResolveFork(cluster);
+      cluster.postCsvRows("worker-0", "1,1,0,201,2024-03-10T00:00:00Z,7,0\n");
+
+      runTally("send", file, "--assign-ids", "--keep-hold", "-d", cluster.directory)
+          .requireSuccess();
+
+      assertThat(waitForRows(cluster, "/v1/totals", 1).get(0).path("uplink_bytes").asLong())
+          .isEqualTo(500);
+      runTally(closeCommand).requireSuccess();
+    }
+  }
+
+  @Test
   void reopensRejectWhoseCorrectionIsLost() throws Exception {
     try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
       startAfterBackup(cluster);

@@ -38,7 +38,7 @@ import java.util.function.BiPredicate;
 /** Collects what the audit trails say about the batches that the metadata log lacks. */
 final class AbandonedBatches {
   /** Bounds the resolution's log entry, and what the log keeps for good, to a few MB. */
-  private static final int MAX_DISMISSED_RUN_COUNT = 100_000;
+  static final int MAX_REJECT_RUN_COUNT = 100_000;
 
   private record RejectGroup(long batch, String reason) {}
 
@@ -53,6 +53,7 @@ final class AbandonedBatches {
   private final IntervalSet listedBatches = new IntervalSet();
   private final Set<Optional<JobChanges>> jobChanges = new HashSet<>();
   private final NavigableMap<Long, RecordIdSet> idsByJobVersion = new TreeMap<>();
+  private final OpenRejectIds openRejectIds = new OpenRejectIds();
   private final AbandonedStages stages;
   private final Metadata metadata;
 
@@ -127,6 +128,10 @@ final class AbandonedBatches {
         .map(number -> BillingHold.newBuilder().setUntilJobVersionNumber(number).build());
   }
 
+  OpenRejectIds getOpenRejectIds() {
+    return openRejectIds;
+  }
+
   AbandonedStages getStages() {
     return stages;
   }
@@ -186,7 +191,7 @@ final class AbandonedBatches {
 
   private Optional<RecordIdSet> findDismissedIds(Map<RejectGroup, RecordIdSet> idsByGroup) {
     return Optional.of(collectDismissedIds(idsByGroup))
-        .filter(found -> found.listRuns().getRowCount() <= MAX_DISMISSED_RUN_COUNT);
+        .filter(found -> found.listRuns().getRowCount() <= MAX_REJECT_RUN_COUNT);
   }
 
   /** Returns whether the resolution has all dismissed rejects that the audit trails list. */
@@ -283,6 +288,7 @@ final class AbandonedBatches {
     if (PartialRejects.isPart(reason)) {
       windows.setPartition(entry.getPartition());
     }
+    openRejectIds.addPartlyLateReject(windows.build(), stream, sequence);
     lateIdsByWindows
         .computeIfAbsent(windows.build(), absent -> new RecordIdSet())
         .addIds(stream, sequence, 1);
@@ -304,6 +310,7 @@ final class AbandonedBatches {
         partlyCountedIds.addIds(stream, sequence, 1);
         addLateId(entry, reason, stream, sequence);
       } else if (!CorrectionIds.isReusedId(reason)) {
+        openRejectIds.addWholeReject(entry.getPlanVersion(), reason, stream, sequence);
         rejectedIdsByGroup
             .computeIfAbsent(new RejectGroup(entry.getBatch(), reason), absent -> new RecordIdSet())
             .addIds(stream, sequence, 1);

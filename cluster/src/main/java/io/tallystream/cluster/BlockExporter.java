@@ -38,8 +38,9 @@ final class BlockExporter {
 
   // A candidate for a repeated id is the record's hash, with one of these ranks in its low bits.
   private static final int REJECTED_RANK = 0;
-  private static final int UNDECIDED_RANK = 1;
-  private static final int ACCEPTED_RANK = 2;
+  private static final int CORRECTED_CONFLICT_RANK = 1;
+  private static final int UNDECIDED_RANK = 2;
+  private static final int ACCEPTED_RANK = 3;
   private static final long RANK_MASK = 3;
 
   /** Passes all stored blocks to a visitor. It is called several times. */
@@ -171,6 +172,12 @@ final class BlockExporter {
         .anyMatch(id -> isKnownId(new StreamKey(stream.siteId(), id.streamId()), id.sequence()));
   }
 
+  private boolean hasConflictCorrection(Columns rows, int row) {
+    CorrectionIds.CorrectionId id = CorrectionIds.deriveConflictId(rows, row);
+    return isKnownId(
+        new StreamKey(StreamKey.fromRow(rows, row).siteId(), id.streamId()), id.sequence());
+  }
+
   private boolean isKnownId(StreamKey stream, long sequence) {
     return storedIds.containsId(stream, sequence)
         || abandoned.getIds().containsId(stream, sequence)
@@ -232,6 +239,9 @@ final class BlockExporter {
         rank = ACCEPTED_RANK;
       } else if (published.containsId(stream, sequence) || abandoned.isConflict(rows, row)) {
         rank = REJECTED_RANK;
+      } else if (hasConflictCorrection(rows, row)) {
+        // It keeps the id only if no other record has that, as when it equals its original.
+        rank = CORRECTED_CONFLICT_RANK;
       }
       Long2LongMap candidates = getCandidates(stream);
       if (rank > (candidates.get(sequence) & RANK_MASK)) {
@@ -277,7 +287,7 @@ final class BlockExporter {
       } else if (!published.containsId(stream, sequence)
           && !originalIds.containsId(stream, sequence)) {
         reusedIds.addIds(stream, sequence, 1);
-        hasRejectedConflict |= abandoned.isConflict(rows, row);
+        hasRejectedConflict |= abandoned.isConflict(rows, row) || hasConflictCorrection(rows, row);
       }
       // A corrected record stays in its block, because its plan quarantines it.
       if (reason.isEmpty() && isCorrected(stream, sequence)) {
@@ -337,11 +347,8 @@ final class BlockExporter {
   private void writeConflicts(Columns excluded, RowWriter conflictWriter) throws IOException {
     Columns conflicts = new Columns(excluded.getSchema(), 0);
     for (int row = 0; row < excluded.getRowCount(); row++) {
-      StreamKey stream = StreamKey.fromRow(excluded, row);
-      CorrectionIds.CorrectionId correction = CorrectionIds.deriveId(excluded, row, 0);
       if (CorrectionIds.isReusedId(CorrectionIds.getReason(excluded, row))
-          && !isKnownId(
-              new StreamKey(stream.siteId(), correction.streamId()), correction.sequence())) {
+          && !hasConflictCorrection(excluded, row)) {
         conflicts.appendRow(excluded, row);
       }
     }

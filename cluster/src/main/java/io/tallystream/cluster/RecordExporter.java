@@ -72,6 +72,7 @@ public final class RecordExporter {
    * @param abandonedCommands describes the commands that the audit trails list, oldest first
    * @param missingIdsFileNames the files with the ids to resend before one of those commands
    * @param hasDismissedIds false if the dismissed rejects are too many for the resolution
+   * @param hasOpenRejectIds the same for the open rejects
    */
   public record Summary(
       long publishedBatch,
@@ -87,10 +88,12 @@ public final class RecordExporter {
       Optional<Columns> runsBeforeLastUpgrade,
       List<String> abandonedCommands,
       List<String> missingIdsFileNames,
-      boolean hasDismissedIds) {}
+      boolean hasDismissedIds,
+      boolean hasOpenRejectIds) {}
 
   private final ClusterConfig config;
   private final JobSchemas schemas;
+  private final boolean hasWindows;
   private final boolean dependsOnTime;
   private final boolean resolvesFork;
   private final Metadata metadata;
@@ -105,7 +108,8 @@ public final class RecordExporter {
     this.config = config;
     Pipeline pipeline = JobLoader.loadJob(config.job()).pipeline();
     schemas = pipeline.getSchemas();
-    dependsOnTime = pipeline.window().isPresent() || pipeline.timeToLive().isPresent();
+    hasWindows = pipeline.window().isPresent();
+    dependsOnTime = hasWindows || pipeline.timeToLive().isPresent();
     resolvesFork = leaderHistory.isPresent();
     metadata = readMetadata(config, leaderHistory);
     abandoned = new AbandonedBatches(schemas.getRejectSchema(), metadata);
@@ -203,6 +207,7 @@ public final class RecordExporter {
         .findDismissedIds()
         .filter(ids -> !ids.isEmpty())
         .ifPresent(ids -> resolution.addCorrectedRuns(ids.encodeRuns()));
+    boolean hasOpenRejectIds = abandoned.getOpenRejectIds().addToResolution(resolution, hasWindows);
     return new Summary(
         publishedBatch,
         Optional.of(publishedBatch)
@@ -219,7 +224,8 @@ public final class RecordExporter {
         abandoned.findRunsBeforeLastUpgrade(),
         abandoned.getStages().listCommands(),
         missingIdsFileNames,
-        abandoned.hasAllDismissedIds());
+        abandoned.hasAllDismissedIds(),
+        hasOpenRejectIds);
   }
 
   private Optional<BillingHold.Builder> findHold() {

@@ -1,6 +1,7 @@
 package io.tallystream.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
@@ -105,6 +106,31 @@ class BlockExporterTest {
         0,
         List.of("1,1,%d,10,".formatted(Long.MAX_VALUE)),
         List.of("1,1,%d,77,sequence_conflict".formatted(Long.MAX_VALUE)));
+  }
+
+  @Test
+  void identifiesConflictByItsCorrectionWithoutAnAuditTrail() throws IOException {
+    CorrectionIds.CorrectionId id = correctConflict(addBlock(1, 0, 77));
+    addBlock(1, 0, 10);
+
+    BlockExporter exporter =
+        assertExport(
+            0,
+            List.of("1,%d,%d,77,".formatted(id.streamId(), id.sequence()), "1,1,0,10,"),
+            List.of("1,1,0,77,sequence_conflict"));
+
+    assertThat(exporter.listSupersededBlocks())
+        .containsExactly(new IntervalSet.Interval(0, 1).toBlockInterval(SEGMENT));
+    assertThat(exporter.getConflictCount()).isZero();
+  }
+
+  @Test
+  void keepsOriginalThatEqualsACorrectedDuplicate() throws IOException {
+    addBlock(1, 0, 77);
+    CorrectionIds.CorrectionId id = correctConflict(addBlock(1, 0, 77));
+
+    assertExport(
+        0, List.of("1,1,0,77,", "1,%d,%d,77,".formatted(id.streamId(), id.sequence())), List.of());
   }
 
   @ParameterizedTest
@@ -261,6 +287,26 @@ class BlockExporterTest {
                 .build());
   }
 
+  /** Expected to fail; see "Known issues" in README.md. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsMissedWindowsThatNoCorrectionIdHolds(boolean hasSeveralPartitions) throws IOException {
+    addBlock(1, 0, 10);
+    CorrectionIds.CorrectionId id =
+        hasSeveralPartitions
+            ? CorrectionIds.derivePartialId(1, 0, 0)
+            : CorrectionIds.deriveId(1, 0, 2);
+    addBlock(id.streamId(), id.sequence(), 4);
+    BlockExporter exporter = createExporter(0);
+
+    exporter.exportRecords(createNullWriter(), createNullWriter(), createNullWriter());
+
+    if (exporter.listLateRuns().isEmpty()) {
+      abort(
+          "failed as expected: quarantinedRunCount=" + exporter.listCorrectedRuns().getRowCount());
+    }
+  }
+
   @Test
   void findsOnlyDismissedRejectsThatAreInNoTotal() throws IOException {
     rejectBlock(addBlock(1, 0, 10), "late");
@@ -321,8 +367,7 @@ class BlockExporterTest {
   }
 
   private StoredAudit.Visitor createVisitor() throws IOException {
-    return abandoned.createVisitor(
-        TextFormat.CSV.openWriter(OutputStream.nullOutputStream(), SCHEMAS.getRejectSchema()));
+    return abandoned.createVisitor(createNullWriter());
   }
 
   private int addBlock(long streamId, long firstSequence, long... amounts) {
@@ -336,6 +381,14 @@ class BlockExporterTest {
     rows.writeRows(0, amounts.length, body);
     blocks.add(new Block(ByteStrings.toSlice(runs.encodeRuns()), body.asSlice()).encodeBlock());
     return blocks.size() - 1;
+  }
+
+  private CorrectionIds.CorrectionId correctConflict(int blockIndex) {
+    Columns rejects = BlockRecords.decodeRecords(blocks.get(blockIndex), SCHEMAS).rows();
+    rejects.setString(rejects.getSchema().getFieldCount() - 1, 0, JobSchemas.CONFLICT_REASON);
+    CorrectionIds.CorrectionId id = CorrectionIds.deriveId(rejects, 0, 3);
+    addBlock(id.streamId(), id.sequence(), rejects.getLong(3, 0));
+    return id;
   }
 
   private void planBlock(int index) {
@@ -365,29 +418,33 @@ class BlockExporterTest {
     return rejects;
   }
 
+  private static RowWriter createNullWriter() throws IOException {
+    return TextFormat.CSV.openWriter(OutputStream.nullOutputStream(), SCHEMAS.getRejectSchema());
+  }
+
+  private BlockExporter createExporter(long publishedBatch) {
+    return new BlockExporter(
+        SCHEMAS,
+        new PublishedInput(metadata, publishedBatch),
+        abandoned,
+        visitor -> {
+          for (int index = 0; index < blocks.size(); index++) {
+            if (!deletedIndexes.contains(index)) {
+              visitor.visitBlock(SEGMENT, index, blocks.get(index));
+            }
+          }
+        });
+  }
+
   private BlockExporter assertExport(
       long publishedBatch, List<String> expectedRecords, List<String> expectedExcluded)
       throws IOException {
-    BlockExporter exporter =
-        new BlockExporter(
-            SCHEMAS,
-            new PublishedInput(metadata, publishedBatch),
-            abandoned,
-            visitor -> {
-              for (int index = 0; index < blocks.size(); index++) {
-                if (!deletedIndexes.contains(index)) {
-                  visitor.visitBlock(SEGMENT, index, blocks.get(index));
-                }
-              }
-            });
+    BlockExporter exporter = createExporter(publishedBatch);
     ByteArrayOutputStream records = new ByteArrayOutputStream();
     ByteArrayOutputStream excluded = new ByteArrayOutputStream();
     RowWriter recordWriter = TextFormat.CSV.openWriter(records, SCHEMAS.getRejectSchema());
     RowWriter excludedWriter = TextFormat.CSV.openWriter(excluded, SCHEMAS.getRejectSchema());
-    exporter.exportRecords(
-        recordWriter,
-        excludedWriter,
-        TextFormat.CSV.openWriter(OutputStream.nullOutputStream(), SCHEMAS.getRejectSchema()));
+    exporter.exportRecords(recordWriter, excludedWriter, createNullWriter());
     abandoned.removeCorrectedIds(exporter::isCorrected);
     recordWriter.flush();
     excludedWriter.flush();

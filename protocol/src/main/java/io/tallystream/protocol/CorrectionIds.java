@@ -12,7 +12,7 @@ import java.util.List;
  * it is exported or sent. These functions must never change.
  */
 public final class CorrectionIds {
-  /** The reason of a reject that was corrected or dismissed in an abandoned history. */
+  /** The reason of a record that an abandoned history rejected, and may have corrected. */
   public static final String CORRECTED_REASON = "corrected_before_fork";
 
   /** The reason of a correction whose reject has an earlier one under its other correction id. */
@@ -65,12 +65,18 @@ public final class CorrectionIds {
     long streamId = rejects.getLong(STREAM_FIELD, row);
     long sequence = rejects.getLong(SEQUENCE_FIELD, row);
     if (isReusedId(getReason(rejects, row))) {
-      // Several different records may have reused the id, so their content tells them apart.
-      long[] hash = new long[1];
-      KeyHash.hashRows(rejects, rejects.getSchema().getFieldCount() - 1, row, 1, TAG, hash);
-      return new CorrectionId(toStreamId(hashStream(streamId, REUSED_ID_KIND)), hash[0] >>> 1);
+      return deriveConflictId(rejects, row);
     }
     return deriveId(streamId, sequence, planVersion);
+  }
+
+  /** Returns the id that a row of the reject schema has if it is rejected for a reused id. */
+  public static CorrectionId deriveConflictId(Columns rejects, int row) {
+    // Several different records may have reused the id, so their content tells them apart.
+    long[] hash = new long[1];
+    KeyHash.hashRows(rejects, rejects.getSchema().getFieldCount() - 1, row, 1, TAG, hash);
+    return new CorrectionId(
+        toStreamId(hashStream(rejects.getLong(STREAM_FIELD, row), REUSED_ID_KIND)), hash[0] >>> 1);
   }
 
   /** Returns the ids that the correction of an accepted record has under any plan version. */

@@ -109,7 +109,7 @@ public final class SendCommand implements Callable<Integer> {
   @Option(
       names = "--keep-hold",
       description =
-          "After an export's records.csv, do not end the hold on billing that resolve-fork began.")
+          "After an export's records.csv, do not end the hold on billing that resolve-fork began. With --assign-ids, resend an unchanged file during that hold, without comparing it with held input.")
   private boolean keepHold;
 
   @Mixin private SenderOptions senderOptions;
@@ -229,10 +229,9 @@ public final class SendCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     ClientOptions options = senderOptions.createClientOptions(config);
     AcceptedIds acceptedIds = new AcceptedIds(config, options.credential());
-    if (assignIds
-        && !EarlierInput.waitUntilPlanned(config, timeout, acceptedIds::readPlanningDelayMillis)) {
+    if (assignIds && !waitForEarlierInput(config, acceptedIds)) {
       throw new ClusterException(
-          "no leader planned the earlier input within %d s, so it is unknown whether the cluster has this file; see 'tally cluster status' (nothing was sent)"
+          "no leader planned the earlier input within %d s, so it is unknown whether the cluster has this file; see 'tally cluster status'. During billing_held, give --keep-hold to resend an unchanged file (nothing was sent)"
               .formatted(timeout.toSeconds()));
     }
     LongSet hashedSiteIds =
@@ -336,12 +335,8 @@ public final class SendCommand implements Callable<Integer> {
     if (idStore.countIds(ranges) == idCount) {
       return;
     }
-    // The reject would conflict with a stored original. Held input is not planned, however long
-    // this waits.
-    boolean isPlanned =
-        EarlierInput.waitUntilPlanned(
-            config, keepHold ? MAX_PLANNING_WAIT : timeout, acceptedIds::readPlanningDelayMillis);
-    if (!isPlanned && !keepHold) {
+    // The reject would conflict with a stored original.
+    if (!waitForEarlierInput(config, acceptedIds)) {
       throw new ClusterException(
           "no leader planned the earlier input within %d s, so it is unknown which corrected ids the cluster has; repeat the command (nothing was sent)"
               .formatted(timeout.toSeconds()));
@@ -349,6 +344,13 @@ public final class SendCommand implements Callable<Integer> {
     sender.sendRejectedIds(
         idStore.listMissingIds(ranges),
         "corrected before a fork; " + RecordExporter.REJECTS_FILE + " has the original");
+  }
+
+  /** Returns whether the send may continue. Held input is not planned, however long this waits. */
+  private boolean waitForEarlierInput(ClusterConfig config, AcceptedIds acceptedIds) {
+    return EarlierInput.waitUntilPlanned(
+            config, keepHold ? MAX_PLANNING_WAIT : timeout, acceptedIds::readPlanningDelayMillis)
+        || keepHold;
   }
 
   private Assignment selectIds(IdAssigner assigner) throws IOException, InterruptedException {

@@ -1,0 +1,44 @@
+"""A record is late for one of two windows, and is corrected. A new cluster counts its export in both windows, beside the correction.
+
+--control resolves a fork of the same cluster instead."""
+import csv
+import time
+
+from harness import Cluster, IS_CONTROL, START_MILLIS, format_job_configuration, report_result, run_isolated
+
+HEADER = "site_id,stream_id,sequence,subscriber,event_time,bytes\n"
+WINDOW_START_MILLIS = START_MILLIS // 10_000 * 10_000 - 600_000
+
+
+def run_case(work_directory):
+    cluster = Cluster(work_directory, worker_count=2, coordinator_count=1,
+                      configuration=format_job_configuration(work_directory, "SlidingUsageJob") + "settings { checkpoint_interval_millis = 600000 }")
+
+    def send_record(record_id, offset_seconds, byte_count, outcome_count):
+        cluster.post_records(f"{HEADER}{record_id},7,{WINDOW_START_MILLIS + 1000 * offset_seconds},{byte_count}\n")
+        cluster.require_outcomes(outcome_count)
+
+    cluster.start_cluster()
+    cluster.back_up_coordinator()
+    send_record("1,1,0", 25, 0, 1)
+    time.sleep(12)
+    send_record("1,1,1", 25, 0, 2)
+    send_record("1,1,2", 15, 100, 3)
+    export = cluster.run_tally("ledger", "rejects", "--site", "1", "--reason", "partial_record", "--bill-anyway", "--format", "csv", check=True)
+    row = next(csv.DictReader(export.stdout.splitlines()))
+    send_record(f"1,{row['stream_id']},{row['sequence']}", 25, 50, 4)
+    if IS_CONTROL:
+        export_path = cluster.restore_coordinator_and_resolve_fork()
+    else:
+        cluster.stop_cluster()
+        cluster.run_tally("cluster", "export-records", "--after-batch", "0", "--output", f"{work_directory}/rescued", check=True)
+        export_path = f"{work_directory}/rescued/records.csv"
+        cluster.delete_data(*cluster.get_names())
+        cluster.start_cluster()
+    cluster.run_tally("send", export_path, check=True)
+    cluster.require_outcomes(4)
+    byte_count = sum(row["bytes"] for row in cluster.read_rows("/v1/totals"))
+    return report_result("bytes=200", f"bytes={byte_count}", byte_count == 200)
+
+
+run_isolated(run_case)
