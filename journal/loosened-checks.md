@@ -61,3 +61,7 @@ One dismissal excused 410 for every batch's rejects. `LedgerReader` now requires
 
 One eviction from its frame index excused a worker process for good. `RetainedOriginals` now also requires that the blocks newer than the original can fill the index. An index of a hundredth of its size failed in 2 of 2 seeds.
 The bound is generous. Scenarios written for [the eviction of the newest originals](bug-repair-evicts-newest-originals.md) did not reproduce that bug in the simulator, so only its unit test covers it.
+
+## A stalled disk blocked a thread that uses no disk
+
+`RepairTest.publishesWhileDiskOfRunningNodeBlocksForMinutes` failed in one seed after an unrelated change. The simulator delayed every serial executor by a disk stall, also `raft-state`, which only computes. If the stall began just before the leader prepared a plan, it appended nothing more, so its Raft loop never blocked and no election began. A real disk cannot cause that. That executor now ignores stalls; the test's seeds and limits are unchanged.

@@ -64,8 +64,16 @@ final class SimulatedProcess extends AbstractNodeEnvironment {
 
   @Override
   public TaskExecutor createSerialExecutor(String name) {
+    SimulatedDisk hostDisk = host.getDisk();
+    // That executor makes no disk call, so a stalled disk cannot block it.
+    boolean ignoresStalls = name.equals("raft-state");
     return new SimulatedExecutor(
-        simulator, mainThread, List.of(createEventLoop(name)), host.getDisk()::drawLatencyMicros);
+        simulator,
+        mainThread,
+        List.of(createEventLoop(name)),
+        () ->
+            hostDisk.drawLatencyMicros()
+                - (ignoresStalls ? hostDisk.getRemainingStallMicros() : 0));
   }
 
   @Override
