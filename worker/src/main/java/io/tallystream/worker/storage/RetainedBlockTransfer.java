@@ -98,6 +98,7 @@ final class RetainedBlockTransfer implements Transfer {
           ageReferenceMillis
               - RetainedBlocks.getListedAgeMillis(response.getReleaseAgesMillisList(), offset));
     }
+    retained.recordRepair();
     retained.expireOldestBlocks();
   }
 }

@@ -88,6 +88,7 @@ final class RetainedBlocks {
   private int historyNumber;
   private int blockCount;
   private long unlistedBytes;
+  private boolean hasUnlistedRepair;
   private long capacityBytes;
   private long lastAtLimitMillis;
 
@@ -142,11 +143,15 @@ final class RetainedBlocks {
     } else {
       blockCount++;
     }
-    record.releaseMillis = releaseMillis;
-    segments
-        .computeIfAbsent(key.segment(), id -> new RetainedSegment())
-        .recordsByIndex
-        .put(key.index(), record);
+    NavigableMap<Long, StoredBlob> records =
+        segments.computeIfAbsent(key.segment(), id -> new RetainedSegment()).recordsByIndex;
+    // A start recovers deleted blocks, whose second release must not make them the newest.
+    Map.Entry<Long, StoredBlob> successor = records.higherEntry(key.index());
+    record.releaseMillis =
+        successor == null
+            ? releaseMillis
+            : Math.min(releaseMillis, successor.getValue().releaseMillis);
+    records.put(key.index(), record);
     updateReadability(key, record);
     store.releaseRecord(record);
     unlistedBytes += record.getStoredBytes();
@@ -221,9 +226,14 @@ final class RetainedBlocks {
         });
   }
 
-  /** Deletes the oldest blocks until the rest fit the settings and {@code spareDiskBytes}. */
-  void runMaintenance(long spareDiskBytes) {
-    capacityBytes = Math.min(maxBytes, spareDiskBytes);
+  /** Makes the list due, because the log has repaired blocks out of the order of their release. */
+  void recordRepair() {
+    hasUnlistedRepair = true;
+  }
+
+  /** Deletes the oldest blocks until the rest fit the settings and {@code diskSpace}. */
+  void runMaintenance(DiskSpace diskSpace) {
+    capacityBytes = Math.min(maxBytes, diskSpace.getSpareBytes());
     if (hasCapacity()) {
       // Repair restores what a disk shortage deleted, unless the capacity merely fluctuates.
       long thresholdBytes =
@@ -236,7 +246,8 @@ final class RetainedBlocks {
     }
     expireOldestBlocks();
     bytesGauge.set(store.getReleasedBytes());
-    if (Math.min(unlistedBytes, store.getReleasedBytes()) > maxUnlistedBytes) {
+    if (Math.min(unlistedBytes, store.getReleasedBytes()) > maxUnlistedBytes
+        || (hasUnlistedRepair && !diskSpace.isNearReserve())) {
       writeList();
     }
   }
@@ -295,6 +306,7 @@ final class RetainedBlocks {
         (segment, indexes) ->
             indexes.listIntervals().forEach(blocks -> addToList(list, segment, blocks)));
     unlistedBytes = 0;
+    hasUnlistedRepair = false;
     store.writeFile(FILE_NAME, () -> ByteSlice.wrap(list.build().toByteArray()));
   }
 

@@ -241,7 +241,7 @@ public final class StorageService implements WorkerStorage {
 
   private void runMaintenance() {
     diskSpace.measureFreeSpace();
-    blocks.getRetainedBlocks().runMaintenance(diskSpace.getSpareBytes());
+    blocks.getRetainedBlocks().runMaintenance(diskSpace);
     maintainers.forEach(maintainer -> maintainer.runStep(diskSpace));
   }
 }

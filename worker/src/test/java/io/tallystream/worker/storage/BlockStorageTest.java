@@ -364,6 +364,38 @@ class BlockStorageTest {
   }
 
   @Test
+  void keepsTheReleaseOrderOfRepairedBlocksAcrossRestart() {
+    TestWorkers cluster =
+        new TestWorkers(1, "abcd", Map.of(StorageSettings.RETAINED_BLOCK_BYTES, 200_000));
+    TestWorker target = cluster.getWorker(3);
+    for (int writerIndex : List.of(0, 3)) {
+      cluster.connectSite(writerIndex).sendAcknowledgedFrames(80, 200);
+      cluster.simulator.runFor(100);
+      cluster.workers.forEach(TestWorker::releaseAllBlocks);
+      cluster.simulator.runFor(10_000);
+    }
+    BlockInterval olderBlocks = cluster.getWorker(2).getInventory().getRetainedBlocks(0);
+    BlockInterval newerBlocks = target.getInventory().getRetainedBlocks(0);
+    target.applyCommands(
+        StorageCommands.newBuilder()
+            .addRetainedBlockCopies(
+                BlockCopyCommand.newBuilder().setBlocks(olderBlocks).setSource("worker-2")));
+    cluster.simulator.runFor(3_000);
+
+    target.host.cutPower();
+    target.restartProcess();
+    cluster.simulator.runFor(1_000);
+    cluster.connectSite(3).sendAcknowledgedFrames(10, 200);
+    target.releaseAllBlocks();
+    cluster.simulator.runFor(3_000);
+
+    assertThat(target.getInventory().getExpiredBlocksList())
+        .extracting(BlockInterval::getSegment)
+        .containsExactly(olderBlocks.getSegment());
+    assertThat(target.getInventory().getRetainedBlocksList()).contains(newerBlocks);
+  }
+
+  @Test
   void repairsTheNewestRetainedBlocksAndDeletesThemBeforeItsOwn() {
     TestWorkers cluster =
         new TestWorkers(1, "abcd", Map.of(StorageSettings.RETAINED_BLOCK_BYTES, 200_000));
