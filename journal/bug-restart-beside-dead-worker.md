@@ -14,7 +14,7 @@ Letting a worker end the fence by itself would cost no availability, but a disk 
 
 **What remains.** Time still waits if the second worker lost its disk, or failed before the fence was complete: the two may then really have had the only copies. On real processes, with and without a fence, a lost disk gave `input_unreported`, a removal that waited, and exact totals once the dead worker returned.
 
-The fence is trusted wrongly if a worker runs on an empty or old directory that no leader sees, acknowledges with the fenced worker alone, and then gets its former directory back. `known-bugs/swapped_directory_hides_input.py` removes the fenced worker and bills 100 of 200 records, with no alarm. No reachable disk differs from one after a plain restart, so the leader cannot detect it. It could be prevented, at a cost in availability, if a started worker refused replicas until a leader had polled it. That was not attempted.
+The fence is trusted wrongly if a worker runs on an empty or old directory that no leader sees, acknowledges with the fenced worker alone, and then gets its former directory back. A removal therefore [no longer trusts it](bug-swapped-directory-hides-input.md).
 
 **Tests.** In `UnreportedInputTest`: `advancesTimeAfterRestartsBesideWorkerThatDiedEarlier`, `countsNoCopyOnFencedWorkerUntilTheLeaderReachesIt` and `keepsFencedWorkerIfAnotherHasLostTheFence`.
 

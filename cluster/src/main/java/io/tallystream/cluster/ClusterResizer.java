@@ -11,8 +11,8 @@ import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.config.NodeEntries;
 import io.tallystream.cluster.config.SpecValidator;
 import io.tallystream.cluster.security.SecureClusterSetup;
-import io.tallystream.coordinator.leader.planning.InventoryReconciler;
 import io.tallystream.coordinator.leader.planning.UncopiedInputMonitor;
+import io.tallystream.protocol.InputAlarms;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
@@ -167,9 +167,7 @@ public final class ClusterResizer {
               .formatted(String.join(", ", names)));
     }
     for (JsonNode alarm : report.at("/leader_status/alarm_details")) {
-      if (List.of(
-              InventoryReconciler.INPUT_UNREPORTED.code(),
-              UncopiedInputMonitor.INPUT_UNCOPIED.code())
+      if (List.of(InputAlarms.INPUT_UNREPORTED.code(), UncopiedInputMonitor.INPUT_UNCOPIED.code())
           .contains(alarm.path("code").asText())) {
         reasons.add(alarm.path("cause").asText() + " " + alarm.path("next_step").asText());
       }

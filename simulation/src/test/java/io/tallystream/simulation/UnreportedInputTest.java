@@ -1,6 +1,8 @@
 package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.TimeStatus;
@@ -14,6 +16,7 @@ import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 
 /** Input that the leader cannot see: it is on unreachable workers, or waits at the sites. */
 class UnreportedInputTest extends ScenarioTestBase {
@@ -180,6 +183,75 @@ class UnreportedInputTest extends ScenarioTestBase {
     run.finishRun();
   }
 
+  /** No reachable disk distinguishes this from {@link #leaveOnlyCopiesOnFencedWorker}. */
+  @SeededTest
+  void keepsFencedWorkerAndAnotherThatHasRestarted(long seed) {
+    startSixWorkers(seed);
+    ActiveFault outage = faults.killNodes(List.of(getWorker(4)));
+    simulator.runFor(15_000);
+    faults.killNodes(List.of(getWorker(1))).endFault();
+
+    requestRemoval(getWorker(4));
+    simulator.runFor(20_000);
+    requestRemoval(getWorker(1));
+    faults.killNodes(List.of(getLeader())).endFault();
+    simulator.runFor(30_000);
+
+    assertThat(removed).isEmpty();
+    assertThat(waitForAlarm("may exist only")).contains("worker-4, because worker-1");
+    outage.endFault();
+    run.waitUntil("the removals", () -> removed.size() == 2);
+    run.finishRun();
+  }
+
+  @SeededTest
+  void removesFencedWorkerAfterFailoverIfNoOtherHasRestarted(long seed) {
+    startSixWorkers(seed);
+    ActiveFault firstOutage = faults.killNodes(List.of(getWorker(4)));
+    simulator.runFor(15_000);
+    faults.killNodes(List.of(getWorker(1))).endFault();
+    simulator.runFor(10_000);
+    firstOutage.endFault();
+    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    faults.killNodes(List.of(getWorker(4)));
+    simulator.runFor(15_000);
+    faults.killNodes(List.of(getLeader())).endFault();
+
+    requestRemoval(getWorker(4));
+
+    run.waitUntil("the removal", () -> !removed.isEmpty());
+  }
+
+  @SeededTest
+  void removesFencedWorkerAfterRestartOfAnotherOnceLossIsAccepted(long seed) {
+    startSixWorkers(seed);
+    SimulatedNode dead = getWorker(4);
+    faults.killNodes(List.of(dead));
+    simulator.runFor(15_000);
+    faults.killNodes(List.of(getWorker(1))).endFault();
+
+    faults.getResizer().removeLostWorker(dead, () -> removed.add(dead));
+    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    run.waitUntil("the removal", () -> !removed.isEmpty());
+
+    assertThat(cluster.findLeader().orElseThrow().status().alarms())
+        .noneMatch(alarm -> alarm.contains("may exist only"));
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void holdsWatermarkForFencedWorkerIfAnotherHasSwappedItsDirectory() {
+    startSixWorkers(1);
+    leaveOnlyCopiesOnFencedWorker();
+
+    Throwable violation = catchThrowable(() -> simulator.runFor(20_000));
+
+    if (violation != null) {
+      assertThat(violation).hasMessageContaining("OnlySendersMakeRecordsLate");
+      abort("failed as expected: the watermark has passed acknowledged records");
+    }
+  }
+
   @SeededTest
   void keepsExpiryTimeOfIdleClusterThroughRestarts(long seed) {
     startIdleCluster(seed);
@@ -320,6 +392,31 @@ class UnreportedInputTest extends ScenarioTestBase {
     isolation.endFault();
     sitesReachOnlyPair.endFault();
     return outage;
+  }
+
+  /**
+   * Lets the fenced worker 4 acknowledge with worker 1 on an empty disk, stops it, and restores the
+   * former disk of worker 1.
+   */
+  private void leaveOnlyCopiesOnFencedWorker() {
+    List<SimulatedNode> pair = List.of(getWorker(1), getWorker(4));
+    List<SimulatedNode> others = new ArrayList<>(cluster.listNodes(Role.WORKER));
+    others.removeAll(pair);
+    ActiveFault firstIsolation = separateFromOtherNodes(List.of(getWorker(4)));
+    simulator.runFor(15_000);
+    ActiveFault pairIsolation = separateFromOtherNodes(pair);
+    ActiveFault sitesReachOnlyPair = separateSitesFrom(others);
+    SimulatedDisk disk = getWorker(1).getHost().getDisk();
+    SimulatedDisk.Image formerImage = disk.copyImage();
+    wipeNodes(List.of(getWorker(1)));
+    firstIsolation.endFault();
+    int acknowledgedCount = getAcknowledgedCount();
+    run.waitUntil("input on the pair", () -> getAcknowledgedCount() > acknowledgedCount + 100);
+    faults.killNodes(List.of(getWorker(4)));
+    ActiveFault restart = faults.killNodes(List.of(getWorker(1)));
+    recordDamage(getWorker(1));
+    disk.restoreImage(formerImage);
+    List.of(restart, pairIsolation, sitesReachOnlyPair).forEach(ActiveFault::endFault);
   }
 
   private void requestRemoval(SimulatedNode worker) {

@@ -47,6 +47,7 @@ import io.tallystream.coordinator.leader.state.JobAlarms;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.time.SteadyTime;
 import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.InputAlarms;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
@@ -314,6 +315,9 @@ public final class Leader {
           worker.name,
           "A task of the job failed on %s with %s.".formatted(worker.name, report.getJobError()));
     }
+    InputAlarms.listHolderNames(previous).stream()
+        .filter(name -> !InputAlarms.listHolderNames(report).contains(name))
+        .forEach(name -> context.alarms.clearAlarm(InputAlarms.INPUT_UNREPORTED, name));
     report.getAlarmsList().forEach(context.alarms::raiseAlarm);
     if (ClusterState.isFirstReport(previous, report)) {
       admission.handleFirstReport(report);

@@ -58,19 +58,21 @@ public record WorkerContext(
             .count();
     HistoryWitness history =
         new HistoryWitness(environment, (int) hostWorkerCount, cluster.batchIntervalMillis());
+    WorkerMembership roster =
+        new WorkerMembership(
+            cluster, node, new MembershipTracker(environment, cluster, nodeName, messenger));
     return new WorkerContext(
         environment,
         cluster,
         node,
         messenger,
-        new WorkerMembership(
-            cluster, node, new MembershipTracker(environment, cluster, nodeName, messenger)),
+        roster,
         history,
         new RefusedSiteSet(
             environment.getEventLoop()::getMonotonicMillis, cluster.batchIntervalMillis()),
         new InputRateLimiter(environment.getEventLoop()::getMonotonicMillis),
         new AdmissionState(),
-        new InputReporter(environment.getRandom().nextLong(), history),
+        new InputReporter(environment.getRandom().nextLong(), nodeName, history, roster),
         (int) hostWorkerCount);
   }
 

@@ -7,7 +7,7 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.UnreportedInput;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
-import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.InputAlarms;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.WorkerPoll;
@@ -26,10 +26,6 @@ import org.jspecify.annotations.Nullable;
  * unreachable worker can have acknowledged with it.
  */
 public final class InventoryReconciler {
-  public static final AlarmType INPUT_UNREPORTED =
-      new AlarmType(
-          "input_unreported",
-          "Start or reconnect the unreachable workers. If they are lost for good, run 'tally cluster remove-worker --accept-loss NAME' for each.");
 
   private static final int MAX_LISTED_WORKER_COUNT = 10;
 
@@ -80,12 +76,12 @@ public final class InventoryReconciler {
         new UnreportedInput(state, context.metadata.getWorkerFence()).listPossibleHolders();
     if (holders.isEmpty()) {
       completeMillis = nowMillis;
-      context.alarms.clearAlarm(INPUT_UNREPORTED, "");
+      context.alarms.clearAlarm(InputAlarms.INPUT_UNREPORTED, "");
       advanceRound(nowMillis);
     } else if (context.metadata.getHistory().isForked()) {
       context.alarms.clearAlarm(INPUT_UNREPORTED, "");
     } else if (nowMillis - completeMillis > Timeouts.LOSS_MILLIS) {
-      context.alarms.raiseAlarm(INPUT_UNREPORTED, "", describeHolders(holders));
+      context.alarms.raiseAlarm(InputAlarms.INPUT_UNREPORTED, "", describeHolders(holders));
     }
   }
 
