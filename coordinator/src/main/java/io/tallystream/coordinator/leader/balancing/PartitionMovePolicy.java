@@ -2,6 +2,7 @@ package io.tallystream.coordinator.leader.balancing;
 
 import io.tallystream.coordinator.leader.replication.CheckpointPolicy;
 import io.tallystream.coordinator.leader.scheduling.LedgerDomains;
+import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.leader.scheduling.StateSources;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.BackgroundBudget.Work;
@@ -83,8 +84,7 @@ public record PartitionMovePolicy(ClusterState state, Metadata metadata, long no
           source.isEligible()
               ? loads.getOrDefault(source, 0.0) - loads.getOrDefault(target, 0.0)
               : Double.POSITIVE_INFINITY;
-      if (gap <= toleratedGap
-          || (source.isEligible() && !state.budget.allows(Work.PARTITION_MOVE, nowMillis))) {
+      if (gap <= toleratedGap || (source.isEligible() && !allowsBalancing())) {
         break;
       }
       Attempt moved =
@@ -111,6 +111,12 @@ public record PartitionMovePolicy(ClusterState state, Metadata metadata, long no
           .forEach((attempt, target) -> commands.addAll(planMove(attempt, target)));
     }
     return commands;
+  }
+
+  /** A backlog that waits for state memory counts as overload, which only moves can end. */
+  private boolean allowsBalancing() {
+    return state.budget.allows(Work.PARTITION_MOVE, nowMillis)
+        || StateMemoryPolicy.computeUsage(state) >= 1;
   }
 
   private List<Command> planMove(Attempt attempt, WorkerView target) {

@@ -43,6 +43,15 @@ class PartitionMovePolicyTest {
                     .runAttempt(2, 2, 6, StartReason.MOVE)),
         table.createRow("overload", cluster -> cluster.setLoad(2.5)),
         table.createRow(
+            "backlog that waits for state memory",
+            cluster ->
+                cluster
+                    .report(0, report -> report.setMaxHeapBytes(1 << 30))
+                    .reportProgress(0, progress -> progress.setStateBytes(210 << 20))
+                    .setLoad(2.5),
+            "move p0 to w1",
+            "checkpoint p0 on w0 to [w0, w1, w2]"),
+        table.createRow(
             "drain under overload",
             cluster -> cluster.drainWorker(0).advanceTime(2_001).setLoad(2.5),
             "move p0 to w1",
