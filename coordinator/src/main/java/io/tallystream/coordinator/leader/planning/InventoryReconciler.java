@@ -79,7 +79,7 @@ public final class InventoryReconciler {
       context.alarms.clearAlarm(InputAlarms.INPUT_UNREPORTED, "");
       advanceRound(nowMillis);
     } else if (context.metadata.getHistory().isForked()) {
-      context.alarms.clearAlarm(INPUT_UNREPORTED, "");
+      context.alarms.clearAlarm(InputAlarms.INPUT_UNREPORTED, "");
     } else if (nowMillis - completeMillis > Timeouts.LOSS_MILLIS) {
       context.alarms.raiseAlarm(InputAlarms.INPUT_UNREPORTED, "", describeHolders(holders));
     }
