@@ -24,6 +24,8 @@ Before it sends anything, `send` now estimates the state of the windows that the
 
 Still open: a filter or a computed key would require running the job in `send`, and an upper bound would refuse files that are billed correctly today. The refusal ignores the state that exists, because that includes the windows of an interrupted send of the same file. Both cases keep the warning.
 
+For a job with a filter, `send` now uses that upper bound to extend the hold, but never to refuse. Of 8 million rows of 10,007 subscribers, 1,264,535 were rejected before and none after (`HoldMemoryCheckTest.extendsHoldIfTheWindowsFitEvenWithoutTheJobsFilter`). It costs such jobs the additional sort. With 100,003 subscribers the windows do not fit, and 3,343,180 rows were rejected; the script now uses that file.
+
 An independent, model-run test of the clients stopped two of three workers during a send. The survivor's usage doubled, the hold ended, and 5.4 of 6 million rows were late. Only the growth of the total state counts now (`WatermarkHoldTest.continuesWhenTheSameStateMovesToFewerWorkers`).
 
 An independent, model-run check found three faults of the estimate. It counted rows that were billed already, so 100,000 rows appended to 3 million were refused. It now omits as many leading rows of each bucket as the cluster has ids of it, which is exact for one growing stream; listing the ids could take a request per row. It counted 8 bytes for a string key, so a file with keys of 81 bytes was accepted and had 45,338 rejects; it now adds each sampled key's length.

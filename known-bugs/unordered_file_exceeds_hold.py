@@ -3,7 +3,7 @@
 --control sorts the file by event time."""
 from harness import IS_CONTROL, START_MILLIS, Cluster, format_job_configuration, report_result, run_isolated, write_file
 
-ROW_COUNT, SPAN_MILLIS, SUBSCRIBER_COUNT = 8_000_000, 3_000_000, 10_007
+ROW_COUNT, SPAN_MILLIS, SUBSCRIBER_COUNT = 8_000_000, 3_000_000, 100_003
 
 
 def format_record(sequence):

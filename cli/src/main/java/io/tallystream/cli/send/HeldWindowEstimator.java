@@ -56,10 +56,12 @@ final class HeldWindowEstimator {
         && schema.fields().containsAll(listKeyFields(pipeline))
         && pipeline.source().getTransforms().stream()
             .noneMatch(
-                step ->
-                    step instanceof Transform.Filter
-                        || step instanceof Transform.MapRow
-                        || step instanceof Transform.FlatMap);
+                step -> step instanceof Transform.MapRow || step instanceof Transform.FlatMap);
+  }
+
+  /** Returns whether the estimate is only an upper bound, because it counts filtered rows. */
+  static boolean hasFilter(Pipeline pipeline) {
+    return pipeline.source().getTransforms().stream().anyMatch(Transform.Filter.class::isInstance);
   }
 
   /**

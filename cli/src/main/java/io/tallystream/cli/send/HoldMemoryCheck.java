@@ -57,7 +57,7 @@ final class HoldMemoryCheck {
     }
     long heldBytes = estimator.getPeakBytes();
     // The free memory would refuse the repetition of an interrupted send, whose windows are open.
-    if (heldBytes > capacityBytes / 2) {
+    if (heldBytes > capacityBytes / 2 && !HeldWindowEstimator.hasFilter(pipeline)) {
       throw new MalformedDataException(
           "it is so far out of time order that about %d MiB of windows must stay open for no row to be late, and the workers' heaps allow a file %d MiB; add workers or heap, or sort the unsent rows by event time (%s)"
               .formatted(heldBytes >> 20, (capacityBytes / 2) >> 20, SORTED_IDS_ADVICE));

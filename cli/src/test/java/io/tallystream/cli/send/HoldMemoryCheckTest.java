@@ -92,6 +92,14 @@ class HoldMemoryCheckTest {
         .isEqualTo(WatermarkHold.FREE_MEMORY_SHARE);
   }
 
+  @Test
+  void extendsHoldIfTheWindowsFitEvenWithoutTheJobsFilter() throws IOException {
+    source = source.filter(row -> row.getLong(KEY) != 0);
+
+    assertThat(selectShare(this::computeUnorderedTime, 997, 8 << 20))
+        .isEqualTo(HoldMemoryCheck.ESTIMATED_MEMORY_SHARE);
+  }
+
   private long computeUnorderedTime(long index) {
     return START_MILLIS + index * 611_953 % ROW_COUNT;
   }
