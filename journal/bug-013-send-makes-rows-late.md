@@ -31,4 +31,4 @@ An independent, model-run test of the clients stopped two of three workers durin
 An independent, model-run check found three faults of the estimate. It counted rows that were billed already, so 100,000 rows appended to 3 million were refused. It now omits as many leading rows of each bucket as the cluster has ids of it, which is exact for one growing stream; listing the ids could take a request per row. It counted 8 bytes for a string key, so a file with keys of 81 bytes was accepted and had 45,338 rejects; it now adds each sampled key's length.
 And its advice to sort failed for rows with ids: each sorted row opened a sequence gap, and the file advanced by 28 rows per second, as it does under format version 2. The advice now names the two limits to raise first. With those, with more heap, and with a sorted file without ids, all 3 million rows were billed. See `HoldMemoryCheckTest`.
 
-Two limits of the hold remain open (`known-bugs/send_without_watermark_hold.py`). Of 3 million rows in random order, 1,544,174 were rejected with a `watermark_max_lag` of 1 s, and 2,802,486 when `send` reached only the workers. None was while the coordinator was down for the whole send. No fix was tried. `send` cannot tell the last two cases apart, so waiting for a leader would refuse files during an outage. A hold beyond that option would let one slow sender keep every window open.
+Two limits of the hold remain open (`known-bugs/send_without_watermark_hold.py`). Of 3 million rows in random order, 1,544,174 were rejected with a `watermark_max_lag` of 1 s, and 2,802,486 when `send` reached only the workers. None was while the coordinator was down for the whole send. `send` cannot tell the last two cases apart, so waiting for a leader would refuse files during an outage, and a report through the workers needs a new message in the site protocol; neither was built. A hold beyond that option was tried: its case had no reject, but one stuck source then keeps every window open for ever, and `SourceBacklogsTest.waitsForAStuckSourceOnlyUpToTheLagLimit` failed. It was not kept.

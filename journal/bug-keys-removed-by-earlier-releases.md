@@ -14,6 +14,8 @@ Those releases deleted the row from the partition, which is then equal to one th
 | Add the old row in the ledger | It is right only for a sum or a count, and the ledger does not have the job's code. |
 | Keep testing the last predicate from before 0.3.0 | Its JAR must stay for ever, and a faulty predicate could never be replaced. |
 
+One change was built: replaying the batches of earlier releases with today's rules for expiry and tombstones. Both cases of `EarlierPlanVersionsTest` then kept their totals, but one test of `Version1ReplayTest` and two of `Version2ReplayTest` failed, so published batches no longer replayed with the same results. It also cannot reach a key that left before the last checkpoint. It was not kept.
+
 **Counts of a `flatMap`.** 0.1.0 counted a record as rejected once for each partition that rejected it. Once it has deleted the rejects, only sums are left: of two records, one that two partitions rejected gives the same sums as two that one partition rejected each. So those batches cannot be recounted. A recount of batches whose rejects remain was not tried.
 
 **An absent key in a JAR built for 0.1** is no bug: a value range that includes 0 states the default, as [the manual](../docs/job-api.md#lookup-tables) says. On a real cluster, a JAR compiled against 0.1.0 joined an absent key as 0 with the range 0 to 100, and rejected it as `lookup_key_absent` with 1 to 100.
