@@ -10,3 +10,7 @@ The cost: after this double fault, `fully_replicated`, the watermark, closes and
 Counting every restarted worker would also cover a rolled-back or corrupt second disk, which is outside the fault model. It was not chosen, because a power loss with one bad sector would then need an operator.
 
 `ReadErrorsTest.reportsIncompleteRepairWhileBadSectorMayHideTheOnlyCopy` fails without the fix.
+
+## A rolled-back or corrupt second disk
+
+Both reproduce in the simulator, and stay open: `ReadErrorsTest.reportsIncompleteRepairBesideRolledBackOrCorruptDisk` is expected to fail. No fix was built. A rollback to a time after the last poll looks like a plain restart. Corruption is detected, but each start finds it again while its file exists, so counting it would stop a cluster for damage that was repaired long ago. Telling the two apart needs a new stored marker and a new field in the reports.

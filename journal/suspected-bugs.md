@@ -149,3 +149,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | stress lead | A revocation list above 16 MiB prevents every later `revoke` | fixed | [entry](bug-large-revocation-blocks-later-ones.md). With heaps of 256 MiB it began at 800,000 sites |
 | stress lead | A site's client still trusts a revoked worker | limit | A limit, which docs/security.md states only since this check. A revoked worker answered 503 to every upload. By reading, someone with its key and its address could pose as a worker |
 | user-leads | A restore to before a Kafka group's first commit bills a mirror twice | refuted | Reread from offset 100; 110 of 110. |
+
+## A scrub beside workers with expired certificates
+
+Refuted. Expiry is checked when a connection opens, so the leader still polls such workers, although a command cannot connect to them. On real processes, one found injected damage during `tally cluster scrub`, and the command did not succeed. It also failed after the leader had restarted and could not reach them.

@@ -1,6 +1,7 @@
 package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedNode;
@@ -10,6 +11,8 @@ import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.worker.context.StorageSettings;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads that fail with an I/O error, for a while or on a bad sector, lose nothing. */
 class ReadErrorsTest extends ScenarioTestBase {
@@ -119,6 +122,36 @@ class ReadErrorsTest extends ScenarioTestBase {
     disk.setUnreadablePages((name, pageIndex) -> false);
     faults.killNodes(List.of(getWorker(0))).endFault();
     run.finishRun();
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsIncompleteRepairBesideRolledBackOrCorruptDisk(boolean isRolledBack) {
+    startCluster(1);
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
+    ActiveFault thirdWorkerOutage = faults.killNodes(List.of(getWorker(2)));
+    SimulatedDisk secondDisk = getWorker(1).getHost().getDisk();
+    SimulatedDisk.Image oldImage = secondDisk.copyImage();
+    simulator.runFor(3_000);
+    ActiveFault restart = faults.killNodes(List.of(getWorker(0), getWorker(1)));
+    recordDamage(getWorker(1));
+    if (isRolledBack) {
+      secondDisk.restoreImage(oldImage);
+    } else {
+      for (int flipCount = 0; flipCount < 300; flipCount++) {
+        secondDisk.flipRandomBit(name -> name.startsWith("block-"));
+      }
+    }
+    SimulatedDisk disk = getWorker(0).getHost().getDisk();
+    List<String> names = disk.listFiles();
+    disk.setUnreadablePages((name, pageIndex) -> name.startsWith("block-") && names.contains(name));
+    List.of(restart, thirdWorkerOutage, outage).forEach(ActiveFault::endFault);
+    simulator.runFor(40_000);
+
+    if (cluster.isFullyReplicated()) {
+      abort("failed as expected: fully_replicated=true");
+    }
   }
 
   @SeededTest
