@@ -11,3 +11,13 @@ A round now counts neither for the probe nor for the restart if another partitio
 The cost: a real stall is noticed later by those rounds. First fetches are still discarded, so that run transferred 355 MB for a backlog of 187 MB.
 
 `FetchRotationTest` shows it.
+
+## A fetch that outlasts its timeout
+
+A later such test billed none of 280,000 records in 201 s at 12 Mbit/s, and transferred 297 MB for a backlog of 40 MB; `cb435ba5` did the same. A fetch of 16 MiB took longer than `request.timeout.ms`, so the Kafka client discarded and repeated it without a warning.
+
+`SlowLinkDetector` now restarts a consumer with smaller fetches and a longer timeout once one broker's response has been arriving for three rounds. Changing the defaults would have cost every source throughput, or delayed its recovery from a silent broker. Only such a consumer pays that, until the source restarts. See `SlowLinkDetectorTest`.
+
+## No stall with a small fetch size per partition
+
+A stall with `max.partition.fetch.bytes=200000` was suspected, and did not show in 22 runs with a real broker before that fix. They had 1 to 160 partitions, batches of up to 1 MB, transactions, compression, steady traffic in other partitions, restarts with a backlog, and a link of 24 Mbit/s.

@@ -116,10 +116,11 @@ final class ConsumerSession implements AutoCloseable {
    * Returns when {@code isStopped} is true, a topic was created or deleted, or limited sites fill
    * the client.
    */
-  void forwardMessages(BooleanSupplier isStopped) throws InterruptedException {
+  void forwardMessages(BooleanSupplier isStopped, SlowLinkDetector link)
+      throws InterruptedException {
     consumer.subscribe(topicIds.keySet(), new RebalanceListener());
     long checkDueNanos = System.nanoTime();
-    while (!isStopped.getAsBoolean() && !deferral.needsRestart() && pollOnce()) {
+    while (!isStopped.getAsBoolean() && !deferral.needsRestart() && pollOnce(link)) {
       if (System.nanoTime() - checkDueNanos >= 0) {
         if (!hasSameTopics()) {
           return;
@@ -154,13 +155,14 @@ final class ConsumerSession implements AutoCloseable {
   }
 
   /** Returns false, having sent nothing, if the topics have changed. */
-  private boolean pollOnce() throws InterruptedException {
+  private boolean pollOnce(SlowLinkDetector link) throws InterruptedException {
     encoder.retryCorrectionCheck();
     pendingOffsets.collectAcknowledged();
     applyDeferral();
     ConsumerRecords<byte[], byte[]> messages;
     try {
       if (stalls.isRoundDue()) {
+        link.checkTransfers(consumer.metrics());
         stalls.runRound(getFetchOffsets(), ((Number) receivedBytes.metricValue()).longValue());
       }
       budget.startPoll();

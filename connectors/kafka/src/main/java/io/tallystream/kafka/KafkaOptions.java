@@ -75,13 +75,16 @@ public record KafkaOptions(
     return new ConsumerConfig(merged);
   }
 
-  Map<String, Object> createConsumerProperties(int consumerIndex) {
+  Map<String, Object> createConsumerProperties(int consumerIndex, boolean slowLink) {
     Map<String, Object> merged = createAdminProperties();
     // Large polls give long frames, and amortize the check of the topic ids.
     merged.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 32_768);
     merged.putIfAbsent(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, 1 << 20);
     merged.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 50);
-    merged.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 16 << 20);
+    merged.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, slowLink ? 1 << 20 : 16 << 20);
+    if (slowLink && !properties.containsKey(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG)) {
+      merged.put(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG, 60_000);
+    }
     merged.putIfAbsent(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, -1);
     if (!"consumer".equalsIgnoreCase(properties.get(ConsumerConfig.GROUP_PROTOCOL_CONFIG))) {
       // A false suspicion causes only resends, so a dead member is replaced early.

@@ -172,12 +172,13 @@ public final class KafkaSource implements AutoCloseable {
     for (int index = 0; index < options.consumerCount(); index++) {
       int consumerIndex = index;
       SiteDeferral deferral = new SiteDeferral();
+      SlowLinkDetector link = new SlowLinkDetector();
       source.threads.add(
           source.startThread(
               "consumer-" + index,
               RETRY_DELAY,
               source.stopSignal,
-              () -> source.runSession(target, consumerIndex, deferral)));
+              () -> source.runSession(target, consumerIndex, deferral, link)));
     }
     // The consumers' last commits need the history too.
     source.startThread("history", HISTORY_INTERVAL, source.closeSignal, source::contactLeader);
@@ -372,10 +373,13 @@ public final class KafkaSource implements AutoCloseable {
     return thread;
   }
 
-  private KafkaConsumer<byte[], byte[]> createConsumer(int consumerIndex, PollBudget budget) {
+  private KafkaConsumer<byte[], byte[]> createConsumer(
+      int consumerIndex, PollBudget budget, boolean slowLink) {
     try {
       return new KafkaConsumer<>(
-          options.createConsumerProperties(consumerIndex), new ByteArrayDeserializer(), budget);
+          options.createConsumerProperties(consumerIndex, slowLink),
+          new ByteArrayDeserializer(),
+          budget);
     } catch (KafkaException failure) {
       // The inspector has accepted these addresses, so only their resolution can have failed.
       if (failure.getCause() instanceof ConfigException cause
@@ -387,7 +391,8 @@ public final class KafkaSource implements AutoCloseable {
   }
 
   /** Closing the client drops its unacknowledged frames, which the next session reads again. */
-  private void runSession(Target target, int consumerIndex, SiteDeferral deferral)
+  private void runSession(
+      Target target, int consumerIndex, SiteDeferral deferral, SlowLinkDetector link)
       throws IOException, InterruptedException {
     ClientOptions clientOptions = target.clientOptions();
     try {
@@ -409,13 +414,13 @@ public final class KafkaSource implements AutoCloseable {
           ConsumerSession session =
               new ConsumerSession(
                   new ConsumerSession.Context(options, inspector, auditor, history, metrics),
-                  createConsumer(consumerIndex, budget),
+                  createConsumer(consumerIndex, budget, link.isSlow()),
                   budget,
                   deferral,
                   topicIds,
                   client,
                   encoder)) {
-        session.forwardMessages(this::isStopped);
+        session.forwardMessages(this::isStopped, link);
       }
     } catch (RetriableException unavailable) {
       LOG.warn("Retrying from the committed offsets: {}", unavailable.getMessage());
