@@ -30,3 +30,8 @@ if it stops between two frames, and then rejecting it as a whole would lose the 
 
 `send` now checks the correction instead. It takes the ids from the message's text in the reject's reason, and refuses the file if the leader has one. With real processes and a reject of 0.1, it exited with 3 and the total stayed at 500 bytes; without the new group it billed the correction. See `CorrectionCheckTest.refusesARejectOfVersion1WhoseMessageHasAnAcceptedLine`.
 The cost: a correction of only the invalid line needs its reason emptied, and an unknown JSON member named `reason` is now subject to the limit on a value's length. Not covered: HTTP, a send without a leader, lines that are not planned yet, and ids past the reason's 1,365 characters.
+
+An independent, model-run test of the clients billed 1,000 bytes for 500 in two more ways.
+
+- The correction arrived while a new group read a backlog, and the remembered range without corrections never expired. It now expires after 1 s if the cluster has any id of those positions, so a group that reads new messages makes no further requests. See `Version1CorrectionsTest`.
+- A source of 0.1 rejected the message, but the upgraded cluster planned the reject, which gives it the newer correction id. `send` now checks the reason's ids under either id. In a cluster from 0.1, the source also asks for the newer id if a valid message has a registry prefix. It cannot for an invalid message: a later source's reject of only some lines has the same id, and the other lines could be lost. `FrameEncoderTest.billsNoLineOfAnInvalidMessageWhoseRejectWasPlannedAfterTheUpgradeAndCorrected` is expected to fail; the test before it shows the fix.

@@ -16,7 +16,7 @@ The cost: a real stall is noticed later by those rounds. First fetches are still
 
 A later such test billed none of 280,000 records in 201 s at 12 Mbit/s, and transferred 297 MB for a backlog of 40 MB; `cb435ba5` did the same. A fetch of 16 MiB took longer than `request.timeout.ms`, so the Kafka client discarded and repeated it without a warning.
 
-`SlowLinkDetector` now restarts a consumer with smaller fetches and a longer timeout once one broker's response has been arriving for three rounds. Changing the defaults would have cost every source throughput, or delayed its recovery from a silent broker. Only such a consumer pays that, until the source restarts. See `SlowLinkDetectorTest`.
+`SlowLinkDetector` now restarts a consumer with smaller fetches and a longer timeout once one broker's response has been arriving for three rounds. Changing the defaults would have cost every source throughput, or delayed its recovery from a silent broker. Only such a consumer pays that, until the source restarts. The backlog was then billed in 48 s, also with transactions. `SlowLinkDetectorTest` covers the detector; the suite has no test with a slow link.
 
 ## No stall with a small fetch size per partition
 

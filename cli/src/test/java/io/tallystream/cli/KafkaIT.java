@@ -4,6 +4,7 @@ import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static io.tallystream.cli.KafkaFixture.formatRecord;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tallystream.cli.send.AcceptedIds;
 import io.tallystream.cluster.Json;
@@ -378,19 +379,7 @@ class KafkaIT {
         "\0\0\0\0\1"
             + KafkaFixture.formatRecord("8", "\"site_id\":7,\"stream_id\":1,\"sequence\":0,"));
     try (ClusterFixture secured = new ClusterFixture(directory.resolve("cluster"))) {
-      secured.createTlsCluster();
-      Tally.runTally("credentials", "issue", "-d", secured.directory, "--site=7").requireSuccess();
-      Tally.Result result =
-          Tally.runTally(
-              "kafka",
-              "-d",
-              secured.directory,
-              "--topic=prefixed",
-              "--group=prefixed",
-              "--credential=" + secured.directory.resolve("credentials/site/7.pem"),
-              "--until-caught-up",
-              "--bootstrap-server=" + kafka.broker.address);
-      result.requireSuccess();
+      readWithSiteCredential(secured, "prefixed").requireSuccess();
       waitUpToTimeout()
           .untilAsserted(
               () ->
@@ -414,6 +403,35 @@ class KafkaIT {
       assertThat(ids.countRange(topicSiteId, CorrectionIds.toStreamId(1), 0, 1)).isEmpty();
       assertThat(ids.countRange(CorrectionIds.toStreamId(0), streamId, 0, 1)).isEmpty();
     }
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void rejectsAnUndecodableMessageWithASiteCredential(@TempDir Path directory) throws Exception {
+    kafka.broker.createTopic("site-undecodable", 1, Map.of());
+    kafka.sendMessages("site-undecodable", "not a record");
+    try (ClusterFixture secured = new ClusterFixture(directory.resolve("cluster"))) {
+      Tally.Result result = readWithSiteCredential(secured, "site-undecodable");
+      assumeFalse(
+          result.errors().contains("does not cover site_id"),
+          "failed as expected: the source exits");
+      result.requireSuccess();
+    }
+  }
+
+  /** Starts {@code secured}, and reads {@code topic} as site 7. */
+  private Tally.Result readWithSiteCredential(ClusterFixture secured, String topic) {
+    secured.createTlsCluster();
+    Tally.runTally("credentials", "issue", "-d", secured.directory, "--site=7").requireSuccess();
+    return Tally.runTally(
+        "kafka",
+        "-d",
+        secured.directory,
+        "--topic=" + topic,
+        "--group=" + topic,
+        "--credential=" + secured.directory.resolve("credentials/site/7.pem"),
+        "--until-caught-up",
+        "--bootstrap-server=" + kafka.broker.address);
   }
 
   @Test

@@ -37,9 +37,13 @@ final class CorrectionCheck {
       CorrectionId alternative = possibleIds.get(1 - ownIndex);
       alternativeIds.add(
           new IdRange(correction.siteId(), alternative.streamId(), alternative.sequence(), 1));
-    }
-    if (ownIndex == 0) {
-      messageIds.addAll(RejectedMessageIds.parseIds(correction.reason()));
+      // A later release may have planned the reject. Its own sources reject a record under its id.
+      IdRange rejectedId =
+          new IdRange(
+              correction.siteId(), correction.rejectedStreamId(), correction.rejectedSequence(), 1);
+      RejectedMessageIds.parseIds(correction.reason()).stream()
+          .filter(id -> !id.equals(rejectedId))
+          .forEach(messageIds::add);
     }
     if (alternativeIds.size() + messageIds.size() >= MAX_PAGE_ID_COUNT) {
       checkAddedCorrections();
@@ -56,7 +60,7 @@ final class CorrectionCheck {
     long receivedCount = countAndClearIds(messageIds);
     if (receivedCount > 0) {
       throw new MalformedDataException(
-          "at least %d records of Kafka messages that release 0.1 rejected have also arrived under their own ids, and would be billed again; look up the ids in each undecodable_message reason with 'tally audit record', then dismiss the reject and delete its row, or empty the reason of a row that has only unbilled usage"
+          "at least %d records of Kafka messages that were rejected have also arrived under their own ids, and would be billed again; look up the ids in each undecodable_message reason with 'tally audit record', then dismiss the reject and delete its row, or empty the reason of a row that has only unbilled usage"
               .formatted(receivedCount));
     }
   }

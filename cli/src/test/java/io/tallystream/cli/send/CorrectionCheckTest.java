@@ -44,11 +44,25 @@ class CorrectionCheckTest {
     }
     checkMessageReject(format, 0, reason, 5);
     checkMessageReject(format, 0, "", 3);
-    checkMessageReject(format, 3, reason, 3);
+    assertThatThrownBy(() -> checkMessageReject(format, 3, reason, 3))
+        .hasMessageContaining("1 records of Kafka messages");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void acceptsARejectWhoseReasonHasItsOwnId(TextFormat format) throws IOException {
+    String reason =
+        "source_error: undecodable_message value={\"site_id\":1,\"stream_id\":5,\"sequence\":9}";
+    checkMessageReject(format, 3, reason, new IdRange(1, 5, 9, 1));
   }
 
   private static void checkMessageReject(
       TextFormat format, int planVersion, String reason, long acceptedSequence) throws IOException {
+    checkMessageReject(format, planVersion, reason, new IdRange(7, 2, acceptedSequence, 1));
+  }
+
+  private static void checkMessageReject(
+      TextFormat format, int planVersion, String reason, IdRange acceptedRange) throws IOException {
     CorrectionId id = CorrectionIds.deriveId(5, 9, planVersion);
     String export =
         format == TextFormat.CSV
@@ -56,7 +70,7 @@ class CorrectionCheckTest {
                 .formatted(id.streamId(), id.sequence(), reason.replace("\"", "\"\""))
             : "{\"site_id\":1,\"stream_id\":%d,\"sequence\":%d,\"amount\":7,\"reason\":\"%s\",\"rejected_batch\":1,\"rejected_stream_id\":5,\"rejected_sequence\":9}"
                 .formatted(id.streamId(), id.sequence(), reason.replace("\"", "\\\""));
-    checkText(format, export, new IdRange(7, 2, acceptedSequence, 1));
+    checkText(format, export, acceptedRange);
   }
 
   private static void checkExport(CorrectionId exportedId, CorrectionId acceptedId)

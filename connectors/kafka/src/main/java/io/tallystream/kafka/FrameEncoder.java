@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ final class FrameEncoder {
   /** A schema registry's serializer writes a zero byte and a schema id before the JSON. */
   private static final int REGISTRY_PREFIX_BYTES = 5;
 
-  private record OffsetId(long siteId, long streamId, long offset) {}
+  private record OffsetId(long siteId, long streamId, long offset, int planVersion) {}
 
   private final Schema inputSchema;
   private final KafkaOptions options;
@@ -49,6 +50,8 @@ final class FrameEncoder {
   private final JsonMessageReader idReader;
   private final Metric undecodableMessages;
   private final Version1Corrections corrections;
+  private final BooleanSupplier hasBatchOfVersion1;
+  private final boolean coversAllSites;
   private final Columns rows;
   private final Columns ids;
   private final int siteField;
@@ -61,11 +64,15 @@ final class FrameEncoder {
       Schema inputSchema,
       KafkaOptions options,
       Metric undecodableMessages,
-      KafkaSource.IdCounter idCounter)
+      KafkaSource.IdCounter idCounter,
+      BooleanSupplier hasBatchOfVersion1,
+      boolean coversAllSites)
       throws IOException {
     this.inputSchema = inputSchema;
     this.options = options;
-    corrections = new Version1Corrections(idCounter);
+    corrections = new Version1Corrections(idCounter, System::nanoTime);
+    this.coversAllSites = coversAllSites;
+    this.hasBatchOfVersion1 = hasBatchOfVersion1;
     this.undecodableMessages = undecodableMessages;
     reader = new JsonMessageReader(inputSchema);
     idReader = new JsonMessageReader(Schema.of());
@@ -90,18 +97,38 @@ final class FrameEncoder {
     boolean version1 = cursor.wasReadByVersion1(message.offset());
     if (!version1 && hasRegistryPrefix(message.value())) {
       // For version 1, this message was invalid.
-      Optional<Boolean> corrected = checkCorrected(cursor, message);
+      Optional<Boolean> corrected = checkCorrected(cursor, message, /* planVersion= */ 0);
       if (corrected.isEmpty()) {
         return false;
+      } else if (corrected.get()) {
+        return addCorrectedMessage(cursor, message);
       }
-      version1 = corrected.get();
     }
+    return decodeMessage(cursor, message, version1);
+  }
+
+  /** Repeats the reject of a corrected message, unless the credential does not cover its id. */
+  private boolean addCorrectedMessage(
+      PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
+    return !coversAllSites || decodeMessage(cursor, message, /* version1= */ true);
+  }
+
+  private boolean decodeMessage(
+      PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message, boolean version1) {
     MissingIds missingIds = version1 ? MissingIds.OFFSET : options.missingIds();
     byte[] value = version1 ? message.value() : removeRegistryPrefix(message.value());
     int firstRow = rows.getRowCount();
     try {
       reader.readMessage(value, rows);
       if (hasOwnIds(rows, firstRow)) {
+        if (!version1 && hasRegistryPrefix(message.value()) && hasBatchOfVersion1.getAsBoolean()) {
+          // The upgraded cluster may have planned a reject of version 1.
+          Optional<Boolean> corrected = checkCorrected(cursor, message, /* planVersion= */ 2);
+          if (corrected.orElse(true)) {
+            rows.truncateRows(firstRow);
+            return corrected.isPresent() && addCorrectedMessage(cursor, message);
+          }
+        }
         return true;
       } else if (missingIds == MissingIds.STOP) {
         rows.truncateRows(firstRow);
@@ -115,9 +142,11 @@ final class FrameEncoder {
     } catch (MalformedDataException invalid) {
       rows.truncateRows(firstRow);
       Optional<Boolean> rejectsWhole =
-          version1 ? Optional.of(true) : checkCorrected(cursor, message);
+          version1 ? Optional.of(true) : checkCorrected(cursor, message, /* planVersion= */ 0);
       if (rejectsWhole.isEmpty()) {
         return false;
+      } else if (!version1 && rejectsWhole.get()) {
+        return addCorrectedMessage(cursor, message);
       } else if (rejectsWhole.get()) {
         rejectUnderOffsetId(cursor, message, describeError(message, value, invalid));
       } else {
@@ -162,15 +191,18 @@ final class FrameEncoder {
   }
 
   private Optional<Boolean> checkCorrected(
-      PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
+      PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message, int planVersion) {
     return checkCorrected(
         new OffsetId(
-            cursor.getSiteId(), cursor.getStreamId(message.leaderEpoch()), message.offset()));
+            cursor.getSiteId(),
+            cursor.getStreamId(message.leaderEpoch()),
+            message.offset(),
+            planVersion));
   }
 
   private Optional<Boolean> checkCorrected(OffsetId id) {
     Optional<Boolean> corrected =
-        corrections.checkCorrected(id.siteId(), id.streamId(), id.offset());
+        corrections.checkCorrected(id.siteId(), id.streamId(), id.offset(), id.planVersion());
     uncheckedId = corrected.isEmpty() ? id : null;
     return corrected;
   }

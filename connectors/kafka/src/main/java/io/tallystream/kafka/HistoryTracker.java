@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
  */
 final class HistoryTracker {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryTracker.class);
+  private static final int VERSION_1_BRANCH_ID = 0;
 
   /** A status that is at least as recent as {@code requestNanos}. */
   record Snapshot(HistoryStatus status, long requestNanos, long planningDelayMillis) {
@@ -29,6 +30,7 @@ final class HistoryTracker {
   private final Supplier<Optional<HistoryProgress>> reader;
   private volatile @Nullable Snapshot snapshot;
   private volatile boolean available = true;
+  private volatile boolean hasVersion1Batch;
 
   HistoryTracker(String clusterId, Supplier<Optional<HistoryProgress>> reader) {
     this.clusterId = clusterId;
@@ -38,6 +40,11 @@ final class HistoryTracker {
   /** Returns null until a leader has answered. */
   @Nullable Snapshot getSnapshot() {
     return snapshot;
+  }
+
+  /** Returns whether a leader has reported that release 0.1 has planned a batch. */
+  boolean hasBatchOfVersion1() {
+    return hasVersion1Batch;
   }
 
   boolean isAvailable() {
@@ -54,6 +61,9 @@ final class HistoryTracker {
                 answer ->
                     answer.status().clusterId().equals(clusterId) && !answer.status().forked());
     if (progress.isPresent()) {
+      hasVersion1Batch =
+          progress.get().status().branches().stream()
+              .anyMatch(branch -> branch.id() == VERSION_1_BRANCH_ID && branch.lastBatch() > 0);
       snapshot =
           new Snapshot(progress.get().status(), requestNanos, progress.get().planningDelayMillis());
     } else if (available) {

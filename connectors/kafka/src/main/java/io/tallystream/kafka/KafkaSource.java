@@ -406,7 +406,13 @@ public final class KafkaSource implements AutoCloseable {
       metrics.sessions.increment();
       Schema schema = Objects.requireNonNull(clientOptions.schema(), "clientOptions.schema");
       FrameEncoder encoder =
-          new FrameEncoder(schema, options, metrics.undecodableMessages, idCounter);
+          new FrameEncoder(
+              schema,
+              options,
+              metrics.undecodableMessages,
+              idCounter,
+              history::hasBatchOfVersion1,
+              !hasSiteCredential(clientOptions));
       PollBudget budget = new PollBudget();
       // A session bounds its unacknowledged frames without blocking.
       try (TallyClient client =

@@ -1,5 +1,6 @@
 package io.tallystream.kafka;
 
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.TopicCorrections;
 import java.util.OptionalLong;
 import org.apache.kafka.common.KafkaException;
@@ -10,17 +11,16 @@ import org.apache.kafka.common.KafkaException;
  */
 record SiteCorrectionCounter(HistoryTracker history, KafkaSource.IdCounter leaderCounter)
     implements KafkaSource.IdCounter {
-  private static final int VERSION_1_BRANCH_ID = 0;
-
   @Override
   public OptionalLong countAcceptedIds(long siteId, long streamId, long firstSequence, long count) {
-    HistoryTracker.Snapshot snapshot = history.getSnapshot();
-    if (snapshot == null) {
+    if (history.getSnapshot() == null) {
       return OptionalLong.empty();
     }
-    if (snapshot.status().branches().stream()
-        .noneMatch(branch -> branch.id() == VERSION_1_BRANCH_ID && branch.lastBatch() > 0)) {
+    if (!history.hasBatchOfVersion1()) {
       return OptionalLong.of(0);
+    }
+    if (!CorrectionIds.isCorrectionStream(streamId)) {
+      return OptionalLong.of(count); // Any position may have a reject.
     }
     if (!TopicCorrections.mayHoldCorrections(siteId, streamId)) {
       throw new KafkaException(

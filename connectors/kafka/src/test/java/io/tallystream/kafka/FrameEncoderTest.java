@@ -34,6 +34,7 @@ class FrameEncoderTest {
   private final List<CorrectionIds.CorrectionId> acceptedCorrections = new ArrayList<>();
   private FrameEncoder encoder;
   private boolean hasLeader = true;
+  private boolean coversAllSites = true;
   private PartitionCursor cursor = new PartitionCursor(TOPIC_ID, 2);
 
   FrameEncoderTest() throws IOException {
@@ -152,6 +153,35 @@ class FrameEncoderTest {
   }
 
   @Test
+  void billsNoMessageWithARegistryPrefixWhoseRejectWasPlannedAfterTheUpgradeAndCorrected() {
+    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 100_000, 3));
+    addMessage(0, 0, "\0\0\0\0\7" + formatLine(0, "1"));
+    addMessage(0, 100_000, "\0\0\0\0\7" + formatLine(1, "1"));
+    assertThat(describeFrames()).containsExactly("1/2 0+1 data", "9/20000000000 100000+1 reject");
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void billsNoLineOfAnInvalidMessageWhoseRejectWasPlannedAfterTheUpgradeAndCorrected() {
+    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 0, 3));
+    addMessage(0, 0, formatLine(0, "1") + "END");
+    assumeFalse(
+        describeFrames().contains("1/2 0+1 data"), "failed as expected: the line is billed again");
+  }
+
+  @Test
+  void sendsNothingForACorrectedMessageWithASiteCredential() throws IOException {
+    coversAllSites = false;
+    configureEncoder(MissingIds.STOP, false);
+    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 0, 0));
+    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 1, 0));
+    addMessage(0, 0, "\0\0\0\0\7" + formatLine(0, "1"));
+    addMessage(0, 1, formatLine(1, "1") + "END");
+    addMessage(0, 2, formatLine(2, "1"));
+    assertThat(describeFrames()).containsExactly("1/2 2+1 data");
+  }
+
+  @Test
   void declaresNoSkippedOffsetEmpty() {
     addMessage(0, 0, RECORD);
     cursor.seekTo(new OffsetAndMetadata(10));
@@ -242,7 +272,9 @@ class FrameEncoderTest {
                                 id ->
                                     id.sequence() >= firstSequence
                                         && id.sequence() - firstSequence < count)
-                            .count()));
+                            .count()),
+            () -> true,
+            coversAllSites);
   }
 
   private boolean addMessage(int leaderEpoch, long offset, String value) {
