@@ -69,10 +69,7 @@ public final class JobTester {
   private final Map<List<Object>, List<Object>> rowsByKey = new LinkedHashMap<>();
   private final BatchHeader.Builder nextHeader =
       BatchHeader.newBuilder().setBatch(1).setPlanVersion(3);
-
-  /** Each record is a run here, but a cluster retracts no jump within one frame. */
-  private final StreamTimes streamTimes = new StreamTimes(/* retractsJumps= */ false);
-
+  private final StreamTimes streamTimes = new StreamTimes();
   private JobParameters parameters;
   private long nextSequence;
 

@@ -21,10 +21,6 @@ import java.util.OptionalLong;
  * <p>A future-dated run keeps its stream active. It may be misdated, so it advances the stream to
  * plan time only once all of the stream's runs have been future-dated for the idle timeout.
  *
- * <p>A run that advances its stream by over {@link #JUMP_MILLIS} may be misdated too. That jump is
- * retracted if the stream's next run is as far behind it. Snapshots omit retractions, so these may
- * affect only what the leader logs.
- *
  * <p>The number of tracked streams is bounded. Those of a batch that find no room share one row
  * with the least of their times, which holds the watermark until it is idle. That can delay the
  * watermark, and never advances it.
@@ -54,8 +50,6 @@ public final class StreamTimes {
   /** The site of a shared row, whose stream id is the time at which it was active. */
   private static final long UNTRACKED_SITE_ID = -1;
 
-  private static final long JUMP_MILLIS = 60_000;
-
   private static final int SITE_ID = 0;
   private static final int STREAM_ID = 1;
   private static final int EVENT_TIME = 2;
@@ -63,12 +57,6 @@ public final class StreamTimes {
 
   /** The expiry time from which future-dated runs advance the stream. */
   private static final int FUTURE_DEADLINE = 4;
-
-  /** {@link #EVENT_TIME} without the retracted jumps, or 0 if that applies unchanged. */
-  private static final int PROGRESS_TIME = 5;
-
-  /** The time to which a retraction returns, or 0. In an update, the run's earliest time. */
-  private static final int JUMP_START_TIME = 6;
 
   /** The {@link #FUTURE_DEADLINE} of a stream whose last run was not future-dated. */
   private static final long NO_DEADLINE = 0;
@@ -79,27 +67,16 @@ public final class StreamTimes {
           Field.ofInteger("stream_id"),
           Field.ofInteger("event_time"),
           Field.ofInteger("last_active"),
-          Field.ofInteger("future_deadline"),
-          Field.ofInteger("progress_time"),
-          Field.ofInteger("jump_start_time"));
+          Field.ofInteger("future_deadline"));
 
   private final RowHashTable streams = new RowHashTable(SCHEMA, 2);
   private final Columns updates = new Columns(SCHEMA, 0);
   private final EventTimeSamples samples = new EventTimeSamples();
-  private final boolean retractsJumps;
   private int[] rowIndexes = new int[0];
   private long latestEventTimeMillis = Long.MIN_VALUE;
 
   /** The expiry time since which every valid event time has been in the future. */
   private OptionalLong futureSinceMillis = OptionalLong.empty();
-
-  public StreamTimes() {
-    this(/* retractsJumps= */ true);
-  }
-
-  public StreamTimes(boolean retractsJumps) {
-    this.retractsJumps = retractsJumps;
-  }
 
   /** Adds the accepted runs of a batch, and drops the idle streams. */
   public void addBatch(long cutTimeMillis, BatchTimes times, RunList acceptedRuns) {
@@ -128,10 +105,6 @@ public final class StreamTimes {
           Math.min(timeMillis, cutTimeMillis),
           times.getExpiryTimeMillis(),
           deadlineMillis);
-      updates.setLong(
-          JUMP_START_TIME,
-          updates.getRowCount() - 1,
-          Math.min(acceptedRuns.getMinEventTime(runIndex), cutTimeMillis));
     }
     if (updates.getRowCount() > futureRunCount) {
       futureSinceMillis = OptionalLong.empty();
@@ -188,8 +161,8 @@ public final class StreamTimes {
     long slowestMillis = latestEventTimeMillis;
     int slowestRow = RowHashTable.ABSENT;
     for (int row = 0; row < rows.getRowCount(); row++) {
-      if (getProgressMillis(row) < slowestMillis && !isIdle(row, times)) {
-        slowestMillis = getProgressMillis(row);
+      if (rows.getLong(EVENT_TIME, row) < slowestMillis && !isIdle(row, times)) {
+        slowestMillis = rows.getLong(EVENT_TIME, row);
         slowestRow = row;
       }
     }
@@ -293,7 +266,6 @@ public final class StreamTimes {
     updates.setLong(SITE_ID, index, siteId);
     updates.setLong(STREAM_ID, index, streamId);
     updates.setLong(EVENT_TIME, index, eventTimeMillis);
-    updates.setLong(JUMP_START_TIME, index, eventTimeMillis);
     updates.setLong(LAST_ACTIVE, index, activeMillis);
     updates.setLong(FUTURE_DEADLINE, index, deadlineMillis);
   }
@@ -335,9 +307,6 @@ public final class StreamTimes {
         deadlineMillis = rows.getLong(FUTURE_DEADLINE, row);
       }
       boolean showsProgress = deadlineMillis == NO_DEADLINE || activeMillis >= deadlineMillis;
-      if (retractsJumps && showsProgress && updates.getLong(SITE_ID, index) != UNTRACKED_SITE_ID) {
-        updateProgress(row, updates.getLong(JUMP_START_TIME, index), timeMillis);
-      }
 
       // A new row has the time 0.
       if (previousMillis == 0) {
@@ -354,25 +323,6 @@ public final class StreamTimes {
         latestEventTimeMillis = Math.max(latestEventTimeMillis, timeMillis);
       }
     }
-  }
-
-  /** Adds a run with the given event times. Call it before {@link #EVENT_TIME} changes. */
-  private void updateProgress(int row, long minMillis, long maxMillis) {
-    RowStore rows = streams.getRows();
-    long startMillis = getProgressMillis(row);
-    if (startMillis == 0) {
-      startMillis = minMillis;
-    } else if (rows.getLong(JUMP_START_TIME, row) != 0 && startMillis - maxMillis > JUMP_MILLIS) {
-      startMillis = rows.getLong(JUMP_START_TIME, row);
-    }
-    rows.setLong(JUMP_START_TIME, row, maxMillis - startMillis > JUMP_MILLIS ? startMillis : 0);
-    rows.setLong(PROGRESS_TIME, row, Math.max(startMillis, maxMillis));
-  }
-
-  private long getProgressMillis(int row) {
-    long eventTimeMillis = streams.getRows().getLong(EVENT_TIME, row);
-    long progressMillis = streams.getRows().getLong(PROGRESS_TIME, row);
-    return progressMillis == 0 ? eventTimeMillis : Math.min(progressMillis, eventTimeMillis);
   }
 
   /** Returns the latest event time that does not count as future-dated. */

@@ -94,44 +94,6 @@ class StreamTimesTest {
   }
 
   @Test
-  void retractsAJumpThatTheStreamsNextRunContradicts() {
-    long startMillis = NOW_MILLIS - HOUR_MILLIS;
-    addBatch(NOW_MILLIS, startMillis);
-    addBatch(NOW_MILLIS, NOW_MILLIS);
-
-    for (long timeMillis = startMillis; timeMillis <= NOW_MILLIS; timeMillis += 2 * MINUTE_MILLIS) {
-      addBatch(NOW_MILLIS, timeMillis);
-      assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(timeMillis);
-    }
-  }
-
-  @Test
-  void retractsAJumpWithinTheFirstRunUntilTheStreamIsIdle() {
-    RunList runs = new RunList();
-    runs.addRun(0, 0, 0, 100, NOW_MILLIS);
-    runs.setMinEventTime(NOW_MILLIS - HOUR_MILLIS);
-    runs.addRun(0, 0, 100, 100, NOW_MILLIS - HOUR_MILLIS + 1);
-
-    streams.addBatch(NOW_MILLIS, createTimes(0, NOW_MILLIS), runs);
-
-    assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(NOW_MILLIS - HOUR_MILLIS + 1);
-    assertThat(computeWatermark(streams, MINUTE_MILLIS).timeMillis()).isEqualTo(NOW_MILLIS);
-    assertThat(streams.writeSnapshot().getEventTimeMillisList()).containsExactly(NOW_MILLIS);
-  }
-
-  @Test
-  void delayedRunsDoNotRetractAConfirmedTime() {
-    addBatch(NOW_MILLIS, NOW_MILLIS - HOUR_MILLIS);
-    addBatch(NOW_MILLIS, NOW_MILLIS - 10);
-
-    for (long timeMillis = NOW_MILLIS - 9; timeMillis <= NOW_MILLIS; timeMillis++) {
-      addBatch(NOW_MILLIS, timeMillis);
-      addBatch(NOW_MILLIS, NOW_MILLIS - HOUR_MILLIS);
-      assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(timeMillis);
-    }
-  }
-
-  @Test
   void futureRecordAloneDoesNotAdvanceItsStream() {
     addBatch(NOW_MILLIS, NOW_MILLIS + HOUR_MILLIS);
     assertThat(streams.computeWatermark(createTimes(0, NOW_MILLIS), 0)).isEmpty();
