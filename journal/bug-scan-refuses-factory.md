@@ -13,3 +13,5 @@ By reading, a factory is still refused if it is reached through a collection or 
 **Still open.** The scan accepts `++new ArrayList<>(TEMPLATE).get(0)[0]`, with which equal records got different charges. By reading, treating such a copy like a factory's would also refuse a job that first replaces the elements by copies (`acceptsChangesToADeepCopyOfASharedList`). The README's issue on nondeterministic jobs covers it.
 
 In `DeterminismScannerTest`, `acceptsChangesToAnObjectThatASharedSupplierCreates` failed before the first fix, and `refusesChangesToASharedElementOfAFactorysCopy` with it. `acceptsFactoriesThatReadConstants`, `acceptsChangesToANewObjectThatRefersToSharedOnes`, `acceptsAFactoryBesideOtherSuppliers` and `refusesASharedCounterFromASubinterfaceOfSupplier` failed with the second.
+
+The third fix lost track of a factory's object when a lambda captured it, and an independent, model-run test saw equal records charged 1, 2 and 3. Captures now keep that classification; `refusesASharedCounterInACapturedObjectOfAFactory` failed before.

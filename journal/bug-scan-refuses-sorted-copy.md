@@ -4,6 +4,8 @@ Found by a model-run reading of the [longer lists of the scan](bug-030-scan-miss
 
 Every copy into a list and every `reduce` counted as observing the order.
 
-`OrderIndependentCalls` now exempts a copy that the next statement sorts, and a reduction by one commutative operation on integers or decimals. As with a stream's `sorted`, a comparator with ties is not detected. Other copies and reductions stay refused, even if their order does not matter; `stream().sorted()` is accepted.
+`OrderIndependentCalls` now exempts a copy that the next statement sorts in natural or reverse order, and a reduction by one commutative operation on integers or decimals. Ties in a job's own `compareTo`, or in the comparator of a stream's `sorted`, are left to the checks at run time. Other copies and reductions stay refused, even if their order does not matter; `stream().sorted()` is accepted.
 
 `DeterminismScannerTest.acceptsACopyOfAnUnorderedCollectionThatIsSortedNext` and `acceptsACommutativeReductionOfAnUnorderedCollection` failed before the fix.
+
+The first fix accepted any comparator. In an independent, model-run test of it, rules of equal priority charged equal records 20 and 40. `refusesACopyWhoseComparatorCanHaveTies` failed with that fix; it replaces an accepted case that sorted by length.

@@ -19,11 +19,17 @@ final class CalendarAnalysis extends MethodAnalysis {
   private static final String CALENDAR_NAME = "java/util/GregorianCalendar";
   private static final Pattern REPLACES_TIME =
       Pattern.compile("java/util/(Gregorian)?Calendar\\.(setTime(InMillis)?\\(|clear\\(\\))");
+  private static final Pattern READS_TIME =
+      Pattern.compile("java/util/(Gregorian)?Calendar\\.(?!set|clear|<init>)");
 
   /** A value stands for the calendars that one instruction creates. */
   private final Set<BasicValue> createdCalendars = new HashSet<>();
 
   private final Set<BasicValue> resetCalendars = new HashSet<>();
+
+  /** Those that are arguments of another method, which may replace their time. */
+  private final Set<BasicValue> escapedCalendars = new HashSet<>();
+
   private final Map<BasicValue, ConfigurationException> refusalsByCalendar = new LinkedHashMap<>();
 
   private CalendarAnalysis() {}
@@ -36,12 +42,14 @@ final class CalendarAnalysis extends MethodAnalysis {
     }
     // A calendar from a field, a parameter or a call may be any of the created ones.
     if (analysis.createdCalendars.containsAll(analysis.resetCalendars)) {
-      analysis.refusalsByCalendar.forEach(
-          (calendar, refusal) -> {
-            if (!analysis.resetCalendars.contains(calendar)) {
-              throw refusal;
-            }
-          });
+      analysis.refusalsByCalendar.keySet().forEach(analysis::checkTimeReplaced);
+    }
+  }
+
+  private void checkTimeReplaced(BasicValue calendar) {
+    ConfigurationException refusal = refusalsByCalendar.get(calendar);
+    if (refusal != null && !resetCalendars.contains(calendar)) {
+      throw refusal;
     }
   }
 
@@ -69,6 +77,11 @@ final class CalendarAnalysis extends MethodAnalysis {
                 "creates a GregorianCalendar with the clock's time; call its setTimeInMillis or clear() first"));
       } else if (REPLACES_TIME.matcher(call).lookingAt()) {
         resetCalendars.add(receiver);
+      } else if (!target.owner().startsWith("java/")) {
+        escapedCalendars.addAll(arguments);
+      } else if (READS_TIME.matcher(call).lookingAt() && !escapedCalendars.contains(receiver)) {
+        // The analyzer visits an instruction only after those that dominate it.
+        checkTimeReplaced(receiver);
       }
     }
     return super.naryOperation(instruction, arguments);

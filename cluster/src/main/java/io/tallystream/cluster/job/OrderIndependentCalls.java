@@ -25,6 +25,10 @@ final class OrderIndependentCalls {
   private static final Pattern SORTING_METHOD =
       Pattern.compile("java/util/(\\w*List|Collections)\\.sort");
 
+  /** Another comparator can have ties, which keep the order of the copied collection. */
+  private static final Pattern NATURAL_COMPARATOR =
+      Pattern.compile("java/util/.*\\.(naturalOrder|reverseOrder|comparingByKey)");
+
   private OrderIndependentCalls() {}
 
   static boolean isOrderIndependent(MethodInsnNode call, CallGraph graph) {
@@ -54,7 +58,8 @@ final class OrderIndependentCalls {
       load = findNextInstruction(load);
     }
     AbstractInsnNode next = findNextInstruction(load);
-    while (next != null && createsComparator(next)) {
+    if (next != null
+        && (next.getOpcode() == Opcodes.ACONST_NULL || callsMethod(next, NATURAL_COMPARATOR))) {
       next = findNextInstruction(next);
     }
     return accessSameVariable(store, load) && next != null && callsMethod(next, SORTING_METHOD);
@@ -68,13 +73,6 @@ final class OrderIndependentCalls {
     return store instanceof VarInsnNode stored
         && load instanceof VarInsnNode loaded
         && stored.var == loaded.var;
-  }
-
-  private static boolean createsComparator(AbstractInsnNode instruction) {
-    return instruction instanceof InvokeDynamicInsnNode
-        || instruction.getOpcode() == Opcodes.ACONST_NULL
-        || (instruction instanceof MethodInsnNode call && call.desc.endsWith("/Comparator;"))
-        || (instruction instanceof FieldInsnNode field && field.desc.endsWith("/Comparator;"));
   }
 
   /** Returns whether {@code method} applies one commutative operation to its two parameters. */

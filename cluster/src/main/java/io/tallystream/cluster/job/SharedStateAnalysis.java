@@ -257,6 +257,11 @@ final class SharedStateAnalysis extends MethodAnalysis {
       // LambdaMetafactory's first argument is the descriptor of the interface method.
       String signature = lambda.name + lambda.bsmArgs[0];
       markTargetParameters(
+          shallowCopySlots,
+          target,
+          index -> index < captures.size() && SHALLOW_COPY.equals(captures.get(index)));
+      markTargetParameters(
+          sharedSlots,
           target,
           index ->
               index < captures.size()
@@ -272,15 +277,15 @@ final class SharedStateAnalysis extends MethodAnalysis {
     if (findPreviousInstruction(call) instanceof InvokeDynamicInsnNode lambda) {
       int captureCount = Type.getArgumentTypes(lambda.desc).length;
       for (MethodNode target : graph.listCallees(lambda)) {
-        markTargetParameters(target, index -> index >= captureCount);
+        markTargetParameters(sharedSlots, target, index -> index >= captureCount);
       }
     }
   }
 
   /** The arguments of a constructor reference do not include the new object. */
-  private void markTargetParameters(MethodNode target, IntPredicate isShared) {
+  private void markTargetParameters(Set<Slot> slots, MethodNode target, IntPredicate isShared) {
     int offset = target.name.equals("<init>") ? 1 : 0;
-    markParameters(sharedSlots, target, index -> index >= offset && isShared.test(index - offset));
+    markParameters(slots, target, index -> index >= offset && isShared.test(index - offset));
   }
 
   /** {@code isShared} takes a parameter's index, which is 0 for an instance method's receiver. */

@@ -906,7 +906,7 @@ class DeterminismScannerTest {
           @Override
           boolean keepRow(Row row) {
             List<String> prefixes = CENTS.keySet().stream().collect(Collectors.toList());
-            prefixes.sort(Comparator.comparingInt(String::length).reversed());
+            prefixes.sort(Comparator.reverseOrder());
             return prefixes.get(0).length() > 2;
           }
         },
@@ -920,6 +920,51 @@ class DeterminismScannerTest {
           @Override
           boolean keepRow(Row row) {
             return LIMITS.get(0) > 1;
+          }
+        });
+  }
+
+  @Test
+  void refusesACopyWhoseComparatorCanHaveTies() {
+    assertRefusedAsNewCode(
+        "order differs",
+        new FilterJob() {
+          private static final Set<String> PREFIXES = Set.of("44", "49");
+
+          @Override
+          boolean keepRow(Row row) {
+            List<String> prefixes = new ArrayList<>(PREFIXES);
+            prefixes.sort(Comparator.comparingInt(String::length));
+            return prefixes.get(0).equals("44");
+          }
+        });
+  }
+
+  @Test
+  void refusesACalendarThatIsReadBeforeItsTimeIsReplaced() {
+    assertRefusedAsNewCode(
+        "the clock's time",
+        new FilterJob() {
+          @Override
+          boolean keepRow(Row row) {
+            Calendar calendar = new GregorianCalendar(TimeZone.getTimeZone("UTC"));
+            calendar.setTimeInMillis(calendar.getTimeInMillis() - row.getLong(KEY));
+            return calendar.getTimeInMillis() > 0;
+          }
+        });
+  }
+
+  @Test
+  void refusesASharedCounterInACapturedObjectOfAFactory() {
+    assertRefusedAsNewCode(
+        "shared between calls",
+        new FilterJob() {
+          private static final Supplier<Invoice> FACTORY = Invoice::new;
+
+          @Override
+          boolean keepRow(Row row) {
+            Invoice invoice = FACTORY.get();
+            return List.of(1L).stream().anyMatch(limit -> ++invoice.baseCharge.cents > limit);
           }
         });
   }
