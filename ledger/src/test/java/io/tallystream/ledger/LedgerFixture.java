@@ -373,7 +373,13 @@ final class LedgerFixture {
               ArchiveHost.start(environment, spec, name, messenger);
               messenger.setHandler(
                   Envelope.BodyCase.LEDGER_VIEW,
-                  (sender, envelope) -> messenger.sendMessage(sender, envelope.toBuilder()));
+                  (sender, envelope) ->
+                      messenger.sendMessage(
+                          sender,
+                          Envelope.newBuilder()
+                              .setLedgerView(
+                                  envelope.getLedgerView().toBuilder()
+                                      .setHistoryVerified(name.equals(LEADER)))));
               messenger.setHandler(
                   Envelope.BodyCase.SHARD_STATUS,
                   (sender, envelope) -> recordStatus(sender, envelope.getShardStatus()));

@@ -374,6 +374,32 @@ class LedgerFailoverTest extends ScenarioTestBase {
     run.finishRun();
   }
 
+  /** The coordinators may have been restored to before the running node lost its shards. */
+  @SeededTest
+  void startedNodeAnswersNoReadBeforeTheComparisonWithWorkers(long seed) {
+    startProtectedCluster(seed, 2);
+    ActiveFault ledgerOutage = faults.killNodes(List.of(getLedgerNode(1)));
+    run.waitUntil("a failover", () -> getHolderName(1).equals("ledger-0"));
+    run.waitForBatches(5);
+    ActiveFault workerOutage = faults.killNodes(cluster.listNodes(Role.WORKER));
+    ActiveFault coordinatorOutage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
+    simulator.runFor(3_000);
+    long readCount = getCount("ledger_read_status_200");
+
+    coordinatorOutage.endFault();
+    simulator.runFor(12_000);
+    ledgerOutage.endFault();
+    run.waitUntil("the return of the shard", () -> getHolderName(1).equals("ledger-1"));
+    simulator.runFor(3_000);
+    assertThat(readResource(getLedgerNode(1), "/v1/totals").status()).isEqualTo(503);
+    assertThat(getLedgerNode(1).isLedgerReady()).isFalse();
+    assertThat(getCount("ledger_read_status_200")).isEqualTo(readCount);
+
+    workerOutage.endFault();
+    run.waitUntil("the readiness of ledger-1", getLedgerNode(1)::isLedgerReady);
+    run.finishRun();
+  }
+
   /** As after a certificate has expired, which leaves the open foreground connection intact. */
   @SeededTest
   void answersScansWhileOnlyTheBackgroundConnectionBetweenLedgerNodesFails(long seed) {

@@ -55,6 +55,9 @@ final class ViewConfirmer {
   /** The values of {@link #noncesByCoordinator} at the last successful round. */
   private Set<Long> verifiedNonces = Set.of();
 
+  /** Whether a leader has answered with {@code history_verified} since this process started. */
+  private boolean hasSeenVerifiedLeader;
+
   private boolean hasVerifiedResponder;
   private LedgerView fencedView = LedgerView.getDefaultInstance();
   private long confirmedMillis = NEVER_MILLIS;
@@ -102,7 +105,17 @@ final class ViewConfirmer {
 
   boolean hasRecentView() {
     return environment.getEventLoop().getMonotonicMillis() - confirmedMillis
-        < Timeouts.MAX_PAUSE_MILLIS;
+            < Timeouts.MAX_PAUSE_MILLIS
+        && allowsReads();
+  }
+
+  /**
+   * A single node serves no shard after its start until a leader has compared the log with the
+   * workers. Beside a peer that has run since before a restore, it could forward to that peer, or
+   * take over its shards.
+   */
+  private boolean allowsReads() {
+    return hasSeenVerifiedLeader || heardMillisByPeer.isEmpty();
   }
 
   List<String> listSilentPeers() {
@@ -156,7 +169,7 @@ final class ViewConfirmer {
     responders.clear();
     provisionalResponders.clear();
     respondingPeers.clear();
-    // A started node serves no shard until a leader has compared the log with the workers.
+    // After a start, allowsReads() waits for the comparison instead.
     hasVerifiedResponder = confirmedMillis == NEVER_MILLIS;
     requestId = environment.getRandom().nextLong() | 1;
     roundMillis = environment.getEventLoop().getMonotonicMillis();
@@ -186,6 +199,7 @@ final class ViewConfirmer {
         heardMillisByPeer.replace(sender, environment.getEventLoop().getMonotonicMillis()) != null;
     if (coordinatorNames.contains(sender)) {
       noncesByCoordinator.put(sender, message.getStartNonce());
+      hasSeenVerifiedLeader |= message.getHistoryVerified();
     }
     if (fromPeer && !message.hasView()) {
       if (message.getRequestId() != 0 && confirmedMillis != NEVER_MILLIS) {
@@ -232,7 +246,7 @@ final class ViewConfirmer {
     }
     confirmedMillis = environment.getEventLoop().getMonotonicMillis();
     verifiedNonces = Set.copyOf(noncesByCoordinator.values());
-    finishRound(Optional.of(view));
+    finishRound(allowsReads() ? Optional.of(view) : Optional.empty());
   }
 
   private void finishRound(Optional<LedgerView> result) {
