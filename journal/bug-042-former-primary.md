@@ -20,3 +20,8 @@ machine whose clock stood still.
 `FailoverTest` shows it.
 
 `FailoverTest.failsQueriesOnAPrimaryWhoseStandbyTheLedgerNeverSaw` is expected to fail. That server receives nothing after the copy, exactly like a single server under a stopped cluster, which must stay readable.
+
+A standby that restores archived WAL never connects, so `archive_mode` now starts the lease too (`needsRenewalsOnAServerThatArchivesItsWal`). A single server that archives only for backups pays the lease's cost as well.
+A lease on every server would cover the other copies. It was not adopted, because every single server would then fail SQL under a stopped cluster, which is documented to work.
+
+`failsQueriesOnAServerThatResumesFromASnapshot` is expected to fail too, with a paused server in place of the snapshot. With a real one, no check inside the server can help, not even a lease: its state and its clock equal those with which it rightly answered.

@@ -23,12 +23,14 @@ final class Confirmation {
 
   /**
    * {@code now()} is the transaction's start, which the server has acknowledged, so a statement
-   * that a paused server runs late extends nothing. A physical WAL sender has no database.
+   * that a paused server runs late extends nothing. A physical WAL sender has no database. A
+   * standby that restores archived WAL never connects.
    */
   private static final String EXTEND_LEASE =
       """
       UPDATE shards SET lease_end_time = now() + ? * interval '1 millisecond'
       WHERE shard = ? AND epoch = ? AND (? OR isfinite(lease_end_time)
+        OR current_setting('archive_mode') <> 'off'
         OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT temporary)
         OR EXISTS (SELECT FROM pg_stat_replication sender JOIN pg_stat_activity USING (pid)
           WHERE datid IS NULL AND sender.application_name <> 'pg_basebackup'))

@@ -69,13 +69,39 @@ class FailoverTest {
     }
   }
 
+  /** A standby that restores archived WAL never connects to its primary. */
+  @Test
+  void needsRenewalsOnAServerThatArchivesItsWal() throws Exception {
+    try (TemporaryServer archivingServer =
+            TemporaryServer.createServer("archive_mode=on", "archive_command=true");
+        SinkDriver driver = openDriver(archivingServer.getDatabase())) {
+      Database archivedDatabase = archivingServer.getDatabase();
+      driver.publishBatches(1);
+      driver.confirmSink();
+
+      waitUpToTimeout().untilAsserted(() -> assertUnconfirmed(archivedDatabase));
+      renewUntilVisible(driver, archivedDatabase);
+    }
+  }
+
   /** Expected to fail; see "Known issues" in README.md. */
   @Test
   void failsQueriesOnAPrimaryWhoseStandbyTheLedgerNeverSaw() throws Exception {
+    checkServerAfterItsCopyAdvanced(/* paused= */ false);
+  }
+
+  /** Expected to fail. The paused server is the snapshot, and its copy the machine that ran on. */
+  @Test
+  void failsQueriesOnAServerThatResumesFromASnapshot() throws Exception {
+    checkServerAfterItsCopyAdvanced(/* paused= */ true);
+  }
+
+  private void checkServerAfterItsCopyAdvanced(boolean paused) throws Exception {
     try (SinkDriver creator = openDriver(database)) {
       creator.confirmSink();
     }
     try (TemporaryServer standby = server.createStandby()) {
+      server.setPaused(paused);
       standby.runClient("psql", "--command=SELECT pg_promote()");
       Database promoted = replacePorts(database, standby.getPort());
       try (SinkDriver driver = openDriver(promoted)) {
@@ -84,6 +110,8 @@ class FailoverTest {
         renewUntilVisible(driver, promoted);
         assertThat(driver.getPublishedBatch()).isOne();
       }
+    } finally {
+      server.setPaused(false);
     }
     try {
       assertThat(runSql(database, "SELECT visible_batch FROM status")).isZero();
@@ -94,7 +122,11 @@ class FailoverTest {
   }
 
   private void assertUnconfirmed() {
-    assertThatThrownBy(() -> runSql(database, "SELECT count(*) FROM totals"))
+    assertUnconfirmed(database);
+  }
+
+  private static void assertUnconfirmed(Database target) {
+    assertThatThrownBy(() -> runSql(target, "SELECT count(*) FROM totals"))
         .hasFieldOrPropertyWithValue("SQLState", "55000");
   }
 
