@@ -15,3 +15,5 @@ A model-run review suspected that an invalid record above the header was now ski
 Such a cell is now a title only if it also starts with text, has a space after each delimiter, and has numbers for less than half of the required numeric fields. A line that meets all of that, such as `unknown | today | 12`, has the form of `Usage | January | 2026`, and is skipped. The cost: `Tuvara|Usage|North|January` is refused again, with its line number.
 
 `CsvRowReaderTest.listInvalidFiles` has five such records, which are skipped without the fix.
+
+An independent, model-run check showed more of that cost: a title with as many parts as a record is also refused if it starts with a digit, or half of those parts do, as in `5G usage | Tuvara | North | January` and `Tuvara | Usage | 2026-01-01 | 2026-01-31`.

@@ -25,3 +25,5 @@ Another thread of a pool could still pass the failed send after the logging thre
 At first, any call counted once the threads of the failed sends had terminated, so that a supervisor could read the cursor for a replacement thread. A logger makes the same calls, so the cursor passed the failed send; so it did once such a thread was garbage-collected (`cursorDoesNotPassAFailedSendOfATerminatedThread`). That exception is gone. The cost: if a thread ends without having received its failures, its replacement's sends fail, with a message that says what to call, until it calls `findCursor` itself.
 
 An agent that catches a failed send and then sends a later cursor makes an explicit choice; that is not a bug. The records were never acknowledged, and the sending thread has received the failure, so nothing is dropped silently. A cursor is opaque text, so the client cannot tell a skip from the retry of a halved or corrected batch, and refusing both stopped the halving agent above. An agent also needs a way past a record that can never be valid. `SpoolAccidentTest.acceptsALaterCursorOnceTheSendingThreadHasReceivedTheFailure` shows the behavior.
+
+An independent, model-run check noted that a replacement thread whose own first send fails must call `findCursor` again, even after `join`, because the failure of the terminated thread is still unreceived.

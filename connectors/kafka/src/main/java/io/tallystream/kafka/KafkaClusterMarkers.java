@@ -21,7 +21,11 @@ final class KafkaClusterMarkers {
     SET_BY_OPERATOR,
     /** A source has committed here, but has read nothing. */
     AT_START,
-    ADVANCED
+    ADVANCED,
+    /** Set by an operator after the group had read here. */
+    RESET,
+    /** Committed with batches that the cluster has lost, possibly with a marker. */
+    AHEAD_OF_HISTORY
   }
 
   private final String group;
@@ -61,11 +65,14 @@ final class KafkaClusterMarkers {
       if (ownGeneration == 0 || offsets != GroupOffsets.UNKNOWN) {
         return Optional.empty();
       }
-    } else if (offsets == GroupOffsets.SET_BY_OPERATOR) {
-      return createMarker(generationCount);
-    } else if (ownGeneration < 0 && offsets == GroupOffsets.ADVANCED) {
-      // The group has read both Kafka clusters without markers, as under an earlier release.
+    } else if (offsets == GroupOffsets.AHEAD_OF_HISTORY
+        || (ownGeneration < 0
+            && (offsets == GroupOffsets.ADVANCED || offsets == GroupOffsets.RESET))) {
+      // The group has read here, but a restore removed its marker, or an earlier release stored
+      // none.
       return createMarker(generationCount - 1);
+    } else if (offsets == GroupOffsets.SET_BY_OPERATOR || offsets == GroupOffsets.RESET) {
+      return createMarker(generationCount);
     }
     throw new KafkaException(
         "group=%s has read another Kafka cluster than cluster=%s. %s. If the two hold different messages, give each its own --group"

@@ -288,8 +288,11 @@ public final class KafkaSource implements AutoCloseable {
     if (!storesMarkers || options.missingIds() != MissingIds.OFFSET) {
       return Optional.empty();
     }
+    HistoryTracker.Snapshot snapshot = history.getSnapshot();
     return new KafkaClusterMarkers(options.group(), auditor.getOwner().kafkaClusterId(), idCounter)
-        .planMarker(auditor.classifyOffsets(inspector.readCommitsOfTopics()));
+        .planMarker(
+            auditor.classifyOffsets(
+                inspector.readCommitsOfTopics(), snapshot == null ? null : snapshot.status()));
   }
 
   private void reportDeletedTopics() {

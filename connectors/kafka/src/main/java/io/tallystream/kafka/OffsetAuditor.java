@@ -127,17 +127,26 @@ final class OffsetAuditor {
   }
 
   synchronized GroupOffsets classifyOffsets(
-      Map<TopicPartition, Optional<OffsetAndMetadata>> commits) {
-    if (!commits.isEmpty() && commits.values().stream().allMatch(OffsetAuditor::isSetByOperator)) {
-      return GroupOffsets.SET_BY_OPERATOR;
-    }
+      Map<TopicPartition, Optional<OffsetAndMetadata>> commits, @Nullable HistoryStatus history) {
     List<StoredPosition> committed =
         commits.values().stream()
             .flatMap(commit -> commit.map(StoredPosition::parseCommit).stream())
             .toList();
-    if (Stream.concat(committed.stream(), file.listPositions().stream())
-        .anyMatch(position -> !isFromOtherKafka(position) && position.offset() > 0)) {
-      return GroupOffsets.ADVANCED;
+    boolean advanced =
+        Stream.concat(committed.stream(), file.listPositions().stream())
+            .anyMatch(position -> !isFromOtherKafka(position) && position.offset() > 0);
+    if (!commits.isEmpty() && commits.values().stream().allMatch(OffsetAuditor::isSetByOperator)) {
+      return advanced ? GroupOffsets.RESET : GroupOffsets.SET_BY_OPERATOR;
+    }
+    if (advanced) {
+      boolean ahead =
+          history != null
+              && committed.stream()
+                  .anyMatch(
+                      position ->
+                          !isFromOtherKafka(position)
+                              && !position.checkpoints().isContainedIn(history));
+      return ahead ? GroupOffsets.AHEAD_OF_HISTORY : GroupOffsets.ADVANCED;
     }
     return committed.stream().allMatch(this::isFromOtherKafka)
         ? GroupOffsets.UNKNOWN

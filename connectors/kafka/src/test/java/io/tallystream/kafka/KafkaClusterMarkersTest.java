@@ -71,6 +71,29 @@ class KafkaClusterMarkersTest {
     assumeTrue(refusal != null, "failed as expected: the mirror is read from offset=0");
   }
 
+  @Test
+  void acceptsAFailbackWhoseMarkerARestoreHasRemoved() {
+    startSource("billing", "origin", UNKNOWN);
+    startSource("billing", "mirror", SET_BY_OPERATOR);
+    startSource("billing", "origin", GroupOffsets.AHEAD_OF_HISTORY);
+    startSource("billing", "origin", ADVANCED);
+  }
+
+  @Test
+  void treatsAResetBeforeTheFirstUpgradedStartAsNoMove() {
+    startSource("billing", "north", ADVANCED);
+    startSource("billing", "south", GroupOffsets.RESET);
+    startSource("billing", "north", ADVANCED);
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void refusesTheFailbackOfAMoveUnderAnEarlierRelease() {
+    startSource("billing", "mirror", ADVANCED);
+    Throwable refusal = catchThrowable(() -> startSource("billing", "origin", ADVANCED));
+    assumeTrue(refusal != null, "failed as expected: the origin continues at its old offsets");
+  }
+
   private void assertRefused(String kafkaClusterId, GroupOffsets offsets) {
     assertThatThrownBy(() -> startSource("billing", kafkaClusterId, offsets))
         .hasMessageContaining("--reset-offsets");

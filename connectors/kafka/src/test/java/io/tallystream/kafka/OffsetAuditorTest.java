@@ -151,7 +151,7 @@ class OffsetAuditorTest {
   }
 
   private GroupOffsets classifyCommit(Optional<OffsetAndMetadata> commit) {
-    return createAuditor(MissingIds.OFFSET).classifyOffsets(Map.of(PARTITION, commit));
+    return createAuditor(MissingIds.OFFSET).classifyOffsets(Map.of(PARTITION, commit), null);
   }
 
   private static OffsetAndMetadata addBatch(OffsetAndMetadata commit, long batch) {
