@@ -25,7 +25,7 @@ What remains: earlier releases stored no marker, and their ids name neither the 
 
 An independent, model-run check found two wrong refusals, which are fixed (`KafkaClusterMarkersTest`): a restore removed a failback's marker, and a reset before the first upgraded start passed for a move. Two refusals remain, because each equals a mirror: an unrelated Kafka cluster in which the shared group has read nothing, and a new topic on a new host after a move.
 
-It also billed copies twice in four cases. They are open; there was no time to try a fix, and only the third has a test.
+It also billed copies twice in four cases. The first is fixed: a new generation removes the file's earlier positions, as the `KafkaOffsetsIT` test shows. No fix was tried for the others, and only the third has a test. Requiring offsets for each topic would refuse every new one.
 
 1. A host whose state file predates the move fails back, and the offsets then expire: 310 for 210. The file keeps the start offset 0.
 2. With one source per topic and a shared state directory, only one topic's offsets are set: 300 for 200.

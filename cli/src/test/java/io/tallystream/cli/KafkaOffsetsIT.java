@@ -164,7 +164,13 @@ class KafkaOffsetsIT {
     kafka.sendRecords("mirrored", "904", 3);
     assertThat(readTopic("mirrored").errors()).contains("would be billed again");
     setOffset("mirrored", new OffsetAndMetadata(5));
-    assertThat(readTopic("mirrored").errors()).contains("offsets 3 to 4");
+    assertThat(readTopic("mirrored").errors()).contains("offsets 0 to 4");
+    kafka.assertRecordCount("904", 6);
+
+    waitUpToTimeout()
+        .untilAsserted(
+            () -> kafka.broker.admin.deleteConsumerGroups(List.of("mirrored")).all().get());
+    readTopic("mirrored").requireSuccess();
     kafka.assertRecordCount("904", 6);
   }
 

@@ -49,7 +49,7 @@ final class KafkaClusterMarkers {
    * @throws TimeoutException if no leader answers
    * @throws KafkaException if this Kafka cluster may hold copies of billed messages
    */
-  Optional<Frame> planMarker(GroupOffsets offsets) {
+  Optional<Frame> planMarker(GroupOffsets offsets, Runnable moveListener) {
     long generationCount = 0;
     long ownGeneration = -1;
     while (containsIds(generationCount * SEQUENCES_PER_GENERATION, SEQUENCES_PER_GENERATION)) {
@@ -72,6 +72,7 @@ final class KafkaClusterMarkers {
       // none.
       return createMarker(generationCount - 1);
     } else if (offsets == GroupOffsets.SET_BY_OPERATOR || offsets == GroupOffsets.RESET) {
+      moveListener.run();
       return createMarker(generationCount);
     }
     throw new KafkaException(

@@ -289,10 +289,11 @@ public final class KafkaSource implements AutoCloseable {
       return Optional.empty();
     }
     HistoryTracker.Snapshot snapshot = history.getSnapshot();
+    var commits = inspector.readCommitsOfTopics();
     return new KafkaClusterMarkers(options.group(), auditor.getOwner().kafkaClusterId(), idCounter)
         .planMarker(
-            auditor.classifyOffsets(
-                inspector.readCommitsOfTopics(), snapshot == null ? null : snapshot.status()));
+            auditor.classifyOffsets(commits, snapshot == null ? null : snapshot.status()),
+            () -> auditor.removeEarlierPositions(commits.keySet()));
   }
 
   private void reportDeletedTopics() {

@@ -116,9 +116,14 @@ final class OffsetAuditor {
                         MIRROR_ADVICE));
           }
         });
-    // No rewind may return to an earlier visit: the messages since then were billed from the
-    // mirror.
-    for (TopicPartition partition : commits.keySet()) {
+    removeEarlierPositions(commits.keySet());
+  }
+
+  /**
+   * No rewind may return to an earlier visit: the messages since then were billed from the mirror.
+   */
+  synchronized void removeEarlierPositions(Set<TopicPartition> partitions) {
+    for (TopicPartition partition : partitions) {
       StoredPosition earlier = file.findPosition(partition);
       if (earlier != null && !isFromOtherKafka(earlier)) {
         file.removePosition(partition);

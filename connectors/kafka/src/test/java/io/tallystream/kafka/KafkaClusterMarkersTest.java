@@ -60,7 +60,7 @@ class KafkaClusterMarkersTest {
     KafkaClusterMarkers unavailable =
         new KafkaClusterMarkers(
             "billing", "origin", (siteId, streamId, firstSequence, count) -> OptionalLong.empty());
-    assertThatThrownBy(() -> unavailable.planMarker(ADVANCED))
+    assertThatThrownBy(() -> unavailable.planMarker(ADVANCED, () -> {}))
         .isInstanceOf(RetriableException.class);
   }
 
@@ -101,7 +101,7 @@ class KafkaClusterMarkersTest {
 
   private void startSource(String group, String kafkaClusterId, GroupOffsets offsets) {
     new KafkaClusterMarkers(group, kafkaClusterId, this::countMarkers)
-        .planMarker(offsets)
+        .planMarker(offsets, () -> {})
         .ifPresent(markers::add);
   }
 
