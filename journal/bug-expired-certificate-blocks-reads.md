@@ -8,6 +8,7 @@ An independent, model-run test of the operator's tools let the certificate of th
 
 **Fix.** `QueryLinkProber` sends each other ledger node a probe of 10 kB every second on the background connection, which therefore opens at the start. After 10 probes without a reply, the node counts as silent, and the link is handled as [a broken one](bug-broken-link-between-ledger-nodes.md). The same commands then answered in 1 to 2 s.
 
-**Cost.** 20 kB/s in each direction between two ledger nodes. A link on which a probe waits 10 s counts as broken.
+**Cost.** 20 kB/s in each direction between two ledger nodes. A link on which a probe waits 10 s counts as broken, unless it moves over 20 kB/s.
+The first version lacked that exception. An independent, model-run check showed that an export over a link of 1 Mbit/s then caused a failover; `ReadTest.nodesStayReadyWhileAProbeWaitsBehindDataOnASlowLink` covers it.
 
 **Test.** `LedgerFailoverTest.answersScansWhileOnlyTheBackgroundConnectionBetweenLedgerNodesFails`. The simulator has no certificates, so it withholds that connection's scans and probes.

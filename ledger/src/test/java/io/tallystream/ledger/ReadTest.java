@@ -10,8 +10,10 @@ import io.tallystream.ledger.read.LedgerStatus;
 import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowQuery;
 import io.tallystream.ledger.read.RowScan;
+import io.tallystream.protocol.proto.ShardQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -249,6 +251,26 @@ class ReadTest {
     setMaxMessageBytes.accept(Integer.MAX_VALUE);
     ledger.simulator.runFor(15_000);
     assertThat(ledger.isReady("ledger-0")).isTrue();
+  }
+
+  @Test
+  void nodesStayReadyWhileAProbeWaitsBehindDataOnASlowLink() {
+    LedgerFixture ledger = new LedgerFixture(5, 2, Map.of());
+    ledger.simulator.runFor(5_000);
+    ledger.messageFaults.addInterceptor(
+        message -> message.envelope().getLinkProbe().getBackground());
+    ShardQuery.Builder largeQuery =
+        ShardQuery.newBuilder().setShardIndex(1).addAllRecordId(Collections.nCopies(256 << 10, 1L));
+
+    for (int queryIndex = 0; queryIndex < 10; queryIndex++) {
+      ledger.sendQuery(0, largeQuery);
+      ledger.simulator.runFor(4_000);
+      assertThat(ledger.isReady("ledger-0")).isTrue();
+      assertThat(ledger.isReady("ledger-1")).isTrue();
+    }
+
+    ledger.simulator.runFor(15_000);
+    assertThat(ledger.isReady("ledger-0")).isFalse();
   }
 
   private static RowScan<List<PackedRows>> openFullScan(LedgerFixture ledger) {

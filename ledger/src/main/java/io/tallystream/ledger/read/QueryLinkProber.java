@@ -1,7 +1,9 @@
 package io.tallystream.ledger.read;
 
+import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.transport.LinkMonitor;
+import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
@@ -17,14 +19,22 @@ final class QueryLinkProber {
   private static final long PROBE_INTERVAL_MILLIS = Timeouts.REPORT_MILLIS;
   private static final long MAX_UNANSWERED_COUNT = Timeouts.LOSS_MILLIS / PROBE_INTERVAL_MILLIS;
 
+  /** Twice the size of a probe, so that the probes alone do not count as progress. */
+  private static final long MIN_PROGRESS_BYTES_PER_PROBE = 2L * LinkMonitor.MIN_PADDING_BYTES;
+
+  private final Messenger messenger;
   private final List<String> peerNames;
   private final Supplier<List<String>> silentPeers;
 
   /** The probes since a peer's last reply. Unlike a time, this excludes pauses and outages. */
   private final Map<String, Long> unansweredCountsByPeer = new HashMap<>();
 
+  /** The transferred bytes of a peer's link at its first unanswered probe. */
+  private final Map<String, Long> startBytesByPeer = new HashMap<>();
+
   /** {@code silentPeers} supplies those of {@code peerNames} whose heartbeats are overdue. */
-  QueryLinkProber(List<String> peerNames, Supplier<List<String>> silentPeers) {
+  QueryLinkProber(Messenger messenger, List<String> peerNames, Supplier<List<String>> silentPeers) {
+    this.messenger = messenger;
     this.peerNames = peerNames;
     this.silentPeers = silentPeers;
   }
@@ -47,11 +57,24 @@ final class QueryLinkProber {
         .toList();
   }
 
+  /** Restarts the count while other data moves, since a probe waits behind it on a slow link. */
+  private void countProbe(String peer) {
+    long byteCount = messenger.getLinkState(peer, Priority.QUERY).getTransferredBytes();
+    long probeCount = unansweredCountsByPeer.getOrDefault(peer, 0L);
+    if (probeCount == 0
+        || byteCount - startBytesByPeer.getOrDefault(peer, 0L)
+            > probeCount * MIN_PROGRESS_BYTES_PER_PROBE) {
+      startBytesByPeer.put(peer, byteCount);
+      probeCount = 0;
+    }
+    unansweredCountsByPeer.put(peer, probeCount + 1);
+  }
+
   private void sendProbes(LinkMonitor monitor) {
     List<String> silentNames = silentPeers.get();
     for (String peer : peerNames) {
       if (!silentNames.contains(peer)) {
-        unansweredCountsByPeer.merge(peer, 1L, Long::sum);
+        countProbe(peer);
         monitor.sendBackgroundProbe(peer);
       }
     }

@@ -93,6 +93,7 @@ public final class QueryRouter {
     nodeNames = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
     links =
         new QueryLinkProber(
+            messenger,
             nodeNames.stream().filter(name -> !name.equals(nodeName)).toList(),
             views::listSilentPeers);
     shardCount = cluster.getShardCount();

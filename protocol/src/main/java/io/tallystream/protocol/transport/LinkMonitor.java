@@ -33,7 +33,7 @@ import java.util.function.Consumer;
  */
 public final class LinkMonitor {
   /** Exceeds a jumbo frame, so that a new connection does not hide the loss of large packets. */
-  private static final int MIN_PADDING_BYTES = 10_000;
+  public static final int MIN_PADDING_BYTES = 10_000;
 
   private static final long IDLE_TIMEOUT_MILLIS = 10_000;
   private static final long MIN_REPORTED_WAIT_MILLIS = 100;
