@@ -353,6 +353,38 @@ class LeaderFaultsTest {
   }
 
   @Test
+  void stopsTheEndOfAWindowedBacklogUntilAStepFitsTheHeaps() {
+    FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of());
+    cluster.publishBatches(1);
+    reportWindowedState(cluster, 420 << 20);
+    cluster.waitForAlarm("state_memory_full");
+    for (int count = 0; count < 200; count++) {
+      cluster.writeBlock(60_000);
+    }
+    cluster.waitUntil("a short backlog", () -> hasPlannedBlocks(cluster, 100));
+
+    reportWindowedState(cluster, 600 << 20);
+    cluster.simulator.runFor(60_000);
+
+    assertThat(hasPlannedBlocks(cluster, 130)).isFalse();
+    reportWindowedState(cluster, 500 << 20);
+    cluster.waitUntil("the plans of all blocks", () -> hasPlannedBlocks(cluster, 201));
+  }
+
+  private static void reportWindowedState(FakeCluster cluster, long partitionBytes) {
+    reportState(cluster, partitionBytes);
+    extendReports(cluster, report -> report.setMaxWindowsPerRow(1));
+  }
+
+  private static boolean hasPlannedBlocks(FakeCluster cluster, int blockCount) {
+    return cluster
+        .getMetadata()
+        .getPlannedBlocks()
+        .getBlocks(TestCluster.SEGMENT)
+        .containsInterval(0, blockCount);
+  }
+
+  @Test
   void keepsTheOutputLimitOfARangeOfWideRecords() {
     FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of());
     reportState(cluster, 0);

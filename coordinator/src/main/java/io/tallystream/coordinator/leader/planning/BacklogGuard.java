@@ -32,6 +32,11 @@ final class BacklogGuard {
     long windowRecordCount = BatchLimits.computeLimits(state).windowRecordCount();
     List<Shortage> shortages = StateMemoryPolicy.listBacklogShortages(state, windowRecordCount);
     state.runs.setScansBacklog(!shortages.isEmpty());
+    state.stateSizes.setBacklogBeyondLimit(
+        StateMemoryPolicy.getMaxWindowsPerRow(state) > 0
+            && state.runs.getPendingRecordCount() > 0
+            && StateMemoryPolicy.hasOutageBacklog(state, windowRecordCount)
+            && shortages.stream().anyMatch(Shortage::refusesInput));
     boolean isFull = StateMemoryPolicy.isBacklogStopped(state, windowRecordCount);
     if (!isFull) {
       excessRecordCount = 0;

@@ -88,8 +88,7 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
     }
     // A backlog that is long only by its weights arises without an outage, and gets the higher
     // limit.
-    boolean hasFewRecords =
-        state.runs.getPendingRecordCount() <= windowRecordCount && !state.runs.hasBacklog();
+    boolean hasFewRecords = !hasOutageBacklog(state, windowRecordCount);
     double growthFactor =
         1
             + (double) estimateStepBytes(state, windowRecordCount)
@@ -105,6 +104,13 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
       }
     }
     return false;
+  }
+
+  /** Returns whether the backlog is long without its weights, or was when it met the limit. */
+  public static boolean hasOutageBacklog(ClusterState state, long windowRecordCount) {
+    return state.runs.getPendingRecordCount() > windowRecordCount
+        || state.runs.hasBacklog()
+        || state.stateSizes.isBacklogBeyondLimit();
   }
 
   /** Returns the state that one step may add. Its last block can exceed its record limit. */
@@ -153,7 +159,9 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
 
   /** Returns the shortages that limit the planning of a backlog. */
   public static List<Shortage> listBacklogShortages(ClusterState state, long windowRecordCount) {
-    return hasLongBacklog(state, windowRecordCount) ? listHeapShortages(state) : List.of();
+    return hasLongBacklog(state, windowRecordCount) || state.stateSizes.isBacklogBeyondLimit()
+        ? listHeapShortages(state)
+        : List.of();
   }
 
   /** Returns whether the unplanned records may exceed {@code windowRecordCount}. */
