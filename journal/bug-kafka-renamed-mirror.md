@@ -31,3 +31,5 @@ It also billed copies twice in four cases. The first is fixed: a new generation 
 2. With one source per topic and a shared state directory, only one topic's offsets are set: 300 for 200.
 3. The move preceded the upgrade, and the failback sets no offsets: 500 for 300. That equals two unrelated Kafka clusters.
 4. A source keeps running on the original, which later receives the reverse mirror: 300 for 200. The markers are checked only at the start.
+
+The fix for the removed marker accepted any commit that a restore had outdated. Another independent, model-run check then failed back without offsets after a restore and a later move: 350 for 200. Such a commit now also needs a start offset that an operator has set (`OffsetAuditorTest.infersALostMarkerOnlyFromACommitWhoseStartAnOperatorHasSet`). By reading, a fourth open case remains: the same steps, if an operator had once set the original's offsets.

@@ -9,3 +9,5 @@ Found by an independent, model-run test of the operator's tools. The coordinator
 **Cost.** Such a node answers 503 if it starts while no coordinator leads. Nodes that kept running still answer.
 
 **Test.** `LedgerFailoverTest.startedNodeAnswersNoReadBeforeTheComparisonWithWorkers`.
+
+An independent, model-run test of the fix showed one more cost: with all workers down and a new leader, a restarted ledger node answers 503, while the other one still answers.

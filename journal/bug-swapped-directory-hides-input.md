@@ -15,3 +15,5 @@
 **Tests.** `UnreportedInputTest.keepsFencedWorkerAndAnotherThatHasRestarted` fails without the fix. On real processes the removal now waits, and all 200 records are billed, with an empty and with an old directory.
 
 **What remains.** The watermark, expiry and `period close` still trust the fence, so these records can be `late`, or meet expired state. Preventing that would stop either input without a leader, or time after every restart beside a dead worker. `holdsWatermarkForFencedWorkerIfAnotherHasSwappedItsDirectory` is expected to fail.
+
+An independent, model-run test of the fix showed one more cost. If one worker is fenced, a second restarts, a third dies and the first returns, the watermark waits for the third, with `input_unreported`. Totals continue and are exact.

@@ -23,12 +23,7 @@ final class CalendarAnalysis extends MethodAnalysis {
       Pattern.compile("java/util/(Gregorian)?Calendar\\.(?!set|clear|<init>)");
 
   /** A value stands for the calendars that one instruction creates. */
-  private final Set<BasicValue> createdCalendars = new HashSet<>();
-
   private final Set<BasicValue> resetCalendars = new HashSet<>();
-
-  /** Those that are arguments of another method, which may replace their time. */
-  private final Set<BasicValue> escapedCalendars = new HashSet<>();
 
   private final Map<BasicValue, ConfigurationException> refusalsByCalendar = new LinkedHashMap<>();
 
@@ -40,10 +35,7 @@ final class CalendarAnalysis extends MethodAnalysis {
     for (ClassNode node : classes) {
       node.methods.forEach(method -> analysis.analyzeMethod(node.name, method));
     }
-    // A calendar from a field, a parameter or a call may be any of the created ones.
-    if (analysis.createdCalendars.containsAll(analysis.resetCalendars)) {
-      analysis.refusalsByCalendar.keySet().forEach(analysis::checkTimeReplaced);
-    }
+    analysis.refusalsByCalendar.keySet().forEach(analysis::checkTimeReplaced);
   }
 
   private void checkTimeReplaced(BasicValue calendar) {
@@ -56,9 +48,7 @@ final class CalendarAnalysis extends MethodAnalysis {
   @Override
   public @Nullable BasicValue newOperation(AbstractInsnNode instruction) throws AnalyzerException {
     if (instruction instanceof TypeInsnNode allocation && allocation.desc.equals(CALENDAR_NAME)) {
-      BasicValue calendar = createValue(getMethodName() + method.instructions.indexOf(instruction));
-      createdCalendars.add(calendar);
-      return calendar;
+      return createValue(getMethodName() + method.instructions.indexOf(instruction));
     }
     return super.newOperation(instruction);
   }
@@ -74,12 +64,10 @@ final class CalendarAnalysis extends MethodAnalysis {
             receiver,
             createRefusal(
                 instruction,
-                "creates a GregorianCalendar with the clock's time; call its setTimeInMillis or clear() first"));
+                "creates a GregorianCalendar with the clock's time; call its setTimeInMillis or clear() first, in the same method"));
       } else if (REPLACES_TIME.matcher(call).lookingAt()) {
         resetCalendars.add(receiver);
-      } else if (!target.owner().startsWith("java/")) {
-        escapedCalendars.addAll(arguments);
-      } else if (READS_TIME.matcher(call).lookingAt() && !escapedCalendars.contains(receiver)) {
+      } else if (READS_TIME.matcher(call).lookingAt()) {
         // The analyzer visits an instruction only after those that dominate it.
         checkTimeReplaced(receiver);
       }

@@ -941,6 +941,24 @@ class DeterminismScannerTest {
   }
 
   @Test
+  void refusesACalendarThatLeavesItsMethodWithTheTimeOfItsCreation() {
+    assertRefusedAsNewCode(
+        "the clock's time",
+        new FilterJob() {
+          private static Calendar createCalendar() {
+            return new GregorianCalendar(TimeZone.getTimeZone("UTC"));
+          }
+
+          @Override
+          boolean keepRow(Row row) {
+            Calendar event = createCalendar();
+            event.setTimeInMillis(row.getLong(KEY));
+            return createCalendar().after(event);
+          }
+        });
+  }
+
+  @Test
   void refusesACalendarThatIsReadBeforeItsTimeIsReplaced() {
     assertRefusedAsNewCode(
         "the clock's time",
@@ -1072,7 +1090,12 @@ class DeterminismScannerTest {
         },
         new FilterJob() {
           private static final ThreadLocal<Calendar> CALENDAR =
-              ThreadLocal.withInitial(() -> new GregorianCalendar(TimeZone.getTimeZone("UTC")));
+              ThreadLocal.withInitial(
+                  () -> {
+                    Calendar calendar = new GregorianCalendar(TimeZone.getTimeZone("UTC"));
+                    calendar.clear();
+                    return calendar;
+                  });
 
           @Override
           boolean keepRow(Row row) {

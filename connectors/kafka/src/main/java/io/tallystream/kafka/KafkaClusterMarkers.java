@@ -24,7 +24,7 @@ final class KafkaClusterMarkers {
     ADVANCED,
     /** Set by an operator after the group had read here. */
     RESET,
-    /** Committed with batches that the cluster has lost, possibly with a marker. */
+    /** Set by an operator, then committed with batches that are lost, possibly with a marker. */
     AHEAD_OF_HISTORY
   }
 

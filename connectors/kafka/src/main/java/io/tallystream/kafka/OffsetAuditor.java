@@ -150,6 +150,7 @@ final class OffsetAuditor {
                   .anyMatch(
                       position ->
                           !isFromOtherKafka(position)
+                              && position.startOffset() > 0
                               && !position.checkpoints().isContainedIn(history));
       return ahead ? GroupOffsets.AHEAD_OF_HISTORY : GroupOffsets.ADVANCED;
     }

@@ -94,6 +94,15 @@ class KafkaClusterMarkersTest {
     assumeTrue(refusal != null, "failed as expected: the origin continues at its old offsets");
   }
 
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void acceptsANewTopicOnANewHostAfterAMove() {
+    startSource("billing", "origin", UNKNOWN);
+    startSource("billing", "mirror", SET_BY_OPERATOR);
+    Throwable refusal = catchThrowable(() -> startSource("billing", "mirror", UNKNOWN));
+    assumeTrue(refusal == null, "failed as expected: " + refusal);
+  }
+
   private void assertRefused(String kafkaClusterId, GroupOffsets offsets) {
     assertThatThrownBy(() -> startSource("billing", kafkaClusterId, offsets))
         .hasMessageContaining("--reset-offsets");

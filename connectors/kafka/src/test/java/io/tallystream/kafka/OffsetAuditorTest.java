@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.kafka.KafkaClusterMarkers.GroupOffsets;
 import io.tallystream.kafka.StoredPosition.Owner;
+import io.tallystream.protocol.HistoryStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -148,6 +149,24 @@ class OffsetAuditorTest {
         .isEqualTo(GroupOffsets.ADVANCED);
     saveCommit(createCommit(OWNER, TOPIC_ID, 9));
     assertThat(classifyCommit(Optional.empty())).isEqualTo(GroupOffsets.ADVANCED);
+  }
+
+  @Test
+  void infersALostMarkerOnlyFromACommitWhoseStartAnOperatorHasSet() {
+    HistoryStatus restored =
+        new HistoryStatus(
+            "cluster", 0, 5, 1, false, List.of(), "", List.of(new HistoryStatus.Branch(1, 5)));
+    Map.of(0, GroupOffsets.ADVANCED, 4, GroupOffsets.AHEAD_OF_HISTORY)
+        .forEach(
+            (startOffset, expected) -> {
+              String metadata =
+                  createCommit(OWNER, TOPIC_ID, 9).metadata() + " start=" + startOffset + " v1=0";
+              OffsetAndMetadata commit = addBatch(new OffsetAndMetadata(9, metadata), 20);
+              assertThat(
+                      createAuditor(MissingIds.OFFSET)
+                          .classifyOffsets(Map.of(PARTITION, Optional.of(commit)), restored))
+                  .isEqualTo(expected);
+            });
   }
 
   private GroupOffsets classifyCommit(Optional<OffsetAndMetadata> commit) {
