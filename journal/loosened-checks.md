@@ -64,4 +64,4 @@ The bound is generous. Scenarios written for [the eviction of the newest origina
 
 ## A stalled disk blocked a thread that uses no disk
 
-`RepairTest.publishesWhileDiskOfRunningNodeBlocksForMinutes` failed in one seed after an unrelated change. The simulator delayed every serial executor by a disk stall, also `raft-state`, which only computes. If the stall began just before the leader prepared a plan, it appended nothing more, so its Raft loop never blocked and no election began. A real disk cannot cause that. That executor now ignores stalls; the test's seeds and limits are unchanged.
+`RepairTest.publishesWhileDiskOfRunningNodeBlocksForMinutes` failed in one seed after an unrelated change. The simulator delayed every serial executor by a disk stall, also `raft-state`, which only computes. If the stall began just before the leader prepared a plan, it appended nothing more, so its Raft loop never blocked and no election began. A data disk cannot cause that: in an independent, model-run trace of system calls, the thread read only JAR files, to load classes. It could still block if uncached JARs share the stalled disk, which was not reproduced. That executor now ignores stalls; the test's seeds and limits are unchanged.
