@@ -1,8 +1,8 @@
 # What the fixes of 0.3.0 cost
 
-The reference workload costs 0 to 4% more CPU than at `cb435ba5`. 300 workers take 3 to 14% more CPU (56% in one pair with unequal load on the host), and after a restart of all nodes, input resumes about a second later.
+The reference workload costs up to 7% more CPU than at `cb435ba5`. 300 workers take 3 to 14% more CPU (56% in one pair with unequal load on the host), and after a restart of all nodes, input resumes about a second later.
 
-Each series alternated the two versions, three times, on an otherwise idle 32-core AMD EPYC virtual machine with a shared host. All 30 runs had exact totals for 90 million keys, and none was discarded. Each cell lists the runs in order.
+Each series alternated the two versions, three times, on an otherwise idle 32-core AMD EPYC virtual machine with a shared host. All 36 runs had exact totals for 90 million keys, and none was discarded. Each cell lists the runs in order.
 
 ## The reference workload
 
@@ -24,6 +24,18 @@ The same at `84e0fcca`, with the limits on memory and batches:
 | of the coordinators | 0.23, 0.21, 0.20 | 0.25, 0.25, 0.26 |
 | acknowledgement p99, ms | 72, 71, 71 | 70, 72, 71 |
 | visible p99, ms | 1,223, 1,175, 1,178 | 1,184, 1,182, 1,186 |
+
+The same at `c90b6758`, whose product code is that of the release:
+
+| measure | `cb435ba5` | new |
+|---|---|---|
+| cores | 2.49, 2.06, 2.32 | 2.19, 2.20, 2.40 |
+| of the coordinators | 0.23, 0.18, 0.20 | 0.23, 0.23, 0.26 |
+| acknowledgement p99, ms | 71, 70, 74 | 71, 70, 72 |
+| visible p99, ms | 1,231, 1,167, 1,195 | 1,174, 1,175, 1,203 |
+| seconds that the virtual CPUs waited for the host | 38, 1, 34 | 1, 2, 59 |
+
+The new median is lower only because more of its runs had an idle host. Runs with similar waits differ by up to 7%.
 
 ## Faults
 
@@ -72,4 +84,4 @@ The first new run waited ten times as long for the host as its counterpart, so t
 
 ## Not measured
 
-Later commits, the peak rate, Kafka, PostgreSQL and the spool. Each `bug-*` file names what its fix makes wait or refuses.
+Faults and 300 workers at later commits, the peak rate, Kafka, PostgreSQL and the spool. Each `bug-*` file names what its fix makes wait or refuses.
