@@ -83,3 +83,7 @@ Seed 9100169 at `a752688d` failed `WatermarkFollowsSenders`, as the only one of 
 The fault ended at 30.9 s, but the simulator had already charged that worker's startup 10 s, so it first reported at 40.5 s. The checked batch was planned at 35.0 s.
 A restarted worker may have lost its copy of an acknowledged block, so [the watermark must wait](bug-033-watermark-passes-acknowledged.md) for the silent one. All four were reconciled 150 ms after its report.
 The check [now follows each worker's startup](loosened-checks.md#a-check-during-a-startup).
+
+## Two open seeds at `c90b6758`
+
+Of 8,000 new seeds, 9724058 and 9726129 fail `AlarmsAreJustified`: `input_throttled` is raised at 62 s without a fault that the check accepts as its cause. With that check disabled, both pass every other invariant. Whether the alarm or the check is wrong was not determined, and no fix was tried. `RandomRunTest.raisesNoUnjustifiedThrottlingAlarm` runs the first.

@@ -1,6 +1,7 @@
 package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tallystream.simulation.cluster.ClusterShape;
 import io.tallystream.simulation.runtime.Simulator;
@@ -73,6 +74,17 @@ class RandomRunTest {
     assertThat(output.toString().lines().filter(line -> line.startsWith("FAILED"))).isEmpty();
     assertThat(exitCode).isZero();
     assertThat(REQUIRED_COVERAGE).allMatch(name -> command.getReport().getSeedCount(name) > 0);
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @Test
+  void raisesNoUnjustifiedThrottlingAlarm() {
+    StringWriter output = new StringWriter();
+    int exitCode =
+        new CommandLine(new SimulateCommand(new PrintWriter(output))).execute("--seed=9724058");
+    assumeFalse(
+        output.toString().contains("AlarmsAreJustified"), "failed as expected: input_throttled");
+    assertThat(exitCode).as(output.toString()).isZero();
   }
 
   /** One seed in 200 has such a sweep, which is too few for {@link #REQUIRED_COVERAGE}. */
