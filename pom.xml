@@ -16,25 +16,25 @@
 
   <modules>
     <module>api</module>
-    <module>runtime</module>
-    <module>http</module>
-    <module>table</module>
-    <module>site-protocol</module>
-    <module>protocol</module>
-    <module>simulation-runtime</module>
-    <module>formats</module>
+    <module>common/runtime</module>
+    <module>common/http</module>
+    <module>common/table</module>
+    <module>common/site-protocol</module>
+    <module>common/protocol</module>
+    <module>testing/simulation-runtime</module>
+    <module>common/formats</module>
     <module>engine</module>
     <module>client</module>
-    <module>worker</module>
-    <module>coordinator</module>
-    <module>sink-conformance</module>
-    <module>ledger</module>
+    <module>roles/worker</module>
+    <module>roles/coordinator</module>
+    <module>testing/sink-conformance</module>
+    <module>roles/ledger</module>
     <module>connectors/postgresql</module>
     <module>connectors/kafka</module>
     <module>metering</module>
     <module>cluster</module>
     <module>benchmarks</module>
-    <module>simulation</module>
+    <module>testing/simulation</module>
     <module>cli</module>
   </modules>
 

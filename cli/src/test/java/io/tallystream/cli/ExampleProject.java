@@ -25,11 +25,18 @@ final class ExampleProject {
     linkEntries(userRepository, repository, "io");
     linkEntries(userRepository.resolve("io"), repository.resolve("io"), "tallystream");
     installFile(ROOT.resolve("pom.xml"), "parent", "pom");
-    for (String module :
-        List.of("api", "runtime", "table", "site-protocol", "protocol", "engine")) {
-      installFile(ROOT.resolve(module + "/pom.xml"), module, "pom");
+    for (String path :
+        List.of(
+            "api",
+            "common/runtime",
+            "common/table",
+            "common/site-protocol",
+            "common/protocol",
+            "engine")) {
+      String module = Path.of(path).getFileName().toString();
+      installFile(ROOT.resolve(path + "/pom.xml"), module, "pom");
       installFile(
-          ROOT.resolve("%s/target/tallystream-%s-%s.jar".formatted(module, module, VERSION)),
+          ROOT.resolve("%s/target/tallystream-%s-%s.jar".formatted(path, module, VERSION)),
           module,
           "jar");
     }
