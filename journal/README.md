@@ -3,7 +3,7 @@
 One entry for each key decision: the problem, the options tried with their numbers, and what failed. Entries describe the
 code at the time they were written; [docs/](../docs/architecture.md) describes it today.
 
-Each `bug-*.md` file covers one bug: who found it, how it showed, its cause, its fix and its test. [suspected-bugs.md](suspected-bugs.md) has the verdicts on suspicions, and [loosened-checks.md](loosened-checks.md) a review of the simulator's checks.
+Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its cause, its fix and its test. [suspected-bugs.md](suspected-bugs.md) has the verdicts on suspicions, and [loosened-checks.md](loosened-checks.md) a review of the simulator's checks.
 
 | Entry | Summary |
 |---|---|

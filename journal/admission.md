@@ -119,7 +119,7 @@ So the highest rate is 9 to 25% below 0.1's best 20 s, and it does not collapse.
 ## What remains
 
 - **A cold start misses the targets.** On 2 CPUs the first batch took 9 s, and the first 20 s published 0.75 million/s (1.7 with `min_admission_rate` at 200,000, which would not bound the backlog of an expensive job). The leader also changes several times while the coordinators are starved.
-- The controller cannot tell the workers' fixed cost of over a second per batch from load, and then lowers the rate to `min_admission_rate`. It [measures the ledger's](bug-slow-ledger-throttles-input.md). The target also trades peak rate for latency: thirty machines had a median latency of 2.3 to 2.8 s at their peak, which the default no longer allows.
+- The controller cannot tell the workers' fixed cost of over a second per batch from load, and then lowers the rate to `min_admission_rate`. It [measures the ledger's](bugs/bug-slow-ledger-throttles-input.md). The target also trades peak rate for latency: thirty machines had a median latency of 2.3 to 2.8 s at their peak, which the default no longer allows.
 - Thirty machines, 300 workers and machines of unequal speed were not measured again. `max_batch_runs` is still a constant, since it bounds a coordinator's work.
 - TCP memory still reached 1.3 GB with 3,000 waiting sites on the nodes' host. Many more may need a higher `net.ipv4.tcp_mem`.
 - With 40,000 TLS sites on six machines, one hung disk gave a stall of 3.4 s, but an acknowledgement p99 of 18 s and about 6,500 dropped connections, against 171 in a run before admission. The cause was not isolated.

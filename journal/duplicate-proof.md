@@ -97,7 +97,7 @@ A site therefore stays limited until resends have been few for a while. Its own 
 
 ## Lost workers
 
-Retained originals were not repaired at first ([they are now](bug-088-equal-resends-unverified.md)). That would copy up to 40 GiB for each lost worker, to turn a reject into a duplicate only after two more are lost within the hour. With one worker lost, two copies remain, and
+Retained originals were not repaired at first ([they are now](bugs/bug-088-equal-resends-unverified.md)). That would copy up to 40 GiB for each lost worker, to turn a reject into a duplicate only after two more are lost within the hour. With one worker lost, two copies remain, and
 `ReusedIdsTest` requires that no resend is unverified after a power loss and a wiped disk.
 
 ## Two costs found later

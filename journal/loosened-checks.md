@@ -6,7 +6,7 @@ A model that had written none of them compared each loosened check of the simula
 
 | Check | It excused | Now |
 |---|---|---|
-| The watermark and expiry wait for acknowledged records (`OnlySendersMakeRecordsLate`). | Every record after any damage to a worker's disk, which most seeds have; and the records of any two removed workers. [Two](bug-033-watermark-passes-acknowledged.md) [bugs](bug-002-removed-workers-acknowledge.md) that real processes had shown were in these cases, and their fixes left the excuses in place. | Damage within the fault model excuses nothing. Only blocks of two workers removed with `--accept-loss` are exempt. |
+| The watermark and expiry wait for acknowledged records (`OnlySendersMakeRecordsLate`). | Every record after any damage to a worker's disk, which most seeds have; and the records of any two removed workers. [Two](bugs/bug-033-watermark-passes-acknowledged.md) [bugs](bugs/bug-002-removed-workers-acknowledge.md) that real processes had shown were in these cases, and their fixes left the excuses in place. | Damage within the fault model excuses nothing. Only blocks of two workers removed with `--accept-loss` are exempt. |
 | The watermark follows the slowest stream (`WatermarkFollowsSenders`). | All batches but one after a pause, and that too if any coordinator's clock had ever been off. | Wrong clocks excuse only the streams that they date in the future. `WatermarkProgressTest` checks every batch under load, after each of eight faults and operations; a watermark that is released 800 ms late fails it. Random seeds still check one batch, because a fault or a backlog rightly holds the watermark. |
 | One attempt wins each output (`OutputsAreVisibleOnce`, seed 66300719). | A second winner after any delivered request to drop the copy, also a stale or replayed one that the node ignored. | The node must confirm the drop. That excuse is right: the copy's commits are deleted, and `LedgerReader` requires that the winners which readers saw never change. |
 | Each stored copy has one outcome (`ExclusionModel`, seed 60601390). | A copy that was first a duplicate and then a reject, if an equal copy arrived in between and got no outcome. | The reassignment is right, since a manifest names only ids. `ExcludedCopies` adds that each duplicate needs a copy of its own from an earlier batch, and that no stored copy is rejected twice. |
@@ -60,7 +60,7 @@ An independent, model-run check of storage found two excuses that never ended.
 One dismissal excused 410 for every batch's rejects. `LedgerReader` now requires that the dismissed rejects can take half of a shard's budget and, with one shard, that no older batch still answers. A ledger that was changed to delete after any dismissal failed in 4 of 4 seeds.
 
 One eviction from its frame index excused a worker process for good. `RetainedOriginals` now also requires that the blocks newer than the original can fill the index. An index of a hundredth of its size failed in 2 of 2 seeds.
-The bound is generous. Scenarios written for [the eviction of the newest originals](bug-repair-evicts-newest-originals.md) did not reproduce that bug in the simulator, so only its unit test covers it.
+The bound is generous. Scenarios written for [the eviction of the newest originals](bugs/bug-repair-evicts-newest-originals.md) did not reproduce that bug in the simulator, so only its unit test covers it.
 
 ## A stalled disk blocked a thread that uses no disk
 

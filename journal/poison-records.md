@@ -10,7 +10,7 @@ One record on which a function looped stalled the ledger without an alarm, and o
 |---|---|
 | Restart the worker | A local cluster has no supervisor, and the worker's input stops too. Not built. |
 | Add checks to the job's bytecode | Misses loops in the JDK, such as a regular expression's. Not built. |
-| Run the job on its own thread, which the compute thread observes every 5 ms and stops | Chosen. Only code from a JAR pays the thread switch, once per task. Java 20 removed the stop, so there the job's classes [get checks](bug-endless-call-on-java-20.md). |
+| Run the job on its own thread, which the compute thread observes every 5 ms and stops | Chosen. Only code from a JAR pays the thread switch, once per task. Java 20 removed the stop, so there the job's classes [get checks](bugs/bug-endless-call-on-java-20.md). |
 
 The observer reads the row index that each step keeps anyway. A stop can leave a static cache half filled, which would change results silently,
 so the job's classes are loaded anew and the tasks that overlapped the stop are void.

@@ -3,7 +3,7 @@
 One row identifies a copy of the ledger by the server's start time and the row's own `xmin`; every transaction of the ledger and every SQL view checks
 it, so restarts, failovers and restores need no separate handling.
 
-Format 3 added [a lease](bug-042-former-primary.md), [the database's OID](bug-043-template-and-old-snapshot.md) and [digests](bug-postgresql-zeroed-page.md).
+Format 3 added [a lease](bugs/bug-042-former-primary.md), [the database's OID](bugs/bug-043-template-and-old-snapshot.md) and [digests](bugs/bug-postgresql-zeroed-page.md).
 
 ## The problem
 

@@ -53,7 +53,7 @@ Status 413 would have refused requests that 0.1 accepted when the logs had room.
 ## Settled later
 
 Seed 70500583 at `ee3cb0e` misses the liveness timeout while it makes steady progress. It has a poison record in almost every batch, a window of one batch and polls
-400 ms apart, so each of its 150 replans costs about two polls, 0.9 s. Workers now [report at once](bug-replans-wait-for-polls.md).
+400 ms apart, so each of its 150 replans costs about two polls, 0.9 s. Workers now [report at once](bugs/bug-replans-wait-for-polls.md).
 
 Three of 10,000 seeds then failed at `8c86b7e`:
 
@@ -63,7 +63,7 @@ Three of 10,000 seeds then failed at `8c86b7e`:
 - **100600013 was taken for an error of the check, but the check was right.** It has two workers. The original was accepted in batch 3 and released before one worker was wiped, and released blocks were
   not repaired. Bit flips then damaged that block on the other worker, which dropped it. A later record with the same id and other values
   was rejected as `unverified_duplicate`, so nothing was lost or counted twice.
-  Originals are [now repaired](bug-088-equal-resends-unverified.md). `ReusedIdsTest` repeats these faults, and fails without that repair.
+  Originals are [now repaired](bugs/bug-088-equal-resends-unverified.md). `ReusedIdsTest` repeats these faults, and fails without that repair.
 - **100600501 is an error of the check.** `ForkPhase` waits for `fully_replicated` while input continues. The seed has three workers, `max_unsynced_block_bytes=1257` (the default is 96 MiB)
   and `block_sync_delay_millis=46`, so replicas keep refusing blocks: in a run with 40 s of that load, 409 of 411 refusals were at this limit. New blocks get two copies, and repair adds the third later.
   In each of the last 482 repair rounds some block lacked its third copy and repair found none without its second, so the status was right. With input stopped after those 40 s, `fully_replicated` followed in 3.3 s,
@@ -81,7 +81,7 @@ Removing the reader's comparison of view numbers also passed 1,000 seeds. No ord
 
 Seed 9100169 at `a752688d` failed `WatermarkFollowsSenders`, as the only one of 5,000, and is an error of the check. All four workers restarted at 30.4 s, one of them on a slowed disk.
 The fault ended at 30.9 s, but the simulator had already charged that worker's startup 10 s, so it first reported at 40.5 s. The checked batch was planned at 35.0 s.
-A restarted worker may have lost its copy of an acknowledged block, so [the watermark must wait](bug-033-watermark-passes-acknowledged.md) for the silent one. All four were reconciled 150 ms after its report.
+A restarted worker may have lost its copy of an acknowledged block, so [the watermark must wait](bugs/bug-033-watermark-passes-acknowledged.md) for the silent one. All four were reconciled 150 ms after its report.
 The check [now follows each worker's startup](loosened-checks.md#a-check-during-a-startup).
 
 ## Two open seeds at `c90b6758`

@@ -2,7 +2,7 @@
 
 Found by a model-run reproduction of the manual's known limits. When a job's computed strings grew from 2 to 30,000 characters, their batch stalled. When a `flatMap` grew from 2 to 1,000 rows, 78,864 of 100,000 valid records were rejected as `output_limit`.
 
-A batch is [sized by the output of earlier ones](map-output-limit.md), and its whole shuffle must fit the heaps.
+A batch is [sized by the output of earlier ones](../map-output-limit.md), and its whole shuffle must fit the heaps.
 
 From plan version 3, reducers compute a `withString` field, 256 rows at a time, if it does not decide the partition, no `flatMap` precedes it, and only such computed fields follow before the shuffle. With 400 MB heaps, all 105,000 records were then billed. The cost: a key with most of the records has its strings computed by one thread.
 

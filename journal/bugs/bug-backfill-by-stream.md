@@ -6,4 +6,4 @@
 
 **Why it stays.** Until that record arrives, the cluster sees exactly what it sees if there is no second stream. It must then close the windows at some time, or no row would be final and the state would grow without bound. The second stream can begin after any such time, and a final row must not change. Waiting longer would only move the limit, and would keep every window of a single stream's backfill in memory.
 
-Only the sender knows what is still to come. It can say so with each stream's first record, or with a [source's report](../docs/time.md#the-watermark), as `tally send` and the Kafka source do. Otherwise the records become rejects that name the cause.
+Only the sender knows what is still to come. It can say so with each stream's first record, or with a [source's report](../../docs/time.md#the-watermark), as `tally send` and the Kafka source do. Otherwise the records become rejects that name the cause.

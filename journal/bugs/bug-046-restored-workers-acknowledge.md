@@ -13,7 +13,7 @@ The result verifies no other node, so reads still wait for the leader's comparis
 
 What remains: input waits for a copy of each shard, which may be the only node that was not restored. Several ledger nodes on one PostgreSQL database open no shard without a leader. A snapshot of running nodes that is
 at most two writes old passes for a power loss. Billing still needs every coordinator or `cluster resume`: two of three cannot tell a power loss from the rollback of one of them that forgot an entry
-which it had committed with the third, and [without the gate](metadata-log.md#preliminary-study-the-restart-gate) such entries were lost. `cluster status` prints that command.
+which it had committed with the third, and [without the gate](../metadata-log.md#preliminary-study-the-restart-gate) such entries were lost. `cluster status` prints that command.
 
 `ForkTest.acknowledgesNothingOnRestoredWorkersBeforeTheLedgerIsCompared` fails without the fix. `RepairTest.confirmsMembershipAfterRestartWithoutLeader` had been weakened with it, and again cuts all power at once.
 The two `WithoutLeader` scenarios of `ForkTest` check that restored workers still refuse input.

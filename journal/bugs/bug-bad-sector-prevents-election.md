@@ -14,7 +14,7 @@ A log is intact if it has caught up, or if its start recovered entries and detec
 - A committed entry is on at least half of the members. The intact peers are a majority, so one of them has it.
 - The gate still needs an answer from every peer, and its floor is the highest last entry of those that have its committed mark. A peer without the mark has no committed entry that this member lacks.
 - The member helps to elect, or becomes, only a candidate at or above the floor. By Raft's rule for comparing logs, that candidate has the entry.
-- A vote behind the bad sector is covered by raising the term, as for any [old disk](metadata-log.md).
+- A vote behind the bad sector is covered by raising the term, as for any [old disk](../metadata-log.md).
 
 So the member is treated like one whose page holds zeros, and only when the unreadable entries are not needed. With a second damaged or empty log of three, it waits and writes nothing, since the page may return.
 A second disk that was rolled back to after the committed mark cannot be detected; that is a fault of two domains.

@@ -18,4 +18,4 @@ One change was built: replaying the batches of earlier releases with today's rul
 
 **Counts of a `flatMap`.** 0.1.0 counted a record as rejected once for each partition that rejected it. Once it has deleted the rejects, only sums are left: of two records, one that two partitions rejected gives the same sums as two that one partition rejected each. So those batches cannot be recounted. A recount of batches whose rejects remain was not tried.
 
-**An absent key in a JAR built for 0.1** is no bug: a value range that includes 0 states the default, as [the manual](../docs/job-api.md#lookup-tables) says. On a real cluster, a JAR compiled against 0.1.0 joined an absent key as 0 with the range 0 to 100, and rejected it as `lookup_key_absent` with 1 to 100.
+**An absent key in a JAR built for 0.1** is no bug: a value range that includes 0 states the default, as [the manual](../../docs/job-api.md#lookup-tables) says. On a real cluster, a JAR compiled against 0.1.0 joined an absent key as 0 with the range 0 to 100, and rejected it as `lookup_key_absent` with 1 to 100.

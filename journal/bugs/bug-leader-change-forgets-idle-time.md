@@ -8,6 +8,6 @@
 
 **Fix.** An idle leader logs the expiry time every 2 s, in an entry that is no batch. The next leader continues from there, so each change still loses up to 2 s and a batch interval. At first, that time also shortened the following outage in `earliestArrivalMillis`, which the simulator found at seed 5199. It no longer counts there.
 
-**Cost.** An idle cluster syncs every 2 s on each coordinator, and on each worker for its history mark. A rollback of all coordinators' disks is now a [fork](../docs/forks.md) in an idle cluster too.
+**Cost.** An idle cluster syncs every 2 s on each coordinator, and on each worker for its history mark. A rollback of all coordinators' disks is now a [fork](../../docs/forks.md) in an idle cluster too.
 
 **Test.** `UnreportedInputTest.keepsExpiryTimeOfIdleClusterThroughRestarts`.
