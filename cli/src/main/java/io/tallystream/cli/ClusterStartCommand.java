@@ -64,7 +64,7 @@ final class ClusterStartCommand implements Runnable {
 
   private static void addFormatVersion(ClusterConfig config, PrintWriter progress) {
     try {
-      ConfigVersion.addIfMissing(config.file());
+      ConfigVersion.raiseVersion(config.file());
     } catch (IOException failure) {
       progress.printf(
           "Add '%s' to %s, so that an earlier tally cannot bill files twice (%s).%n",

@@ -1,5 +1,7 @@
 package io.tallystream.cluster.config;
 
+import com.typesafe.config.Config;
+import com.typesafe.config.ConfigFactory;
 import com.typesafe.config.ConfigParseOptions;
 import com.typesafe.config.ConfigSyntax;
 import com.typesafe.config.parser.ConfigDocument;
@@ -15,17 +17,17 @@ import java.nio.file.Path;
  */
 public final class ConfigVersion {
   static final String KEY = "format_version";
-  static final int VERSION = 3;
+  static final int VERSION = 4;
   public static final String LINE = KEY + " = " + VERSION;
 
   private ConfigVersion() {}
 
-  /** Adds the key to a valid configuration file that lacks it. */
-  public static void addIfMissing(Path file) throws IOException {
-    ConfigDocument document =
-        ConfigDocumentFactory.parseString(
-            Files.readString(file), ConfigParseOptions.defaults().setSyntax(ConfigSyntax.CONF));
-    if (!document.hasPath(KEY)) {
+  /** Sets the key to {@link #VERSION} in a valid configuration file with an earlier one or none. */
+  public static void raiseVersion(Path file) throws IOException {
+    ConfigParseOptions options = ConfigParseOptions.defaults().setSyntax(ConfigSyntax.CONF);
+    Config config = ConfigFactory.parseFile(file.toFile(), options).resolve();
+    if (!config.hasPath(KEY) || config.getInt(KEY) < VERSION) {
+      ConfigDocument document = ConfigDocumentFactory.parseString(Files.readString(file), options);
       OwnerOnlyFiles.rewriteText(
           file,
           document.withValueText(KEY, Integer.toString(VERSION)).render().stripTrailing() + "\n");

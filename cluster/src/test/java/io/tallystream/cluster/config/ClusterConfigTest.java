@@ -50,18 +50,29 @@ class ClusterConfigTest {
   void addsFormatVersionOnceAndRefusesALaterOne(String layout) throws IOException {
     String generated = new ClusterTemplate().formatConfig();
     ClusterConfig earlier =
-        readConfig(layout.replace("BODY", generated.replace("format_version = 3\n", "")));
+        readConfig(layout.replace("BODY", generated.replace("format_version = 4\n", "")));
 
-    ConfigVersion.addIfMissing(earlier.file());
-    ConfigVersion.addIfMissing(earlier.file());
+    ConfigVersion.raiseVersion(earlier.file());
+    ConfigVersion.raiseVersion(earlier.file());
 
     assertThat(Files.readString(earlier.file())).containsOnlyOnce("format_version");
     assertThat(ConfigFactory.parseFile(earlier.file().toFile()).getInt("format_version"))
-        .isEqualTo(3);
+        .isEqualTo(4);
     assertThat(ClusterConfig.readFile(earlier.file())).isEqualTo(earlier);
     assertThatThrownBy(
-            () -> readConfig(generated.replace("format_version = 3", "format_version = 4")))
-        .hasMessageContaining("format_version=4");
+            () -> readConfig(generated.replace("format_version = 4", "format_version = 5")))
+        .hasMessageContaining("format_version=5");
+  }
+
+  @Test
+  void raisesAnEarlierFormatVersion() throws IOException {
+    String generated = new ClusterTemplate().formatConfig();
+    ClusterConfig earlier =
+        readConfig(generated.replace("format_version = 4", "format_version = 3"));
+
+    ConfigVersion.raiseVersion(earlier.file());
+
+    assertThat(Files.readString(earlier.file())).isEqualTo(generated);
   }
 
   /** Only parses the URLs. */

@@ -8,16 +8,18 @@ public enum PlanRules {
   /** Release 0.1, defects included, so that its batches keep their output hashes. */
   VERSION_1,
   VERSION_2,
-  VERSION_3;
+  VERSION_3,
+  VERSION_4;
 
   public static PlanRules forHeader(BatchHeader header) {
     return switch (header.getPlanVersion()) {
       case 0 -> VERSION_1;
       case 2 -> VERSION_2;
       case 3 -> VERSION_3;
+      case 4 -> VERSION_4;
       default ->
           throw new MalformedDataException(
-              "plan_version=%d, expected 0, 2 or 3".formatted(header.getPlanVersion()));
+              "plan_version=%d, expected 0 or 2 to 4".formatted(header.getPlanVersion()));
     };
   }
 

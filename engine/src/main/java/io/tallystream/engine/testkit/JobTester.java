@@ -68,7 +68,7 @@ public final class JobTester {
   private final List<Pipeline> versions = new ArrayList<>();
   private final Map<List<Object>, List<Object>> rowsByKey = new LinkedHashMap<>();
   private final BatchHeader.Builder nextHeader =
-      BatchHeader.newBuilder().setBatch(1).setPlanVersion(3);
+      BatchHeader.newBuilder().setBatch(1).setPlanVersion(4);
   private final StreamTimes streamTimes = new StreamTimes();
   private JobParameters parameters;
   private long nextSequence;

@@ -17,9 +17,9 @@ final class Handshakes {
    * The range of versions that this release speaks. A connection uses the highest one in both ends'
    * ranges, and an end sends in its lowest until it has the other's handshake.
    */
-  static final int MIN_PROTOCOL_VERSION = 3;
+  static final int MIN_PROTOCOL_VERSION = 4;
 
-  static final int MAX_PROTOCOL_VERSION = 3;
+  static final int MAX_PROTOCOL_VERSION = 4;
 
   private final ClusterSpec spec;
   private final String localName;

@@ -6,6 +6,8 @@ import io.tallystream.runtime.Disk;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Ties a data directory to one node of one cluster and to one format version. The identity is the
@@ -13,9 +15,9 @@ import java.util.List;
  */
 public final class DirectoryIdentity {
   /** Raised by every release that stores something which the one before would misread. */
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 4;
 
-  private static final int PREVIOUS_FORMAT_VERSION = 1;
+  private static final int OLDEST_FORMAT_VERSION = 1;
   private static final String NAME_PREFIX = "identity,";
 
   /** The directory is readable, but is not this node's. */
@@ -34,7 +36,7 @@ public final class DirectoryIdentity {
     private UnsupportedFormatException(String identity) {
       super(
           "the data directory has the identity [%s], but this release reads only format=%d to %d; start the release that last opened it"
-              .formatted(identity, PREVIOUS_FORMAT_VERSION, FORMAT_VERSION));
+              .formatted(identity, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
     }
   }
 
@@ -50,15 +52,19 @@ public final class DirectoryIdentity {
       throws IOException {
     String owner = formatOwner(clusterId, nodeName);
     String currentName = formatName(FORMAT_VERSION, owner);
-    String previousName = formatName(PREVIOUS_FORMAT_VERSION, owner);
+    List<String> supportedNames = listSupportedNames(owner);
     List<String> names = disk.listFiles();
     for (String name : names) {
-      if (name.startsWith(NAME_PREFIX) && !name.equals(currentName) && !name.equals(previousName)) {
+      if (name.startsWith(NAME_PREFIX) && !supportedNames.contains(name)) {
         throw createMismatch(name, owner);
       }
     }
-    if (names.contains(previousName)) {
-      disk.renameFile(previousName, currentName);
+    Optional<String> earlierName =
+        names.stream()
+            .filter(name -> name.startsWith(NAME_PREFIX) && !name.equals(currentName))
+            .findFirst();
+    if (earlierName.isPresent()) {
+      disk.renameFile(earlierName.get(), currentName);
     } else if (names.isEmpty()) {
       disk.openFile(currentName).close();
     } else if (!names.contains(currentName)) {
@@ -72,9 +78,12 @@ public final class DirectoryIdentity {
   /** Returns whether {@link #claimDirectory} would find this identity. */
   public static boolean hasIdentity(Disk disk, String clusterId, String nodeName)
       throws IOException {
-    String owner = formatOwner(clusterId, nodeName);
-    return disk.hasFile(formatName(FORMAT_VERSION, owner))
-        || disk.hasFile(formatName(PREVIOUS_FORMAT_VERSION, owner));
+    for (String name : listSupportedNames(formatOwner(clusterId, nodeName))) {
+      if (disk.hasFile(name)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Marks a directory again whose identity file was deleted while its node ran. */
@@ -93,8 +102,7 @@ public final class DirectoryIdentity {
   }
 
   private static MismatchException createMismatch(String fileName, String expectedOwner) {
-    for (int version : List.of(PREVIOUS_FORMAT_VERSION, FORMAT_VERSION)) {
-      String prefix = formatName(version, "");
+    for (String prefix : listSupportedNames("")) {
       if (fileName.startsWith(prefix)) {
         return new MismatchException(
             "the data directory belongs to [%s], expected [%s]"
@@ -102,6 +110,12 @@ public final class DirectoryIdentity {
       }
     }
     return new UnsupportedFormatException(fileName.substring(NAME_PREFIX.length()));
+  }
+
+  private static List<String> listSupportedNames(String owner) {
+    return IntStream.rangeClosed(OLDEST_FORMAT_VERSION, FORMAT_VERSION)
+        .mapToObj(version -> formatName(version, owner))
+        .toList();
   }
 
   private static String formatName(int formatVersion, String owner) {

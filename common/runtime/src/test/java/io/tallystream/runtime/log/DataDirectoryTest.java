@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
   @TempDir private Path directory;
@@ -77,26 +79,28 @@ class DataDirectoryTest {
     }
   }
 
-  @Test
-  void raisesTheFormatVersionOfAnEarlierDirectory() throws IOException {
-    Files.createFile(directory.resolve("identity,format=1,cluster=a,node=worker-0"));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void raisesTheFormatVersionOfAnEarlierDirectory(int version) throws IOException {
+    String earlierName = "identity,format=%d,cluster=a,node=worker-0".formatted(version);
+    Files.createFile(directory.resolve(earlierName));
     try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory)) {
       assertThatThrownBy(() -> DirectoryIdentity.claimDirectory(disk, "a", "worker-1"))
           .hasMessageContainingAll("node=worker-0", "node=worker-1");
-      assertThat(disk.listFiles()).containsExactly("identity,format=1,cluster=a,node=worker-0");
+      assertThat(disk.listFiles()).containsExactly(earlierName);
 
       DirectoryIdentity.claimDirectory(disk, "a", "worker-0");
 
-      assertThat(disk.listFiles()).containsExactly("identity,format=2,cluster=a,node=worker-0");
+      assertThat(disk.listFiles()).containsExactly("identity,format=4,cluster=a,node=worker-0");
     }
   }
 
   @Test
   void refusesALaterFormatVersion() throws IOException {
-    Files.createFile(directory.resolve("identity,format=3,cluster=a,node=worker-0"));
+    Files.createFile(directory.resolve("identity,format=5,cluster=a,node=worker-0"));
     try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory)) {
       assertThatThrownBy(() -> DirectoryIdentity.claimDirectory(disk, "a", "worker-0"))
-          .hasMessageContainingAll("format=3", "reads only format=1 to 2");
+          .hasMessageContainingAll("format=5", "reads only format=1 to 4");
     }
   }
 

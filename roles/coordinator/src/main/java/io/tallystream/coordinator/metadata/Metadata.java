@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  * returns, which may run on another thread. All else belongs to the caller's thread.
  */
 public final class Metadata {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final int SNAPSHOT_RUNS_PER_CHUNK = 1 << 16;
   private static final int MAX_HOLDER_CHANGE_BYTES = 4096;
   private static final int REMEMBERED_COMMAND_COUNT = 4096;
