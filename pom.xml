@@ -31,8 +31,13 @@
     <module>roles/ledger</module>
     <module>connectors/postgresql</module>
     <module>connectors/kafka</module>
-    <module>metering</module>
-    <module>cluster</module>
+    <module>metering/jobs</module>
+    <module>cluster/config</module>
+    <module>cluster/job-runtime</module>
+    <module>cluster/server</module>
+    <module>cluster/admin</module>
+    <module>cluster/recovery</module>
+    <module>metering/admin</module>
     <module>benchmarks</module>
     <module>testing/simulation</module>
     <module>cli</module>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tallystream</groupId>
-      <artifactId>tallystream-cluster</artifactId>
+      <artifactId>tallystream-admin</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -16,7 +16,12 @@
   <dependencies>
     <dependency>
       <groupId>io.tallystream</groupId>
-      <artifactId>tallystream-cluster</artifactId>
+      <artifactId>tallystream-recovery</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tallystream</groupId>
+      <artifactId>tallystream-metering-admin</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

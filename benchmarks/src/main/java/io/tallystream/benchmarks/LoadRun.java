@@ -23,7 +23,7 @@ import io.tallystream.benchmarks.system.ClusterUnderTest;
 import io.tallystream.benchmarks.traffic.RecordRange;
 import io.tallystream.benchmarks.traffic.TrafficModel;
 import io.tallystream.benchmarks.workload.Workload.LedgerReads;
-import io.tallystream.cluster.LocalCluster;
+import io.tallystream.cluster.admin.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.tallystream.cli;
 
 import io.tallystream.cli.send.SendCommand;
-import io.tallystream.cluster.LaunchOptions;
-import io.tallystream.cluster.LocalCluster;
-import io.tallystream.cluster.NodeHttpClient;
-import io.tallystream.cluster.Ports;
+import io.tallystream.cluster.admin.NodeHttpClient;
+import io.tallystream.cluster.admin.local.LaunchOptions;
+import io.tallystream.cluster.admin.local.LocalCluster;
+import io.tallystream.cluster.admin.local.Ports;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.node.NodeMain;

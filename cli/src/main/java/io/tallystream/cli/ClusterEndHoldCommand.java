@@ -1,7 +1,7 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.ClusterRecovery;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.recovery.ClusterRecovery;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

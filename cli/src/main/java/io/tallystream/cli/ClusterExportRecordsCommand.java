@@ -1,8 +1,8 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.ClusterException;
-import io.tallystream.cluster.LocalCluster;
-import io.tallystream.cluster.LocalClusterStatus;
+import io.tallystream.cluster.admin.ClusterException;
+import io.tallystream.cluster.admin.local.LocalCluster;
+import io.tallystream.cluster.admin.local.LocalClusterStatus;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;

@@ -1,12 +1,12 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.LocalCluster;
+import io.tallystream.cluster.admin.credentials.SecureClusterSetup;
+import io.tallystream.cluster.admin.local.LocalCluster;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.ConfigurationException;
-import io.tallystream.cluster.job.DeterminismScanner;
 import io.tallystream.cluster.job.JobLoader;
-import io.tallystream.cluster.security.SecureClusterSetup;
+import io.tallystream.cluster.job.analysis.DeterminismScanner;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.process.OwnerOnlyFiles;
 import java.io.IOException;
@@ -54,11 +54,7 @@ final class ClusterInitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Path file =
-        directoryOption
-            .directory
-            .toAbsolutePath()
-            .normalize()
-            .resolve(LocalCluster.CONFIG_FILE_NAME);
+        directoryOption.directory.toAbsolutePath().normalize().resolve(ClusterConfig.FILE_NAME);
     ParseResult given = command.commandLine().getParseResult();
     if (!LocalCluster.hasCluster(directoryOption.directory)) {
       ClusterTemplate template =

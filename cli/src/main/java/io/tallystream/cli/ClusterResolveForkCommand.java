@@ -2,11 +2,11 @@ package io.tallystream.cli;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.cli.send.AcceptedIds;
-import io.tallystream.cluster.ClusterRecovery;
-import io.tallystream.cluster.Polling;
-import io.tallystream.cluster.RecordExporter;
+import io.tallystream.cluster.admin.Polling;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.recovery.ClusterRecovery;
+import io.tallystream.cluster.recovery.RecordExporter;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.proto.ForkResolution;
 import java.io.IOException;

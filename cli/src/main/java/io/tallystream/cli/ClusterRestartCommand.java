@@ -1,6 +1,6 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.RollingRestart;
+import io.tallystream.cluster.admin.local.RollingRestart;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

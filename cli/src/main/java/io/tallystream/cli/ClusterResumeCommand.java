@@ -1,6 +1,6 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.ClusterRecovery;
+import io.tallystream.cluster.recovery.ClusterRecovery;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;

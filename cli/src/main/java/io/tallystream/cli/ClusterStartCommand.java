@@ -1,11 +1,11 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.Json;
-import io.tallystream.cluster.LaunchOptions;
-import io.tallystream.cluster.LocalCluster;
-import io.tallystream.cluster.LocalClusterStatus;
+import io.tallystream.cluster.admin.local.LaunchOptions;
+import io.tallystream.cluster.admin.local.LocalCluster;
+import io.tallystream.cluster.admin.local.LocalClusterStatus;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigVersion;
+import io.tallystream.cluster.process.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import org.jspecify.annotations.Nullable;

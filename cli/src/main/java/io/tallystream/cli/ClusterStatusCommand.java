@@ -1,9 +1,9 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.Json;
-import io.tallystream.cluster.LocalCluster;
-import io.tallystream.cluster.LocalClusterStatus;
-import io.tallystream.cluster.security.RevocationPublisher;
+import io.tallystream.cluster.admin.credentials.RevocationPublisher;
+import io.tallystream.cluster.admin.local.LocalCluster;
+import io.tallystream.cluster.admin.local.LocalClusterStatus;
+import io.tallystream.cluster.process.Json;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;

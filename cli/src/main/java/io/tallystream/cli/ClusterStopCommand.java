@@ -1,9 +1,9 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.ClusterException;
-import io.tallystream.cluster.Json;
-import io.tallystream.cluster.LocalCluster;
-import io.tallystream.cluster.LocalClusterStatus;
+import io.tallystream.cluster.admin.ClusterException;
+import io.tallystream.cluster.admin.local.LocalCluster;
+import io.tallystream.cluster.admin.local.LocalClusterStatus;
+import io.tallystream.cluster.process.Json;
 import io.tallystream.protocol.config.NodeSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

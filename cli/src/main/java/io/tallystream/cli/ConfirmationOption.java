@@ -1,6 +1,6 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.ClusterException;
+import io.tallystream.cluster.admin.ClusterException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -1,10 +1,10 @@
 package io.tallystream.cli;
 
+import io.tallystream.cluster.admin.credentials.RevocationPublisher;
+import io.tallystream.cluster.admin.credentials.SecureClusterSetup;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
-import io.tallystream.cluster.security.CredentialStore;
-import io.tallystream.cluster.security.RevocationPublisher;
-import io.tallystream.cluster.security.SecureClusterSetup;
+import io.tallystream.cluster.config.CredentialStore;
 import io.tallystream.runtime.Principal;
 import java.io.IOException;
 import java.io.PrintWriter;

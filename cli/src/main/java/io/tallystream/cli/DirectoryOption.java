@@ -1,7 +1,7 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.LaunchOptions;
-import io.tallystream.cluster.LocalCluster;
+import io.tallystream.cluster.admin.local.LaunchOptions;
+import io.tallystream.cluster.admin.local.LocalCluster;
 import java.nio.file.Path;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;

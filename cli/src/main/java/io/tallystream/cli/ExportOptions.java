@@ -1,8 +1,8 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.ClusterException;
-import io.tallystream.cluster.RecordExporter;
+import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.recovery.RecordExporter;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.IntervalSet;
 import java.io.IOException;

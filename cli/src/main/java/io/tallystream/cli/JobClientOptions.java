@@ -1,8 +1,8 @@
 package io.tallystream.cli;
 
 import io.tallystream.cli.audit.LedgerTotals;
-import io.tallystream.cluster.Json;
-import io.tallystream.cluster.job.JobClient;
+import io.tallystream.cluster.admin.job.JobClient;
+import io.tallystream.cluster.process.Json;
 import java.time.Duration;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

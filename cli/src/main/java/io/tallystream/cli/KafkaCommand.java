@@ -2,13 +2,13 @@ package io.tallystream.cli;
 
 import io.tallystream.cli.send.AcceptedIds;
 import io.tallystream.client.ClientOptions;
-import io.tallystream.cluster.HistoryClient;
-import io.tallystream.cluster.Json;
-import io.tallystream.cluster.NodeHttpClient;
+import io.tallystream.cluster.admin.NodeHttpClient;
+import io.tallystream.cluster.admin.job.SourceBacklogClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
-import io.tallystream.cluster.job.SourceBacklogClient;
 import io.tallystream.cluster.monitor.MetricsExporter;
+import io.tallystream.cluster.process.Json;
+import io.tallystream.cluster.recovery.HistoryClient;
 import io.tallystream.kafka.KafkaOptions;
 import io.tallystream.kafka.KafkaSource;
 import io.tallystream.kafka.MissingIds;

@@ -1,11 +1,12 @@
 package io.tallystream.cli;
 
 import io.tallystream.api.job.JobParameters;
+import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.cluster.config.ConfigurationException;
-import io.tallystream.cluster.job.JobClient;
-import io.tallystream.cluster.job.JobStatus;
+import io.tallystream.cluster.job.command.JobStatus;
 import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.metering.PeriodTotalsJob;
+import io.tallystream.metering.admin.BillingPeriods;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -67,7 +68,7 @@ final class PeriodCommand {
           client.waitForEarlierInput(period);
         }
         lastClosedDay = period.toEpochDay();
-        batch = client.closePeriods(status, period);
+        batch = BillingPeriods.closePeriods(client, status, period);
       }
       if (status.version() > 0 || batch != status.firstBatch()) {
         client.waitUntilVisible(batch);

@@ -1,6 +1,6 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.NodeCommand;
+import io.tallystream.cluster.admin.local.NodeCommand;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.node.NodeMain;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package io.tallystream.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import io.tallystream.cluster.LocalClusterStatus;
-import io.tallystream.cluster.LocalClusterStatus.Node;
+import io.tallystream.cluster.admin.local.LocalClusterStatus;
+import io.tallystream.cluster.admin.local.LocalClusterStatus.Node;
 import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.formats.TextTable;
 import java.time.Instant;

@@ -1,6 +1,6 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.job.JobClient;
+import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.coordinator.TimeStatus;
 import java.time.Instant;
 import picocli.CommandLine.Command;

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ArchitectureTest {
+  private static final String METERING_ADMIN_PACKAGE = "io.tallystream.metering.admin..";
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -39,7 +40,6 @@ class ArchitectureTest {
     "api,         api",
     "runtime,     api",
     "formats,     api",
-    "metering,    api",
     "table,       api",
     "http,        api runtime",
     "protocol,    api runtime table",
@@ -62,11 +62,45 @@ class ArchitectureTest {
   }
 
   @Test
+  void meteringJobsUseOnlyTheApi() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.tallystream.metering..")
+        .and()
+        .resideOutsideOfPackage(METERING_ADMIN_PACKAGE)
+        .should()
+        .dependOnClassesThat(
+            JavaClass.Predicates.resideInAPackage("io.tallystream..")
+                .and(JavaClass.Predicates.resideOutsideOfPackages(toPackages("api metering"))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void clusterPackagesHaveNoCycle() {
+    slices().matching("io.tallystream.cluster.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void onlyBenchFeedAndDemoUseTheBenchmarks() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(toPackages("benchmarks"))
+        .and()
+        .haveNameNotMatching(".*\\.cli\\.(BenchCommand|FeedCommand|DemoCommand|WorkloadOptions)")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(toPackages("benchmarks"))
+        .check(CLASSES);
+  }
+
+  @Test
   void workerStartsWithoutSlowLoadingLibraries() {
     noClasses()
         .that()
         .resideInAnyPackage(
             toPackages("api runtime table http protocol formats engine worker metering"))
+        .and()
+        .resideOutsideOfPackage(METERING_ADMIN_PACKAGE)
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("picocli..", "com.fasterxml.jackson.databind..")

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallystream.cluster.Json;
-import io.tallystream.cluster.LaunchOptions;
-import io.tallystream.cluster.LocalCluster;
-import io.tallystream.cluster.Ports;
+import io.tallystream.cluster.admin.local.LaunchOptions;
+import io.tallystream.cluster.admin.local.LocalCluster;
+import io.tallystream.cluster.admin.local.Ports;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.process.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

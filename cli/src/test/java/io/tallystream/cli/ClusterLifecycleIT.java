@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallystream.cluster.LocalCluster;
+import io.tallystream.cluster.admin.local.LocalCluster;
+import io.tallystream.cluster.config.ClusterConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -95,7 +96,7 @@ class ClusterLifecycleIT {
   void foregroundNodeServesAndRefusesChangedPartitionCount() throws Exception {
     cluster.createCluster("--coordinators", 1, "--workers", 1, "--single-copy");
     cluster.runClusterCommand("stop", "--node", "worker-0").requireSuccess();
-    Path configFile = cluster.directory.resolve(LocalCluster.CONFIG_FILE_NAME);
+    Path configFile = cluster.directory.resolve(ClusterConfig.FILE_NAME);
     Object[] nodeArguments = {"node", "--config", configFile, "--name", "worker-0"};
 
     Process node =

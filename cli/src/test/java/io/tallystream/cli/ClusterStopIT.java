@@ -2,7 +2,7 @@ package io.tallystream.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.cluster.Ports;
+import io.tallystream.cluster.admin.local.Ports;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.protocol.config.NodeSpec;

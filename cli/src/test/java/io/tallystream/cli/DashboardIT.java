@@ -2,10 +2,10 @@ package io.tallystream.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.cluster.Json;
-import io.tallystream.cluster.Ports;
+import io.tallystream.cluster.admin.local.Ports;
 import io.tallystream.cluster.monitor.CoordinatorReport;
 import io.tallystream.cluster.monitor.DashboardAssets;
+import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
 import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.ClusterStatus.RecordFlow;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallystream.cluster.Json;
+import io.tallystream.cluster.process.Json;
 import io.tallystream.protocol.CorrectionIds;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static io.tallystream.cli.Tally.sendSignal;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.cluster.LocalCluster;
+import io.tallystream.cluster.admin.local.LocalCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallystream.cluster.Json;
+import io.tallystream.cluster.process.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

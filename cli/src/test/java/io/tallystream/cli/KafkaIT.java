@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tallystream.cli.send.AcceptedIds;
-import io.tallystream.cluster.Json;
+import io.tallystream.cluster.process.Json;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.runtime.security.Credential;
 import java.io.IOException;

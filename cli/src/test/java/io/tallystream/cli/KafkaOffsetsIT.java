@@ -4,7 +4,7 @@ import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static io.tallystream.cli.KafkaFixture.formatRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.cluster.Json;
+import io.tallystream.cluster.process.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;

@@ -4,9 +4,9 @@ import static io.tallystream.cli.ClusterFixture.CSV_HEADER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.cluster.LaunchOptions;
-import io.tallystream.cluster.LocalCluster;
-import io.tallystream.cluster.Ports;
+import io.tallystream.cluster.admin.local.LaunchOptions;
+import io.tallystream.cluster.admin.local.LocalCluster;
+import io.tallystream.cluster.admin.local.Ports;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.Endpoint;

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallystream.cluster.Json;
-import io.tallystream.cluster.job.CycleDayUpload;
-import io.tallystream.cluster.job.JobClient;
-import io.tallystream.cluster.job.LookupTableUpload;
+import io.tallystream.cluster.admin.job.JobClient;
+import io.tallystream.cluster.admin.job.LookupTableUpload;
+import io.tallystream.cluster.process.Json;
 import io.tallystream.formats.TextFormat;
+import io.tallystream.metering.admin.CycleDayUpload;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

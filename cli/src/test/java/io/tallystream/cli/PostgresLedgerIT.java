@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallystream.cluster.Json;
-import io.tallystream.cluster.LocalCluster;
-import io.tallystream.cluster.Ports;
+import io.tallystream.cluster.admin.local.LocalCluster;
+import io.tallystream.cluster.admin.local.Ports;
+import io.tallystream.cluster.process.Json;
 import io.tallystream.postgresql.Database;
 import io.tallystream.postgresql.testing.TemporaryServer;
 import java.io.IOException;

@@ -4,8 +4,8 @@ import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallystream.cluster.Json;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.process.Json;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import java.io.IOException;

@@ -5,11 +5,11 @@ import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static io.tallystream.cli.Tally.runTally;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.cluster.LaunchOptions;
-import io.tallystream.cluster.LocalCluster;
-import io.tallystream.cluster.Ports;
+import io.tallystream.cluster.admin.local.LaunchOptions;
+import io.tallystream.cluster.admin.local.LocalCluster;
+import io.tallystream.cluster.admin.local.Ports;
 import io.tallystream.cluster.config.ClusterConfig;
-import io.tallystream.cluster.security.CredentialStore;
+import io.tallystream.cluster.config.CredentialStore;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Credential;
@@ -68,7 +68,7 @@ class SecurityIT {
         .requireSuccess();
     runTally("credentials", "issue", "-d", directory, "--site", "1-3", "--reader", "billing")
         .requireSuccess();
-    config = ClusterConfig.readFile(directory.resolve(LocalCluster.CONFIG_FILE_NAME));
+    config = ClusterConfig.readFile(directory.resolve(ClusterConfig.FILE_NAME));
     config.spec().nodes().forEach(node -> openHost(node.host()).startNode(node.name()));
     for (NodeSpec node : config.spec().nodes()) {
       waitUpToTimeout().until(() -> getStatus(ANONYMOUS, node.name(), "/ready") == 200);

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.client.Frame;
 import io.tallystream.client.RefusedFrame;
-import io.tallystream.cluster.Json;
+import io.tallystream.cluster.process.Json;
 import io.tallystream.metering.UsageRecord;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;

@@ -3,9 +3,9 @@ package io.tallystream.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallystream.cluster.Json;
-import io.tallystream.cluster.LocalClusterStatus;
-import io.tallystream.cluster.LocalClusterStatus.Node;
+import io.tallystream.cluster.admin.local.LocalClusterStatus;
+import io.tallystream.cluster.admin.local.LocalClusterStatus.Node;
+import io.tallystream.cluster.process.Json;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

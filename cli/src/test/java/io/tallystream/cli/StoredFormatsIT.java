@@ -4,7 +4,8 @@ import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static io.tallystream.cli.Tally.runTally;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.cluster.LocalCluster;
+import io.tallystream.cluster.admin.local.LocalCluster;
+import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import java.net.DatagramSocket;
@@ -133,7 +134,7 @@ class StoredFormatsIT {
     // This configuration has the removed worker-2, and lacks the added worker-3.
     Files.move(
         directory.resolve("initial.conf"),
-        directory.resolve(LocalCluster.CONFIG_FILE_NAME),
+        directory.resolve(ClusterConfig.FILE_NAME),
         StandardCopyOption.REPLACE_EXISTING);
     try (ClusterFixture cluster = new ClusterFixture(directory)) {
       LocalCluster nodes = cluster.openCluster();

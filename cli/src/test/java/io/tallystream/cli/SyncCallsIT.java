@@ -4,7 +4,7 @@ import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tallystream.cluster.Ports;
+import io.tallystream.cluster.admin.local.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package io.tallystream.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.cluster.LocalCluster;
-import io.tallystream.cluster.Ports;
+import io.tallystream.cluster.admin.local.LocalCluster;
+import io.tallystream.cluster.admin.local.Ports;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.protocol.config.NodeSpec;
@@ -96,7 +96,7 @@ class TallyCommandTest {
   @Test
   void refusesDirectoryForFileAndFileForDirectory() throws IOException {
     writeConfig();
-    Path file = directory.resolve(LocalCluster.CONFIG_FILE_NAME);
+    Path file = directory.resolve(ClusterConfig.FILE_NAME);
     assertFails(ExitCode.USAGE, "is a directory", "send", directory, "-d", directory);
     assertFails(ExitCode.USAGE, "is a file", "cluster", "start", "-d", file);
   }
@@ -130,8 +130,7 @@ class TallyCommandTest {
         .contains("The cluster is stopped.");
 
     NodeSpec node =
-        ClusterConfig.readFile(directory.resolve(LocalCluster.CONFIG_FILE_NAME))
-            .getNode("worker-1");
+        ClusterConfig.readFile(directory.resolve(ClusterConfig.FILE_NAME)).getNode("worker-1");
     try (ServerSocket silent =
         new ServerSocket(node.httpPort(), 8, InetAddress.getByName(node.host()))) {
       assertThat(silent.isBound()).isTrue();
@@ -154,7 +153,7 @@ class TallyCommandTest {
     runCommand("cluster", "init", "-d", directory, "--hosts", hosts);
 
     assertThat(
-            ClusterConfig.readFile(directory.resolve(LocalCluster.CONFIG_FILE_NAME))
+            ClusterConfig.readFile(directory.resolve(ClusterConfig.FILE_NAME))
                 .spec()
                 .getNodes(Role.COORDINATOR))
         .extracting(NodeSpec::host)
@@ -195,7 +194,7 @@ class TallyCommandTest {
   private void writeConfig() throws IOException {
     ClusterTemplate template = new ClusterTemplate();
     template.setBasePort(Ports.findFreeRange(template.getPortCount()));
-    Files.writeString(directory.resolve(LocalCluster.CONFIG_FILE_NAME), template.formatConfig());
+    Files.writeString(directory.resolve(ClusterConfig.FILE_NAME), template.formatConfig());
   }
 
   private static String runCommand(Object... arguments) {

@@ -3,7 +3,7 @@ package io.tallystream.cli;
 import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.cluster.Ports;
+import io.tallystream.cluster.admin.local.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

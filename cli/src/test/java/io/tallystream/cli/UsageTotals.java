@@ -3,7 +3,7 @@ package io.tallystream.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallystream.cluster.Json;
+import io.tallystream.cluster.process.Json;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.tallystream.benchmarks.fault;
 
 import io.tallystream.benchmarks.system.Commands;
-import io.tallystream.cluster.LocalCluster;
+import io.tallystream.cluster.admin.local.LocalCluster;
 import io.tallystream.protocol.config.NodeSpec;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.tallystream.benchmarks.measure;
 import io.tallystream.benchmarks.feed.RunClock;
 import io.tallystream.benchmarks.system.Commands;
 import io.tallystream.benchmarks.traffic.TrafficModel;
-import io.tallystream.cluster.LocalCluster;
+import io.tallystream.cluster.admin.local.LocalCluster;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.benchmarks.check.LedgerClient;
 import io.tallystream.benchmarks.feed.RunClock;
 import io.tallystream.benchmarks.system.ClusterUnderTest;
-import io.tallystream.cluster.Json;
+import io.tallystream.cluster.process.Json;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.tallystream.benchmarks.system;
 
-import io.tallystream.cluster.LaunchOptions;
-import io.tallystream.cluster.LocalCluster;
+import io.tallystream.cluster.admin.local.LaunchOptions;
+import io.tallystream.cluster.admin.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

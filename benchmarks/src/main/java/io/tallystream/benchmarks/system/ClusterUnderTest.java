@@ -1,12 +1,12 @@
 package io.tallystream.benchmarks.system;
 
-import io.tallystream.cluster.LaunchOptions;
-import io.tallystream.cluster.LocalCluster;
-import io.tallystream.cluster.NodeHttpClient;
+import io.tallystream.cluster.admin.NodeHttpClient;
+import io.tallystream.cluster.admin.local.LaunchOptions;
+import io.tallystream.cluster.admin.local.LocalCluster;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.ConfigurationException;
-import io.tallystream.cluster.security.CredentialStore;
+import io.tallystream.cluster.config.CredentialStore;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;

@@ -2,7 +2,7 @@ package io.tallystream.benchmarks.transport;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.cluster.config.ClusterConfig;
-import io.tallystream.cluster.security.CredentialStore;
+import io.tallystream.cluster.config.CredentialStore;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ShuffleMessage;

@@ -6,7 +6,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.cli.ExitCode;
-import io.tallystream.cluster.job.JobClient;
+import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.protocol.proto.RejectFilter;
 import java.io.IOException;
 import picocli.CommandLine.Command;

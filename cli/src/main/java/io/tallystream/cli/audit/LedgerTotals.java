@@ -1,9 +1,9 @@
 package io.tallystream.cli.audit;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.cluster.admin.job.LookupTableReader;
 import io.tallystream.cluster.config.ClusterConfig;
-import io.tallystream.cluster.job.CycleDayUpload;
-import io.tallystream.cluster.job.LookupTableReader;
+import io.tallystream.metering.admin.CycleDayUpload;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;

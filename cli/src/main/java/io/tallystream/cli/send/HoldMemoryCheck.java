@@ -2,7 +2,7 @@ package io.tallystream.cli.send;
 
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.Pipeline;
-import io.tallystream.cluster.job.TimeRoutes.ReportResponse;
+import io.tallystream.cluster.routes.TimeRoutes.ReportResponse;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
 import java.io.IOException;

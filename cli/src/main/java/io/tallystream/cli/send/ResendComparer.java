@@ -1,11 +1,11 @@
 package io.tallystream.cli.send;
 
 import io.tallystream.cli.send.IdAssigner.Comparison;
-import io.tallystream.cluster.ClusterException;
-import io.tallystream.cluster.EarlierInput;
-import io.tallystream.cluster.Polling;
+import io.tallystream.cluster.admin.ClusterException;
+import io.tallystream.cluster.admin.Polling;
+import io.tallystream.cluster.admin.job.EarlierInput;
 import io.tallystream.cluster.config.ClusterConfig;
-import io.tallystream.cluster.node.AcceptedIdsRoute.ResendStatus;
+import io.tallystream.cluster.routes.AcceptedIdsRoute.ResendStatus;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.protocol.config.Timeouts;
 import java.time.Duration;

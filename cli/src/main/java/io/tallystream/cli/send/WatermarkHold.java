@@ -1,6 +1,6 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.cluster.job.TimeRoutes.ReportResponse;
+import io.tallystream.cluster.routes.TimeRoutes.ReportResponse;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;

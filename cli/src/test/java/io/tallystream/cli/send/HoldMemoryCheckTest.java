@@ -10,7 +10,7 @@ import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.RecordStream;
 import io.tallystream.api.job.Window;
-import io.tallystream.cluster.job.TimeRoutes.ReportResponse;
+import io.tallystream.cluster.routes.TimeRoutes.ReportResponse;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.TextFormat;
 import java.io.ByteArrayInputStream;

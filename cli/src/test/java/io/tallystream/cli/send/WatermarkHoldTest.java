@@ -2,7 +2,7 @@ package io.tallystream.cli.send;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.cluster.job.TimeRoutes.ReportResponse;
+import io.tallystream.cluster.routes.TimeRoutes.ReportResponse;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;

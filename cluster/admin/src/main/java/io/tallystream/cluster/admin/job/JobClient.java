@@ -1,0 +1,296 @@
+package io.tallystream.cluster.admin.job;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.cluster.admin.ClusterException;
+import io.tallystream.cluster.admin.NodeHttpClient;
+import io.tallystream.cluster.admin.Polling;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.job.command.JobStatus;
+import io.tallystream.cluster.process.Json;
+import io.tallystream.cluster.routes.DismissalRoute;
+import io.tallystream.cluster.routes.JobRoutes;
+import io.tallystream.cluster.routes.TimeRoutes;
+import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.engine.JobVersions;
+import io.tallystream.metering.BuiltInJobs;
+import io.tallystream.protocol.HistoryProgress;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.RejectFilters;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.JobUpgrade;
+import io.tallystream.protocol.proto.RejectFilter;
+import io.tallystream.runtime.Principal;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Changes the job of a running cluster. It finds the leader and retries through failovers. */
+public final class JobClient {
+  private static final int READ_SLACK_MILLIS = 3000;
+
+  private final ClusterConfig config;
+  private final Duration timeout;
+  private final NodeHttpClient httpClient;
+
+  /**
+   * The coordinator that answered last. A paused one before it would use up a command's deadline.
+   */
+  private volatile int leaderIndex;
+
+  /** Creates a client that gives up on each step after {@code timeout}. */
+  public JobClient(ClusterConfig config, Duration timeout) {
+    this.config = config;
+    this.timeout = timeout;
+    httpClient = new NodeHttpClient(config, Principal.Kind.ADMIN);
+  }
+
+  public JobStatus getStatus() {
+    return Json.convertJson(callLeader(JobRoutes.JOB_PATH, null), JobStatus.class);
+  }
+
+  /**
+   * Plans the version after {@code current} and returns its first batch.
+   *
+   * @param jobName null to keep the name
+   * @param jarFile null to keep the code
+   * @param parameterChanges an empty value removes a parameter
+   */
+  public long upgradeJob(
+      JobStatus current,
+      @Nullable String jobName,
+      @Nullable Path jarFile,
+      Map<String, String> parameterChanges)
+      throws IOException {
+    return upgradeJob(current, jobName, jarFile, parameterChanges, List.of());
+  }
+
+  /** Plans the next version, and with it deletes the content of {@code droppedTableNames}. */
+  public long upgradeJob(
+      JobStatus current,
+      @Nullable String jobName,
+      @Nullable Path jarFile,
+      Map<String, String> parameterChanges,
+      List<String> droppedTableNames)
+      throws IOException {
+    String name = jobName == null ? current.job() : jobName;
+    JobUpgrade.Builder upgrade = JobUpgrade.newBuilder().addAllDroppedTableNames(droppedTableNames);
+    String jarHash = BuiltInJobs.NAMES.contains(name) ? "" : current.jarHash();
+    if (jarFile != null) {
+      byte[] jar = readJar(jarFile, name);
+      jarHash = JobCommands.computeJarHash(ByteSlice.wrap(jar));
+      upgrade.setJar(ByteString.copyFrom(jar));
+    }
+    JobParameters parameters =
+        new JobParameters(current.parameters()).withChanges(parameterChanges);
+    upgrade.setVersion(JobVersions.createVersion(current.version() + 1, name, jarHash, parameters));
+    return submitCommand(JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade.build()));
+  }
+
+  /**
+   * Returns once all input that is acknowledged by now is planned, or at once if the close of
+   * {@code lastStart} repeats an abandoned one, which the leader orders among the held input.
+   */
+  public void waitForEarlierInput(LocalDate lastStart) {
+    if (getTimeStatus().billingHeld()) {
+      String repeatableDate =
+          callLeader("/v1/history/hold", null).path("last_repeatable_close").asText();
+      if (lastStart.toString().compareTo(repeatableDate) > 0) {
+        throw new ClusterException(
+            "billing is held since a fork was resolved, and the final totals could lack held or resent records; first send the export of resolve-fork, or make them adjustments with --skip-pending (nothing was closed)");
+      }
+      return;
+    }
+    if (!EarlierInput.waitUntilPlanned(config, timeout, this::readPlanningDelayMillis)) {
+      throw new ClusterException(
+          "acknowledged records may still be without a batch after %d s, and the final totals would lack them; see 'tally cluster status', raise --timeout, or make them adjustments with --skip-pending (nothing was closed)"
+              .formatted(timeout.toSeconds()));
+    }
+  }
+
+  /** Unlike the delay of the {@link TimeStatus}, this one covers unreported input. */
+  private Optional<Long> readPlanningDelayMillis() {
+    return tryCallLeader("/v1/history?" + HistoryProgress.DELAY_NAME + "=true", null)
+        .map(history -> history.path(HistoryProgress.DELAY_NAME).asLong(Long.MAX_VALUE));
+  }
+
+  public TimeStatus getTimeStatus() {
+    return Json.convertJson(callLeader(TimeRoutes.TIME_PATH, null), TimeStatus.class);
+  }
+
+  /** Returns once a batch has set plan time to the coordinators' clocks. */
+  public void acceptClocks() {
+    callLeader(
+        TimeRoutes.ACCEPT_PATH,
+        encodeCommand(ControlCommand.newBuilder().setId(UUID.randomUUID().toString()).build()));
+  }
+
+  /** Dismisses the rejects that match {@code filter}, and returns the batch that does so. */
+  public long dismissRejects(RejectFilter filter) {
+    ControlCommand dismissal = RejectFilters.createDismissal(UUID.randomUUID().toString(), filter);
+    return callLeader(
+            DismissalRoute.PATH,
+            encodeCommand(dismissal),
+            "it is cancelled, unless it is already in the metadata log; 'tally ledger rejects' shows the outcome once publication has caught up")
+        .path("batch")
+        .asLong();
+  }
+
+  /** Returns once the ledger shows {@code batch}. */
+  public void waitUntilVisible(long batch) {
+    waitForChange(batch, () -> isVisible(batch));
+  }
+
+  /**
+   * Returns once the upgrade that is planned in {@code batch} is visible. If the earlier version
+   * stalls a batch before it, the upgrade is repeated, which reruns that batch.
+   */
+  public void waitForUpgrade(long batch) throws IOException {
+    waitForChange(
+        batch,
+        () ->
+            Polling.waitUntil(Duration.ofSeconds(1), () -> isVisible(batch))
+                || getStatus().stalled());
+    JobStatus status = getStatus();
+    waitUntilVisible(
+        status.stalled() && status.firstBatch() == batch && !isVisible(batch - 1)
+            ? upgradeJob(status, null, null, Map.of())
+            : batch);
+  }
+
+  private boolean isVisible(long batch) {
+    return config.spec().getNodes(Role.LEDGER).stream()
+        .anyMatch(shard -> getVisibleBatch(shard) >= batch);
+  }
+
+  private void waitForChange(long batch, BooleanSupplier condition) {
+    if (!Polling.waitUntil(timeout, condition)) {
+      throw new ClusterException(
+          "the change is planned in batch %d and takes effect once all earlier batches are published, but that batch was not visible within %d s; see 'tally cluster status'"
+              .formatted(batch, timeout.toSeconds()));
+    }
+  }
+
+  /** Returns a reader of the current content of a table that is joined or loaded. */
+  public LookupTableReader openTable(String tableName) {
+    return new LookupTableReader(this, config, timeout, tableName);
+  }
+
+  int getPartitionCount() {
+    return config.spec().partitionCount();
+  }
+
+  /** Returns the batch in which {@code command} is planned. */
+  public long submitCommand(ControlCommand command) {
+    return callLeader(JobRoutes.COMMANDS_PATH, encodeCommand(command)).path("batch").asLong();
+  }
+
+  /** Adds the deadline after which this client no longer waits for {@code command}. */
+  private byte[] encodeCommand(ControlCommand command) {
+    return command.toBuilder()
+        .setDeadlineMillis(getTimeStatus().planTimeMillis() + timeout.toMillis())
+        .build()
+        .toByteArray();
+  }
+
+  private static byte[] readJar(Path jarFile, String jobName) throws IOException {
+    if (BuiltInJobs.NAMES.contains(jobName)) {
+      throw new ConfigurationException(
+          "job=%s is built in; name the class in %s with --job".formatted(jobName, jarFile));
+    }
+    long sizeBytes = Files.size(jarFile);
+    if (sizeBytes == 0 || sizeBytes > JobCommands.MAX_PAYLOAD_BYTES) {
+      throw new ConfigurationException(
+          "%s has %d bytes; an upgrade's JAR must have 1 to %d"
+              .formatted(jarFile, sizeBytes, JobCommands.MAX_PAYLOAD_BYTES));
+    }
+    return Files.readAllBytes(jarFile);
+  }
+
+  private long getVisibleBatch(NodeSpec shard) {
+    return exchangeJson(shard, "/v1/status", null)
+        .map(status -> status.path("visible_batch").asLong())
+        .orElse(0L);
+  }
+
+  JsonNode callLeader(String path, byte @Nullable [] body) {
+    return callLeader(
+        path, body, "it is cancelled, unless 'tally job status' shows it or lists it as pending");
+  }
+
+  private JsonNode callLeader(String path, byte @Nullable [] body, String timeoutOutcome) {
+    List<JsonNode> answers = new ArrayList<>();
+    if (!Polling.waitUntil(
+        timeout, () -> tryCallLeader(path, body).map(answers::add).isPresent())) {
+      throw new ClusterException(
+          body == null
+              ? "no leader answered within %d s".formatted(timeout.toSeconds())
+              : "no leader confirmed the change within %d s; %s. See 'tally cluster status' for the cause"
+                  .formatted(timeout.toSeconds(), timeoutOutcome));
+    }
+    return answers.get(0);
+  }
+
+  /** Asks each coordinator at most once. */
+  private Optional<JsonNode> tryCallLeader(String path, byte @Nullable [] body) {
+    List<NodeSpec> coordinators = config.spec().getNodes(Role.COORDINATOR);
+    int firstIndex = leaderIndex;
+    for (int offset = 0; offset < coordinators.size(); offset++) {
+      int index = (firstIndex + offset) % coordinators.size();
+      Optional<JsonNode> answer = exchangeJson(coordinators.get(index), path, body);
+      if (answer.isPresent()) {
+        leaderIndex = index;
+        return answer;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the body of a 200, or nothing if the node is unavailable; throws for a refusal. */
+  private Optional<JsonNode> exchangeJson(NodeSpec node, String path, byte @Nullable [] body) {
+    try {
+      HttpURLConnection connection = httpClient.openRequest(node, path);
+      if (body != null) {
+        connection.setReadTimeout(
+            Math.toIntExact(config.spec().batchIntervalMillis() + READ_SLACK_MILLIS));
+        connection.setRequestProperty("Content-Type", JobRoutes.COMMAND_MEDIA_TYPE);
+        connection.setDoOutput(true);
+        connection.getOutputStream().write(body);
+      }
+      int status = connection.getResponseCode();
+      try (InputStream input =
+          status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+        if (status >= 500 || input == null) {
+          return Optional.empty();
+        }
+        JsonNode answer = Json.parseJson(new String(input.readAllBytes(), StandardCharsets.UTF_8));
+        if (status == HttpURLConnection.HTTP_OK) {
+          return Optional.of(answer);
+        }
+        String message = answer.path("error").asText();
+        throw status == HttpURLConnection.HTTP_BAD_REQUEST
+            ? new ConfigurationException(message)
+            : new ClusterException(message);
+      }
+    } catch (IOException unavailable) {
+      return Optional.empty();
+    }
+  }
+}

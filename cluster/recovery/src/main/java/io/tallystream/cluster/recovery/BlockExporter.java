@@ -1,0 +1,376 @@
+package io.tallystream.cluster.recovery;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.cluster.recovery.RecordIdSet.StreamKey;
+import io.tallystream.coordinator.metadata.SegmentBlocks;
+import io.tallystream.engine.BlockRecords;
+import io.tallystream.formats.RowWriter;
+import io.tallystream.protocol.Block;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.DeferredBlock;
+import io.tallystream.protocol.proto.LateRuns;
+import io.tallystream.protocol.proto.MissedWindows;
+import io.tallystream.worker.storage.StoredBlocks;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * Exports the unpublished records of the workers' blocks, so that sending them bills each usage
+ * once. A record whose id belongs to another one, or whose correction exists, is written
+ * separately.
+ */
+final class BlockExporter {
+  private static final String CORRECTED_REASON = "corrected";
+  private static final String DISMISSED_REASON = "dismissed";
+
+  // A candidate for a repeated id is the record's hash, with one of these ranks in its low bits.
+  private static final int REJECTED_RANK = 0;
+  private static final int CORRECTED_CONFLICT_RANK = 1;
+  private static final int UNDECIDED_RANK = 2;
+  private static final int ACCEPTED_RANK = 3;
+  private static final long RANK_MASK = 3;
+
+  /** Passes all stored blocks to a visitor. It is called several times. */
+  interface BlockSource {
+    void visitBlocks(StoredBlocks.Visitor visitor) throws IOException;
+  }
+
+  private final JobSchemas schemas;
+  private final PublishedInput published;
+  private final AbandonedBatches abandoned;
+  private final BlockSource source;
+  private final RecordIdSet storedIds = new RecordIdSet();
+  private final RecordIdSet repeatedIds = new RecordIdSet();
+  private final RecordIdSet writtenRepeatedIds = new RecordIdSet();
+  private final Map<StreamKey, Long2LongMap> candidatesByStream = new HashMap<>();
+  private final SegmentBlocks supersededBlocks = new SegmentBlocks();
+  private final RecordIdSet correctedIds = new RecordIdSet();
+  private final ConflictBlocks conflictBlocks = new ConflictBlocks();
+  private final List<DeferredBlock> deferredBlocks = new ArrayList<>();
+  private long conflictCount;
+  private long recordCount;
+  private long excludedCount;
+
+  BlockExporter(
+      JobSchemas schemas,
+      PublishedInput published,
+      AbandonedBatches abandoned,
+      BlockSource source) {
+    this.schemas = schemas;
+    this.published = published;
+    this.abandoned = abandoned;
+    this.source = source;
+  }
+
+  long getRecordCount() {
+    return recordCount;
+  }
+
+  /** Returns the blocks with a conflict that could be billed if they were planned again. */
+  List<BlockInterval> listSupersededBlocks() {
+    return supersededBlocks.listBlocks();
+  }
+
+  List<DeferredBlock> getDeferredBlocks() {
+    return deferredBlocks;
+  }
+
+  long getExcludedCount() {
+    return excludedCount;
+  }
+
+  long getConflictCount() {
+    return conflictCount;
+  }
+
+  /** Returns the ids of the stored records that a correction has replaced. */
+  Columns listCorrectedRuns() {
+    return correctedIds.listRuns();
+  }
+
+  /**
+   * Passes rows of the reject schema to the writers. Call it once.
+   *
+   * @param conflictWriter receives the excluded records that must be sent to be rejected again,
+   *     because their blocks are superseded
+   */
+  void exportRecords(RowWriter recordWriter, RowWriter excludedWriter, RowWriter conflictWriter)
+      throws IOException {
+    visitDistinctBlocks(false, this::collectIds);
+    if (!repeatedIds.isEmpty()) {
+      visitDistinctBlocks(true, this::rankCandidates);
+    }
+    visitDistinctBlocks(
+        false,
+        (segment, index, block) ->
+            writeBlock(
+                new IntervalSet.Interval(index, index + 1).toBlockInterval(segment),
+                block,
+                recordWriter,
+                excludedWriter,
+                conflictWriter));
+    conflictBlocks.removeOrderedEntries().forEach(this::deferBlock);
+    for (ConflictBlocks.Entry entry : conflictBlocks.getRemainingEntries()) {
+      supersedeIfRejected(entry, conflictWriter);
+    }
+  }
+
+  /** Returns whether a correction replaces the whole record with this id. */
+  boolean isCorrected(StreamKey stream, long sequence) {
+    return !abandoned.isPartlyCounted(stream, sequence) && hasOrdinaryCorrection(stream, sequence);
+  }
+
+  /** Returns the partly counted records that must miss the same windows again. */
+  List<LateRuns> listLateRuns() {
+    PartialCorrections stored = new PartialCorrections(storedIds);
+    PartialCorrections listed = new PartialCorrections(abandoned.getIds());
+    Map<MissedWindows, RecordIdSet> idsByWindows =
+        abandoned.findClosedLateIds(
+            (stream, sequence) ->
+                hasOrdinaryCorrection(stream, sequence)
+                    || stored.findMissedWindowCount(stream, sequence).isPresent()
+                    || listed.findMissedWindowCount(stream, sequence).isPresent());
+    ObjLongConsumer<StreamKey> collector =
+        (stream, sequence) -> {
+          int windowCount = stored.findMissedWindowCount(stream, sequence).orElse(0);
+          if (windowCount > 0) {
+            idsByWindows
+                .computeIfAbsent(
+                    MissedWindows.newBuilder().setWindowCount(windowCount).build(),
+                    absent -> new RecordIdSet())
+                .addIds(stream, sequence, 1);
+          }
+        };
+    storedIds.listStreams().stream()
+        .filter(stored::coversStream)
+        .forEach(stream -> storedIds.visitIds(stream, collector));
+    return idsByWindows.entrySet().stream()
+        .map(
+            entry ->
+                LateRuns.newBuilder()
+                    .setMissedWindows(entry.getKey())
+                    .setRuns(entry.getValue().encodeRuns())
+                    .build())
+        .toList();
+  }
+
+  private boolean hasOrdinaryCorrection(StreamKey stream, long sequence) {
+    return CorrectionIds.listPossibleIds(stream.streamId(), sequence).stream()
+        .anyMatch(id -> isKnownId(new StreamKey(stream.siteId(), id.streamId()), id.sequence()));
+  }
+
+  private boolean hasConflictCorrection(Columns rows, int row) {
+    CorrectionIds.CorrectionId id = CorrectionIds.deriveConflictId(rows, row);
+    return isKnownId(
+        new StreamKey(StreamKey.fromRow(rows, row).siteId(), id.streamId()), id.sequence());
+  }
+
+  private boolean isKnownId(StreamKey stream, long sequence) {
+    return storedIds.containsId(stream, sequence)
+        || abandoned.getIds().containsId(stream, sequence)
+        || published.containsId(stream, sequence);
+  }
+
+  private void visitDistinctBlocks(boolean includesPublished, StoredBlocks.Visitor visitor)
+      throws IOException {
+    SegmentBlocks visited = new SegmentBlocks();
+    source.visitBlocks(
+        (segment, index, block) -> {
+          if ((includesPublished || !published.containsBlock(segment, index))
+              && !visited.getBlocks(segment).containsInterval(index, index + 1)) {
+            visited.addBlocks(new IntervalSet.Interval(index, index + 1).toBlockInterval(segment));
+            visitor.visitBlock(segment, index, block);
+          }
+        });
+  }
+
+  private void collectIds(SegmentId segment, long index, ByteSlice block) {
+    RecordIdSet awaitedIds =
+        published.getAwaitedIds(
+            new IntervalSet.Interval(index, index + 1).toBlockInterval(segment));
+    Columns rows = BlockRecords.decodeRecords(block, schemas).rows();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      StreamKey stream = StreamKey.fromRow(rows, row);
+      long sequence = rows.getLong(RecordIdSet.SEQUENCE_FIELD, row);
+      if (storedIds.containsId(stream, sequence) || published.containsId(stream, sequence)) {
+        repeatedIds.addIds(stream, sequence, 1);
+      }
+      storedIds.addIds(stream, sequence, 1);
+      // A later record of the block may equal the original.
+      if (awaitedIds.containsId(stream, sequence)) {
+        awaitedIds.removeId(stream, sequence);
+        abandoned.addConflict(rows, row);
+      }
+    }
+  }
+
+  private void rankCandidates(SegmentId segment, long index, ByteSlice block) {
+    BlockRecords records = BlockRecords.decodeRecords(block, schemas);
+    Columns rows = records.rows();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      StreamKey stream = StreamKey.fromRow(rows, row);
+      long sequence = rows.getLong(RecordIdSet.SEQUENCE_FIELD, row);
+      if (!repeatedIds.containsId(stream, sequence)) {
+        continue;
+      }
+      int rank = UNDECIDED_RANK;
+      if (published.isOriginal(
+          new FrameRange(
+              segment,
+              index,
+              records.recordIndexes().get(row),
+              1,
+              stream.siteId(),
+              stream.streamId(),
+              sequence))) {
+        rank = ACCEPTED_RANK;
+      } else if (published.containsId(stream, sequence) || abandoned.isConflict(rows, row)) {
+        rank = REJECTED_RANK;
+      } else if (hasConflictCorrection(rows, row)) {
+        // It keeps the id only if no other record has that, as when it equals its original.
+        rank = CORRECTED_CONFLICT_RANK;
+      }
+      Long2LongMap candidates = getCandidates(stream);
+      if (rank > (candidates.get(sequence) & RANK_MASK)) {
+        candidates.put(sequence, (AbandonedBatches.hashRecord(rows, row) & ~RANK_MASK) | rank);
+      }
+    }
+  }
+
+  private void writeBlock(
+      BlockInterval location,
+      ByteSlice block,
+      RowWriter recordWriter,
+      RowWriter excludedWriter,
+      RowWriter conflictWriter)
+      throws IOException {
+    Columns rows = BlockRecords.decodeRecords(block, schemas).rows();
+    Columns records = new Columns(rows.getSchema(), rows.getRowCount());
+    Columns excluded = new Columns(rows.getSchema(), 0);
+    RecordIdSet originalIds = new RecordIdSet();
+    RecordIdSet reusedIds = new RecordIdSet();
+    boolean hasRejectedConflict = false;
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      StreamKey stream = StreamKey.fromRow(rows, row);
+      long sequence = rows.getLong(RecordIdSet.SEQUENCE_FIELD, row);
+      String reason = "";
+      if (repeatedIds.containsId(stream, sequence)) {
+        reason = compareWithCandidate(rows, row, getCandidates(stream).get(sequence));
+        if (reason.isEmpty()) {
+          if (published.containsId(stream, sequence)) {
+            continue;
+          }
+          if (writtenRepeatedIds.containsId(stream, sequence)) {
+            originalIds.addIds(stream, sequence, 1);
+            continue;
+          }
+          writtenRepeatedIds.addIds(stream, sequence, 1);
+        }
+      } else if (abandoned.isConflict(rows, row)) {
+        reason = JobSchemas.CONFLICT_REASON;
+      }
+      if (reason.isEmpty()) {
+        originalIds.addIds(stream, sequence, 1);
+      } else if (!published.containsId(stream, sequence)
+          && !originalIds.containsId(stream, sequence)) {
+        reusedIds.addIds(stream, sequence, 1);
+        hasRejectedConflict |= abandoned.isConflict(rows, row) || hasConflictCorrection(rows, row);
+      }
+      // A corrected record stays in its block, because its plan quarantines it.
+      if (reason.isEmpty() && isCorrected(stream, sequence)) {
+        reason = CORRECTED_REASON;
+        correctedIds.addIds(stream, sequence, 1);
+      } else if (reason.isEmpty() && abandoned.isExcludedByDismissal(stream, sequence)) {
+        reason = DISMISSED_REASON;
+      }
+      if (reason.isEmpty()) {
+        records.appendRow(rows, row);
+      } else {
+        excluded.appendRow(rows, row);
+        excluded.setString(
+            rows.getSchema().getFieldCount() - 1, excluded.getRowCount() - 1, reason);
+      }
+    }
+    recordWriter.writeRows(records);
+    excludedWriter.writeRows(excluded);
+    recordCount += records.getRowCount();
+    excludedCount += excluded.getRowCount();
+    RecordIdSet ids =
+        RecordIdSet.decodeRuns(ByteStrings.wrapSlice(Block.decodeBlock(block).encodedRuns()));
+    abandoned.getStages().compareWithEarlierHold(location, ids);
+    if (reusedIds.isEmpty()) {
+      conflictBlocks.addOriginals(ids);
+      abandoned.getStages().addBlock(location, ids, published);
+      return;
+    }
+    ConflictBlocks.Entry entry =
+        new ConflictBlocks.Entry(location, ids, reusedIds, excluded, hasRejectedConflict);
+    if (originalIds.isEmpty() || !conflictBlocks.addEntry(entry)) {
+      supersedeIfRejected(entry, conflictWriter);
+    }
+  }
+
+  private void deferBlock(ConflictBlocks.Entry entry) {
+    deferredBlocks.add(
+        DeferredBlock.newBuilder()
+            .setBlock(entry.location())
+            .setAwaitedRuns(entry.reusedIds().encodeRuns())
+            .build());
+    // Otherwise the stage would wait for an original that the hold delays.
+    if (abandoned.getStages().hasStoredIds(entry.reusedIds())) {
+      abandoned.getStages().addBlock(entry.location(), entry.ids(), published);
+    }
+  }
+
+  private void supersedeIfRejected(ConflictBlocks.Entry entry, RowWriter conflictWriter)
+      throws IOException {
+    if (entry.hasRejectedConflict()) {
+      supersededBlocks.addBlocks(entry.location());
+      writeConflicts(entry.excluded(), conflictWriter);
+    }
+  }
+
+  /** Writes the rows of {@code excluded} that reuse an id and have no correction. */
+  private void writeConflicts(Columns excluded, RowWriter conflictWriter) throws IOException {
+    Columns conflicts = new Columns(excluded.getSchema(), 0);
+    for (int row = 0; row < excluded.getRowCount(); row++) {
+      if (CorrectionIds.isReusedId(CorrectionIds.getReason(excluded, row))
+          && !hasConflictCorrection(excluded, row)) {
+        conflicts.appendRow(excluded, row);
+      }
+    }
+    conflictWriter.writeRows(conflicts);
+    conflictCount += conflicts.getRowCount();
+  }
+
+  /**
+   * Returns the reason to exclude a row, which is empty if it equals the record that has its id.
+   */
+  private String compareWithCandidate(Columns rows, int row, long candidate) {
+    if ((candidate & RANK_MASK) == REJECTED_RANK) {
+      return abandoned.isConflict(rows, row)
+          ? JobSchemas.CONFLICT_REASON
+          : JobSchemas.UNVERIFIED_REASON;
+    }
+    return ((candidate ^ AbandonedBatches.hashRecord(rows, row)) & ~RANK_MASK) == 0
+        ? ""
+        : JobSchemas.CONFLICT_REASON;
+  }
+
+  private Long2LongMap getCandidates(StreamKey stream) {
+    return candidatesByStream.computeIfAbsent(stream, absent -> new Long2LongOpenHashMap());
+  }
+}

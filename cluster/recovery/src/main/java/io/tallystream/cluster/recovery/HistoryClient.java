@@ -1,0 +1,109 @@
+package io.tallystream.cluster.recovery;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallystream.cluster.admin.ClusterException;
+import io.tallystream.cluster.admin.NodeHttpClient;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.process.Json;
+import io.tallystream.protocol.HistoryProgress;
+import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.runtime.Principal;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Asks the coordinators about the cluster's history. */
+public final class HistoryClient {
+  private final List<NodeSpec> coordinators;
+  private final NodeHttpClient client;
+
+  /** Any kind of credential may read; {@link #requestResolution} needs the administrator's. */
+  public HistoryClient(ClusterConfig config, Principal.Kind credentialKind) {
+    this(config, new NodeHttpClient(config, credentialKind));
+  }
+
+  public HistoryClient(ClusterConfig config, NodeHttpClient client) {
+    coordinators = config.spec().getNodes(Role.COORDINATOR);
+    this.client = client;
+  }
+
+  /** Asks the leader to end a resolution's hold, and returns whether billing is no longer held. */
+  public boolean requestHoldEnd(boolean keepsWindowsOpen) {
+    return requestHoldChange(
+        keepsWindowsOpen ? "/v1/history/billing-resumption" : "/v1/history/hold-end");
+  }
+
+  /** Asks the leader to stop awaiting resends, and returns whether the next command awaits none. */
+  public boolean requestMissingIdsSkip() {
+    return requestHoldChange("/v1/history/missing-ids-skip");
+  }
+
+  private boolean requestHoldChange(String path) {
+    return client.startUploads(coordinators, path, "{}").stream()
+        .flatMap(upload -> upload.join().stream())
+        .anyMatch(NodeHttpClient.Response::isOk);
+  }
+
+  /**
+   * Returns the date of the period close that a hold awaits, "" if there is none, or nothing
+   * without a leader.
+   */
+  public Optional<String> readAwaitedClose() {
+    return client.startQueries(coordinators, "/v1/history/hold").stream()
+        .flatMap(query -> query.join().stream())
+        .flatMap(answer -> Stream.ofNullable(answer.path("awaited_close").textValue()))
+        .findFirst();
+  }
+
+  /** Returns the leader's answer, or empty if no leader can confirm its quorum now. */
+  public Optional<HistoryStatus> readHistory() {
+    return readProgress().map(HistoryProgress::status);
+  }
+
+  /**
+   * Like {@link #readHistory}. A leader of an older release reports no delay, which counts as 0.
+   */
+  public Optional<HistoryProgress> readProgress() {
+    return client
+        .startQueries(coordinators, "/v1/history?" + HistoryProgress.DELAY_NAME + "=true")
+        .stream()
+        .flatMap(query -> query.join().stream())
+        .filter(JsonNode::isObject)
+        .findFirst()
+        .map(
+            answer -> {
+              long delayMillis = answer.path(HistoryProgress.DELAY_NAME).asLong();
+              JsonNode status = ((ObjectNode) answer).without(HistoryProgress.DELAY_NAME);
+              return new HistoryProgress(
+                  Json.convertJson(status, HistoryStatus.class), delayMillis);
+            });
+  }
+
+  /**
+   * Asks the leader to resolve the fork of {@code historyNumber}; a later status shows the result.
+   */
+  public void requestResolution(int historyNumber, ForkResolution request) {
+    for (var upload :
+        client.startUploads(
+            coordinators,
+            "/v1/history/%d/resolution".formatted(historyNumber),
+            Json.formatJson(
+                Map.of("resolution", Base64.getEncoder().encodeToString(request.toByteArray()))))) {
+      upload
+          .join()
+          .filter(answer -> !answer.isOk())
+          .ifPresent(
+              answer -> {
+                throw new ClusterException(
+                    "a coordinator answered with status=%d: %s"
+                        .formatted(answer.statusCode(), answer.body()));
+              });
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.tallystream.cluster.recovery;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.cluster.recovery.RecordIdSet.StreamKey;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.metadata.SegmentBlocks;
+import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.DeferredBlock;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The blocks and ids of the batches up to {@code publishedBatch} of a stored metadata log. */
+final class PublishedInput {
+  private final Metadata metadata;
+  private final SegmentBlocks unpublishedBlocks = new SegmentBlocks();
+  private final RecordIdSet unpublishedIds = new RecordIdSet();
+  private final Map<BlockInterval, ByteString> awaitedRunsByBlock = new HashMap<>();
+
+  PublishedInput(Metadata metadata, long publishedBatch) {
+    this.metadata = metadata;
+    for (DeferredBlock deferred : metadata.getHistory().getResolution().getDeferredBlocksList()) {
+      awaitedRunsByBlock.put(deferred.getBlock(), deferred.getAwaitedRuns());
+    }
+    for (long batch = Math.max(publishedBatch, metadata.getReleasedBatch()) + 1;
+        batch <= metadata.getPlannedBatch();
+        batch++) {
+      BatchPlan plan = metadata.getPlan(batch);
+      plan.getRangesList().forEach(range -> unpublishedBlocks.addBlocks(range.getBlocks()));
+      RunList runs = RunList.decodeRuns(plan.getManifest().getAcceptedRuns());
+      for (int run = 0; run < runs.getRunCount(); run++) {
+        unpublishedIds.addIds(
+            new StreamKey(runs.getSiteId(run), runs.getStreamId(run)),
+            runs.getFirstSequence(run),
+            runs.getCount(run));
+      }
+    }
+    metadata
+        .getExcludedRecords()
+        .getPending()
+        .getRanges()
+        .forEach(range -> unpublishedBlocks.addBlocks(range.toBlockInterval()));
+  }
+
+  /** Returns whether the outcome of every record of a block is published. */
+  boolean containsBlock(SegmentId segment, long index) {
+    return metadata.getPlannedBlocks().getBlocks(segment).containsInterval(index, index + 1)
+        && !unpublishedBlocks.getBlocks(segment).containsInterval(index, index + 1);
+  }
+
+  /** Returns the ids of the conflicts for which an earlier resolution has deferred a block. */
+  RecordIdSet getAwaitedIds(BlockInterval block) {
+    return RecordIdSet.decodeRuns(awaitedRunsByBlock.getOrDefault(block, ByteString.EMPTY));
+  }
+
+  boolean containsId(StreamKey stream, long sequence) {
+    return metadata.countAcceptedIds(stream.siteId(), stream.streamId(), sequence, 1) > 0
+        && !unpublishedIds.containsId(stream, sequence);
+  }
+
+  /**
+   * Returns whether any plan of the log accepted {@code record}, or proved it equal to the accepted
+   * one.
+   */
+  boolean isOriginal(FrameRange record) {
+    return !metadata.getExcludedRecords().listOriginals(record).isEmpty();
+  }
+}

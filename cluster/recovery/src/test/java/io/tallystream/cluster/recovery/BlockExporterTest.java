@@ -1,0 +1,457 @@
+package io.tallystream.cluster.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.PartialRejects;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Aggregate;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.coordinator.metadata.HoldView;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.engine.BlockRecords;
+import io.tallystream.formats.RowWriter;
+import io.tallystream.formats.TextFormat;
+import io.tallystream.ledger.audit.AuditSchemas;
+import io.tallystream.ledger.audit.StoredAudit;
+import io.tallystream.protocol.Block;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.AllocatedRange;
+import io.tallystream.protocol.proto.BatchAllocation;
+import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.BillingHold;
+import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.HoldStage;
+import io.tallystream.protocol.proto.JobChanges;
+import io.tallystream.protocol.proto.LateRuns;
+import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.MissedWindows;
+import io.tallystream.protocol.proto.PartitionRows;
+import io.tallystream.protocol.proto.QuarantinedRecord;
+import io.tallystream.protocol.proto.RejectFilter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BlockExporterTest {
+  private static final SegmentId SEGMENT = new SegmentId(1, 1);
+  private static final Field AMOUNT = Field.ofInteger("amount");
+  private static final JobSchemas SCHEMAS =
+      Pipeline.readFrom(Schema.of(AMOUNT))
+          .keyBy(AMOUNT)
+          .aggregate(Aggregate.count("record_count"))
+          .getSchemas();
+
+  private final Metadata metadata = new Metadata();
+  private AbandonedBatches abandoned = new AbandonedBatches(SCHEMAS.getRejectSchema(), metadata);
+  private final List<ByteSlice> blocks = new ArrayList<>();
+  private final Set<Integer> deletedIndexes = new HashSet<>();
+
+  @Test
+  void omitsResendsOfPublishedRecordsAndRepeatsNoId() throws IOException {
+    planBlock(addBlock(1, 0, 10));
+    addBlock(1, 0, 10, 11);
+    addBlock(1, 1, 11, 12);
+    assertExport(1, List.of("1,1,1,11,", "1,1,2,12,"), List.of());
+  }
+
+  @Test
+  void keepsPendingConflictOfPublishedBatch() throws IOException {
+    planBlock(addBlock(1, 0, 10));
+    planBlock(addBlock(1, 0, 77, 11));
+    assertExport(2, List.of(), List.of("1,1,0,77,sequence_conflict"));
+  }
+
+  @Test
+  void keepsResendWhoseOriginalIsDeleted() throws IOException {
+    planBlock(addBlock(1, 0, 10));
+    deletedIndexes.add(0);
+    addBlock(1, 0, 10);
+    assertExport(1, List.of(), List.of("1,1,0,10,unverified_duplicate"));
+  }
+
+  @Test
+  void prefersRecordThatUnpublishedPlanAccepted() throws IOException {
+    addBlock(1, 0, 77);
+    planBlock(addBlock(1, 0, 10));
+    assertExport(0, List.of("1,1,0,10,"), List.of("1,1,0,77,sequence_conflict"));
+  }
+
+  @Test
+  void prefersRecordThatAbandonedBatchAccepted() throws IOException {
+    rejectBlock(addBlock(1, Long.MAX_VALUE, 77), JobSchemas.CONFLICT_REASON);
+    addBlock(1, Long.MAX_VALUE, 10);
+    assertExport(
+        0,
+        List.of("1,1,%d,10,".formatted(Long.MAX_VALUE)),
+        List.of("1,1,%d,77,sequence_conflict".formatted(Long.MAX_VALUE)));
+  }
+
+  @Test
+  void identifiesConflictByItsCorrectionWithoutAnAuditTrail() throws IOException {
+    CorrectionIds.CorrectionId id = correctConflict(addBlock(1, 0, 77));
+    addBlock(1, 0, 10);
+
+    BlockExporter exporter =
+        assertExport(
+            0,
+            List.of("1,%d,%d,77,".formatted(id.streamId(), id.sequence()), "1,1,0,10,"),
+            List.of("1,1,0,77,sequence_conflict"));
+
+    assertThat(exporter.listSupersededBlocks())
+        .containsExactly(new IntervalSet.Interval(0, 1).toBlockInterval(SEGMENT));
+    assertThat(exporter.getConflictCount()).isZero();
+  }
+
+  @Test
+  void keepsOriginalThatEqualsACorrectedDuplicate() throws IOException {
+    addBlock(1, 0, 77);
+    CorrectionIds.CorrectionId id = correctConflict(addBlock(1, 0, 77));
+
+    assertExport(
+        0, List.of("1,1,0,77,", "1,%d,%d,77,".formatted(id.streamId(), id.sequence())), List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void replacesRejectByItsCorrection(int planVersion) throws IOException {
+    Columns reject = rejectBlock(addBlock(1, 0, 10), "record_too_old");
+    abandoned.getIds().addIds(new RecordIdSet.StreamKey(1, 1), 0, 1);
+    CorrectionIds.CorrectionId id = CorrectionIds.deriveId(reject, 0, planVersion);
+    addBlock(id.streamId(), id.sequence(), 10);
+    assertExport(
+        0,
+        List.of("1,%d,%d,10,".formatted(id.streamId(), id.sequence())),
+        List.of("1,1,0,10,corrected"));
+    assertThat(abandoned.getIds().countIds()).isZero();
+  }
+
+  @Test
+  void planQuarantinesCorrectedRejectEvenAfterAnotherResolution() throws IOException {
+    Columns reject = rejectBlock(addBlock(1, 0, 10, 11), "record_too_old");
+    CorrectionIds.CorrectionId id = CorrectionIds.deriveId(reject, 0, 3);
+    abandoned.getIds().addIds(new RecordIdSet.StreamKey(1, id.streamId()), id.sequence(), 1);
+    BlockExporter exporter = assertExport(0, List.of("1,1,1,11,"), List.of("1,1,0,10,corrected"));
+    RecordIdSet correctedIds = new RecordIdSet();
+    correctedIds.addRuns(exporter.listCorrectedRuns());
+
+    for (ForkResolution.Builder resolution :
+        List.of(
+            ForkResolution.newBuilder().addCorrectedRuns(correctedIds.encodeRuns()),
+            ForkResolution.newBuilder())) {
+      metadata.applyEntry(
+          Metadata.encodeEntry(MetadataEntry.newBuilder().setForkResolution(resolution)));
+    }
+    planBlock(0);
+
+    assertThat(exporter.listSupersededBlocks()).isEmpty();
+    assertThat(metadata.getPlan(1).getRanges(0).getQuarantinedRecordsList())
+        .containsExactly(
+            QuarantinedRecord.newBuilder()
+                .setRecordIndex(0)
+                .setReason("corrected_before_fork")
+                .build());
+  }
+
+  @Test
+  void resolutionKeepsBlockOfConflictFromBeingPlanned() throws IOException {
+    rejectBlock(addBlock(1, 0, 10), JobSchemas.CONFLICT_REASON);
+    addBlock(1, 1, 11);
+    BlockExporter exporter =
+        assertExport(0, List.of("1,1,1,11,"), List.of("1,1,0,10,sequence_conflict"));
+
+    metadata.applyEntry(
+        Metadata.encodeEntry(
+            MetadataEntry.newBuilder()
+                .setForkResolution(
+                    ForkResolution.newBuilder()
+                        .addAllSupersededBlocks(exporter.listSupersededBlocks()))));
+    assertThat(metadata.getPlannedBlocks().getBlocks(SEGMENT).listIntervals())
+        .containsExactly(new IntervalSet.Interval(0, 1));
+  }
+
+  @Test
+  void exportsConflictWhoseOriginalWasCorrected() throws IOException {
+    Columns reject = rejectBlock(addBlock(1, 0, 10), "record_too_old");
+    CorrectionIds.CorrectionId id = CorrectionIds.deriveId(reject, 0, 3);
+    abandoned.getIds().addIds(new RecordIdSet.StreamKey(1, id.streamId()), id.sequence(), 1);
+    rejectBlock(addBlock(1, 0, 77), JobSchemas.CONFLICT_REASON);
+
+    BlockExporter exporter =
+        assertExport(0, List.of(), List.of("1,1,0,10,corrected", "1,1,0,77,sequence_conflict"));
+
+    assertThat(exporter.getConflictCount()).isEqualTo(1);
+  }
+
+  @Test
+  void defersBlockOfConflictAndKeepsItsOriginalAtASecondFork() throws IOException {
+    rejectBlock(addBlock(1, 0, 77, 11), JobSchemas.CONFLICT_REASON);
+    addBlock(1, 0, 10);
+    List<String> records = List.of("1,1,1,11,", "1,1,0,10,");
+    List<String> excluded = List.of("1,1,0,77,sequence_conflict");
+    BlockExporter exporter = assertExport(0, records, excluded);
+    assertThat(exporter.listSupersededBlocks()).isEmpty();
+    metadata.applyEntry(
+        Metadata.encodeEntry(
+            MetadataEntry.newBuilder()
+                .setForkResolution(
+                    ForkResolution.newBuilder()
+                        .addAllDeferredBlocks(exporter.getDeferredBlocks()))));
+    HoldView hold = new HoldView(metadata);
+    assertThat(hold.findDeferredBlocks().getBlocks(SEGMENT).listIntervals())
+        .containsExactly(new IntervalSet.Interval(0, 1));
+
+    abandoned = new AbandonedBatches(SCHEMAS.getRejectSchema(), metadata);
+    assertThat(assertExport(0, records, excluded).getDeferredBlocks())
+        .isEqualTo(exporter.getDeferredBlocks());
+
+    planBlock(1);
+    assertThat(hold.findDeferredBlocks().listBlocks()).isEmpty();
+    planBlock(0);
+    assertThat(metadata.getHistory().getResolution().getDeferredBlocksList()).isEmpty();
+  }
+
+  @Test
+  void supersedesBlocksThatDependOnAMissingOriginal() throws IOException {
+    rejectBlock(addBlock(1, 0, 77, 11), JobSchemas.CONFLICT_REASON);
+    rejectBlock(addBlock(1, 1, 88, 12), JobSchemas.CONFLICT_REASON);
+
+    BlockExporter exporter =
+        assertExport(
+            0,
+            List.of("1,1,1,11,", "1,1,2,12,"),
+            List.of("1,1,0,77,sequence_conflict", "1,1,1,88,sequence_conflict"));
+
+    assertThat(exporter.getDeferredBlocks()).isEmpty();
+    assertThat(exporter.listSupersededBlocks())
+        .containsExactly(new IntervalSet.Interval(0, 2).toBlockInterval(SEGMENT));
+    assertThat(exporter.getConflictCount()).isEqualTo(2);
+  }
+
+  @Test
+  void keepsPartlyCountedRecordBesideItsCorrection() throws IOException {
+    Columns reject = rejectBlock(addBlock(1, 0, 10), "partial_record 1/2: unknown_tariff");
+    CorrectionIds.CorrectionId id = CorrectionIds.deriveId(reject, 0, 3);
+    addBlock(id.streamId(), id.sequence(), 4);
+
+    assertExport(
+        0, List.of("1,1,0,10,", "1,%d,%d,4,".formatted(id.streamId(), id.sequence())), List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsMissedWindowsInTheAuditTrailOrTheCorrectionId(boolean hasAuditTrail)
+      throws IOException {
+    int blockIndex = addBlock(1, 0, 10, 11);
+    if (hasAuditTrail) {
+      rejectBlock(blockIndex, PartialRejects.formatMissedWindowsReason(12));
+    }
+    CorrectionIds.CorrectionId id =
+        hasAuditTrail ? CorrectionIds.deriveId(1, 0, 2) : CorrectionIds.derivePartialId(1, 0, 12);
+    addBlock(id.streamId(), id.sequence(), 4);
+    RunList expectedRuns = new RunList();
+    expectedRuns.addRun(1, 1, 0, 1, 0);
+
+    BlockExporter exporter =
+        assertExport(
+            0,
+            List.of("1,1,0,10,", "1,1,1,11,", "1,%d,%d,4,".formatted(id.streamId(), id.sequence())),
+            List.of());
+
+    assertThat(exporter.listLateRuns())
+        .containsExactly(
+            LateRuns.newBuilder()
+                .setRuns(expectedRuns.encodeRuns())
+                .setMissedWindows(MissedWindows.newBuilder().setWindowCount(12))
+                .build());
+  }
+
+  /** Expected to fail; see "Known issues" in README.md. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsMissedWindowsThatNoCorrectionIdHolds(boolean hasSeveralPartitions) throws IOException {
+    addBlock(1, 0, 10);
+    CorrectionIds.CorrectionId id =
+        hasSeveralPartitions
+            ? CorrectionIds.derivePartialId(1, 0, 0)
+            : CorrectionIds.deriveId(1, 0, 2);
+    addBlock(id.streamId(), id.sequence(), 4);
+    BlockExporter exporter = createExporter(0);
+
+    exporter.exportRecords(createNullWriter(), createNullWriter(), createNullWriter());
+
+    if (exporter.listLateRuns().isEmpty()) {
+      abort(
+          "failed as expected: quarantinedRunCount=" + exporter.listCorrectedRuns().getRowCount());
+    }
+  }
+
+  @Test
+  void findsOnlyDismissedRejectsThatAreInNoTotal() throws IOException {
+    rejectBlock(addBlock(1, 0, 10), "late");
+    rejectBlock(addBlock(1, 1, 10), "partial_record 1/2: late");
+    rejectBlock(addBlock(1, 2, 10), JobSchemas.UNVERIFIED_REASON);
+    rejectBlock(addBlock(1, 3, 10), JobSchemas.CONFLICT_REASON);
+    rejectBlock(addBlock(2, 0, 10), "late");
+
+    createVisitor()
+        .visitBatch(
+            HistoryMark.newBuilder().setBatch(1).build(),
+            Optional.of(
+                BatchSummary.newBuilder()
+                    .addDismissals(RejectFilter.newBuilder().setStreamId(1))
+                    .addDismissals(RejectFilter.newBuilder().setFirstBatch(1).setLastBatch(1))
+                    .build()),
+            new Columns(AuditSchemas.RUNS, 0),
+            List.of());
+
+    RecordIdSet ids = abandoned.findDismissedIds().orElseThrow();
+    assertThat(ids.countIds()).isOne();
+    assertThat(ids.containsId(new RecordIdSet.StreamKey(1, 1), 0)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false, false", "1, true, false", "1, false, true", "2, true, true"})
+  void detectsEndedHoldByDelayedRecordsButNotByResends(
+      long acceptedSequence, boolean followsLoad, boolean expectedEnded) throws IOException {
+    addBlock(1, 0, 10);
+    addBlock(1, 1, 11);
+    addBlock(1, acceptedSequence, 10 + acceptedSequence);
+    BillingHold.Builder hold = BillingHold.newBuilder();
+    for (int index = 0; index < 2; index++) {
+      hold.addStages(
+          HoldStage.newBuilder()
+              .putLoadCountsByTable("tariffs", index)
+              .addBlocks(new IntervalSet.Interval(index, index + 1).toBlockInterval(SEGMENT)));
+    }
+    metadata.applyEntry(
+        Metadata.encodeEntry(
+            MetadataEntry.newBuilder()
+                .setForkResolution(ForkResolution.newBuilder().setHold(hold))));
+    abandoned = new AbandonedBatches(SCHEMAS.getRejectSchema(), metadata);
+    RecordIdSet acceptedIds = new RecordIdSet();
+    acceptedIds.addIds(new RecordIdSet.StreamKey(1, 1), acceptedSequence, 1);
+    JobChanges changes =
+        JobChanges.newBuilder()
+            .addAllCompletedTableNames(followsLoad ? List.of("tariffs") : List.of())
+            .build();
+    abandoned.getStages().addBatch(1, changes, acceptedIds.listRuns());
+
+    assertExport(
+        0,
+        List.of("1,1,0,10,", "1,1,1,11,", "1,1,2,12,").subList(0, acceptedSequence == 2 ? 3 : 2),
+        List.of());
+
+    assertThat(abandoned.getStages().hasEndedEarlierHold()).isEqualTo(expectedEnded);
+  }
+
+  private StoredAudit.Visitor createVisitor() throws IOException {
+    return abandoned.createVisitor(createNullWriter());
+  }
+
+  private int addBlock(long streamId, long firstSequence, long... amounts) {
+    Columns rows = new Columns(SCHEMAS.inputSchema(), amounts.length);
+    for (long amount : amounts) {
+      rows.setLong(0, rows.addRows(1), amount);
+    }
+    RunList runs = new RunList();
+    runs.addRun(1, streamId, firstSequence, amounts.length, 0);
+    ByteWriter body = new ByteWriter(0);
+    rows.writeRows(0, amounts.length, body);
+    blocks.add(new Block(ByteStrings.toSlice(runs.encodeRuns()), body.asSlice()).encodeBlock());
+    return blocks.size() - 1;
+  }
+
+  private CorrectionIds.CorrectionId correctConflict(int blockIndex) {
+    Columns rejects = BlockRecords.decodeRecords(blocks.get(blockIndex), SCHEMAS).rows();
+    rejects.setString(rejects.getSchema().getFieldCount() - 1, 0, JobSchemas.CONFLICT_REASON);
+    CorrectionIds.CorrectionId id = CorrectionIds.deriveId(rejects, 0, 3);
+    addBlock(id.streamId(), id.sequence(), rejects.getLong(3, 0));
+    return id;
+  }
+
+  private void planBlock(int index) {
+    AllocatedRange.Builder range =
+        AllocatedRange.newBuilder()
+            .setBlocks(new IntervalSet.Interval(index, index + 1).toBlockInterval(SEGMENT))
+            .addBlockRuns(
+                ByteStrings.wrapSlice(Block.decodeBlock(blocks.get(index)).encodedRuns()));
+    metadata.applyEntry(
+        Metadata.encodeEntry(
+            MetadataEntry.newBuilder()
+                .setAllocation(
+                    BatchAllocation.newBuilder()
+                        .setPreviousPlanHash(metadata.getLastHeader().getPlanHash())
+                        .addRanges(range))));
+  }
+
+  private Columns rejectBlock(int index, String reason) throws IOException {
+    Columns rejects = BlockRecords.decodeRecords(blocks.get(index), SCHEMAS).rows();
+    rejects.setString(rejects.getSchema().getFieldCount() - 1, 0, reason);
+    createVisitor()
+        .visitBatch(
+            HistoryMark.getDefaultInstance(),
+            Optional.empty(),
+            new Columns(AuditSchemas.RUNS, 0),
+            List.of(PartitionRows.newBuilder().setRows(RowCodec.encodeRows(rejects)).build()));
+    return rejects;
+  }
+
+  private static RowWriter createNullWriter() throws IOException {
+    return TextFormat.CSV.openWriter(OutputStream.nullOutputStream(), SCHEMAS.getRejectSchema());
+  }
+
+  private BlockExporter createExporter(long publishedBatch) {
+    return new BlockExporter(
+        SCHEMAS,
+        new PublishedInput(metadata, publishedBatch),
+        abandoned,
+        visitor -> {
+          for (int index = 0; index < blocks.size(); index++) {
+            if (!deletedIndexes.contains(index)) {
+              visitor.visitBlock(SEGMENT, index, blocks.get(index));
+            }
+          }
+        });
+  }
+
+  private BlockExporter assertExport(
+      long publishedBatch, List<String> expectedRecords, List<String> expectedExcluded)
+      throws IOException {
+    BlockExporter exporter = createExporter(publishedBatch);
+    ByteArrayOutputStream records = new ByteArrayOutputStream();
+    ByteArrayOutputStream excluded = new ByteArrayOutputStream();
+    RowWriter recordWriter = TextFormat.CSV.openWriter(records, SCHEMAS.getRejectSchema());
+    RowWriter excludedWriter = TextFormat.CSV.openWriter(excluded, SCHEMAS.getRejectSchema());
+    exporter.exportRecords(recordWriter, excludedWriter, createNullWriter());
+    abandoned.removeCorrectedIds(exporter::isCorrected);
+    recordWriter.flush();
+    excludedWriter.flush();
+    assertThat(records.toString(StandardCharsets.UTF_8).replace("\"", "").lines().skip(1))
+        .containsExactlyElementsOf(expectedRecords);
+    assertThat(excluded.toString(StandardCharsets.UTF_8).lines().skip(1))
+        .containsExactlyElementsOf(expectedExcluded);
+    return exporter;
+  }
+}

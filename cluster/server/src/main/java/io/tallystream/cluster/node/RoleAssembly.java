@@ -1,0 +1,136 @@
+package io.tallystream.cluster.node;
+
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.sink.Sink;
+import io.tallystream.cluster.context.NodeContext;
+import io.tallystream.cluster.context.Readiness;
+import io.tallystream.cluster.job.JobLoader;
+import io.tallystream.cluster.monitor.CoordinatorMonitor;
+import io.tallystream.cluster.monitor.DashboardAssets;
+import io.tallystream.cluster.routes.AcceptedIdsRoute;
+import io.tallystream.cluster.routes.DismissalRoute;
+import io.tallystream.cluster.routes.HistoryRoutes;
+import io.tallystream.cluster.routes.JobRoutes;
+import io.tallystream.cluster.routes.MembershipRoutes;
+import io.tallystream.cluster.routes.PendingRoute;
+import io.tallystream.cluster.routes.TimeRoutes;
+import io.tallystream.cluster.sandbox.ProcessSandbox;
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.log.MetadataLog;
+import io.tallystream.engine.CompiledJob;
+import io.tallystream.ledger.ArchiveHost;
+import io.tallystream.ledger.LedgerNode;
+import io.tallystream.ledger.http.LedgerHttpApi;
+import io.tallystream.postgresql.Database;
+import io.tallystream.postgresql.MonitoredSinkFactory;
+import io.tallystream.postgresql.PostgresOptions;
+import io.tallystream.postgresql.PostgresSink;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.MembershipTracker;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.worker.Worker;
+import io.tallystream.worker.execution.ExecutionSettings;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Starts a role's state machines and mounts its HTTP routes, on the main event loop. */
+final class RoleAssembly {
+  private RoleAssembly() {}
+
+  static Readiness startRole(NodeContext context) {
+    return switch (context.node().role()) {
+      case COORDINATOR -> startCoordinator(context);
+      case WORKER -> startWorker(context);
+      case LEDGER -> startLedgerShard(context);
+    };
+  }
+
+  private static Readiness startCoordinator(NodeContext context) {
+    Coordinator coordinator =
+        Coordinator.start(
+            context.environment(),
+            context.config().spec(),
+            context.node().name(),
+            context.messenger());
+    ArchiveHost.start(
+        context.environment(), context.config().spec(), context.node().name(), context.messenger());
+    CoordinatorMonitor.start(context, coordinator);
+    DashboardAssets.addRoutes(context.routes());
+    AcceptedIdsRoute.addRoutes(context, coordinator);
+    PendingRoute.addRoute(context, coordinator);
+    DismissalRoute.addRoute(context, coordinator);
+    MembershipRoutes.addRoutes(context, coordinator);
+    JobRoutes.addRoutes(context, coordinator);
+    HistoryRoutes.addRoutes(context, coordinator);
+    TimeRoutes.addRoutes(context, coordinator);
+    return () -> findLogRefusalReason(coordinator.getStatus().log());
+  }
+
+  private static Optional<String> findLogRefusalReason(MetadataLog.Status log) {
+    if (log.readFailure().isPresent()) {
+      return log.readFailure().map(failure -> "the metadata log is unreadable: " + failure);
+    }
+    if (!log.caughtUp()) {
+      return Optional.of(
+          "the metadata log is catching up; awaited members: " + log.awaitedMembers());
+    }
+    return log.leader().isEmpty() ? Optional.of("no leader is known") : Optional.empty();
+  }
+
+  private static Readiness startWorker(NodeContext context) {
+    ClusterSpec spec = context.config().spec();
+    CompiledJob job = new JobLoader(context.config().job()).compileJob(spec.partitionCount());
+    Worker worker =
+        Worker.start(
+            context.environment(),
+            spec,
+            context.node().name(),
+            context.messenger(),
+            job,
+            new ProcessSandbox(
+                job,
+                context.config().job(),
+                spec.getSetting(ExecutionSettings.FUNCTION_TIMEOUT_MILLIS)));
+    worker.addRoutes(context.routes());
+    return worker::findInputRefusalReason;
+  }
+
+  private static Readiness startLedgerShard(NodeContext context) {
+    NodeEnvironment environment = context.environment();
+    ClusterSpec spec = context.config().spec();
+    String name = context.node().name();
+    new MembershipTracker(environment, spec, name, context.messenger()).start();
+    JobSchemas schemas = JobLoader.loadJob(context.config().job()).getSchemas();
+    Database database = context.config().ledgerDatabase();
+    LedgerNode shard =
+        database == null
+            ? LedgerNode.start(environment, spec, name, context.messenger(), schemas)
+            : LedgerNode.start(
+                environment,
+                spec,
+                name,
+                context.messenger(),
+                schemas,
+                createPostgresFactory(context, database, name));
+    context.shutdownHook().setLedgerReader(shard.getReader());
+    LedgerHttpApi.addRoutes(context.routes(), context.environment(), shard.getReader());
+    return () ->
+        shard.isReadable()
+            ? Optional.empty()
+            : Optional.of(
+                "the shard is not fenced by a leader or is catching up, or the coordinators or another shard's holder do not answer");
+  }
+
+  private static Sink.Factory createPostgresFactory(
+      NodeContext context, Database database, String nodeName) {
+    MonitoredSinkFactory factory =
+        new MonitoredSinkFactory(
+            PostgresSink.createFactory(
+                database,
+                PostgresOptions.readSettings(context.config().spec()::getSetting),
+                context.environment().getMetrics()),
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    NodeAlarmReporter.startChecks(context, () -> factory.listAlarms(nodeName));
+    return factory;
+  }
+}

@@ -1,0 +1,187 @@
+package io.tallystream.cluster.routes;
+
+import io.tallystream.api.data.ByteReader;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cluster.context.NodeContext;
+import io.tallystream.cluster.process.Json;
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.metadata.ExcludedRecords;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.http.Access;
+import io.tallystream.http.HttpHandler;
+import io.tallystream.http.HttpRequest;
+import io.tallystream.http.HttpResponder;
+import io.tallystream.http.HttpResponse;
+import io.tallystream.protocol.HashedSites;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.TopicCorrections;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Tells a sender how many ids of its {@link RunList} the committed plans have accepted. */
+public final class AcceptedIdsRoute {
+  public static final String PATH = "/v1/accepted-ids";
+
+  /** Answers with the ids of the {@link HashedSites}, as a JSON array. */
+  public static final String HASHED_SITES_PATH = PATH + "/hashed-sites";
+
+  /** Answers with {@link TimeStatus#planningDelayMillis}, as a JSON number or null. */
+  public static final String PLANNING_DELAY_PATH = PATH + "/planning-delay";
+
+  /** Takes a site id in decimal, and answers with a {@link ResendStatus}. */
+  public static final String RESENDS_PATH = PATH + "/resends";
+
+  /** Bounds the time that one request takes from the leader. */
+  public static final int MAX_RUN_COUNT = 10_000;
+
+  private static final HttpResponse NOT_LEADING =
+      HttpResponse.createUnavailable("this coordinator is not the leader");
+
+  /** The response. */
+  public record Body(long acceptedCount) {}
+
+  /** The comparison of one site's resends; see {@link ExcludedRecords#getLastConflictNumber}. */
+  public record ResendStatus(
+      boolean pending, long conflictCount, long unverifiedCount, long lastConflictNumber) {}
+
+  private AcceptedIdsRoute() {}
+
+  public static void addRoutes(NodeContext context, Coordinator coordinator) {
+    context
+        .routes()
+        .addRoute(
+            "POST",
+            PATH,
+            Access.INGEST,
+            createHandler(context, coordinator, AcceptedIdsRoute::countIds));
+    context
+        .routes()
+        .addRoute(
+            "GET",
+            HASHED_SITES_PATH,
+            Access.INGEST,
+            createHandler(context, coordinator, AcceptedIdsRoute::listHashedSites));
+    context
+        .routes()
+        .addRoute(
+            "POST",
+            RESENDS_PATH,
+            Access.INGEST,
+            LeaderHandlers.runOnLeader(
+                context.environment().getEventLoop(),
+                coordinator,
+                (request, responder) ->
+                    responder.sendResponse(
+                        describeResends(coordinator.getMetadata().getExcludedRecords(), request))));
+    context
+        .routes()
+        .addRoute(
+            "GET",
+            PLANNING_DELAY_PATH,
+            Access.INGEST,
+            HttpHandler.runOnLoop(
+                context.environment().getEventLoop(),
+                (request, responder) ->
+                    responder.sendResponse(describePlanningDelay(coordinator))));
+  }
+
+  private static HttpResponse describePlanningDelay(Coordinator coordinator) {
+    return coordinator
+        .findTimeStatus()
+        .map(status -> HttpResponse.createJson(200, String.valueOf(status.planningDelayMillis())))
+        .orElse(NOT_LEADING);
+  }
+
+  private static HttpResponse describeResends(ExcludedRecords excluded, HttpRequest request) {
+    long siteId;
+    try {
+      siteId = Long.parseLong(new String(request.body().toByteArray(), StandardCharsets.UTF_8));
+    } catch (NumberFormatException invalid) {
+      return HttpResponse.createError(400, "the body must be a site_id in decimal");
+    }
+    if (!request.principal().maySendForSite(siteId)) {
+      return createSiteRefusal(siteId);
+    }
+    return HttpResponse.createJson(
+        200,
+        Json.formatJson(
+            new ResendStatus(
+                excluded.getPending().getCostsBySite().containsKey(siteId),
+                excluded.getConflictCount(),
+                excluded.getUnverifiedCount(),
+                excluded.getLastConflictNumber(siteId))));
+  }
+
+  private static HttpResponse createSiteRefusal(long siteId) {
+    return HttpResponse.createError(403, "the credential does not cover site_id=" + siteId);
+  }
+
+  private static HttpHandler createHandler(
+      NodeContext context,
+      Coordinator coordinator,
+      BiFunction<Metadata, HttpRequest, HttpResponse> query) {
+    return LeaderHandlers.runOnLeader(
+        context.environment().getEventLoop(),
+        coordinator,
+        (request, responder) ->
+            answerRequest(
+                context, coordinator, metadata -> query.apply(metadata, request), responder));
+  }
+
+  private static void answerRequest(
+      NodeContext context,
+      Coordinator coordinator,
+      Function<Metadata, HttpResponse> query,
+      HttpResponder responder) {
+
+    Metadata metadata = coordinator.getMetadata();
+    context
+        .environment()
+        .getComputeExecutor()
+        .submitTask(
+            () -> query.apply(metadata),
+            responder::sendResponse,
+            failure ->
+                responder.sendResponse(
+                    HttpResponse.createError(500, "cannot read the accepted ids: " + failure)));
+  }
+
+  private static HttpResponse listHashedSites(Metadata metadata, HttpRequest request) {
+    return HttpResponse.createJson(
+        200,
+        Json.formatJson(
+            Arrays.stream(metadata.listHashedSiteIds())
+                .filter(request.principal()::maySendForSite)
+                .toArray()));
+  }
+
+  private static HttpResponse countIds(Metadata metadata, HttpRequest request) {
+    RunList runs = new RunList();
+    try {
+      new ByteReader(request.body()).readCount(MAX_RUN_COUNT);
+      runs.readRuns(new ByteReader(request.body()));
+    } catch (MalformedDataException invalid) {
+      return HttpResponse.createError(400, String.valueOf(invalid.getMessage()));
+    }
+    long acceptedCount = 0;
+    for (int index = 0; index < runs.getRunCount(); index++) {
+      long siteId = runs.getSiteId(index);
+      long firstSequence = runs.getFirstSequence(index);
+      long count = runs.getCount(index);
+      if (!request.principal().maySendForSite(siteId)
+          && !TopicCorrections.mayHoldCorrections(siteId, runs.getStreamId(index))) {
+        return createSiteRefusal(siteId);
+      }
+      if (firstSequence < 0 || count < 1 || count - 1 > Long.MAX_VALUE - firstSequence) {
+        return HttpResponse.createError(
+            400, "first_sequence=%s and count=%s are not a run".formatted(firstSequence, count));
+      }
+      acceptedCount +=
+          metadata.countAcceptedIds(siteId, runs.getStreamId(index), firstSequence, count);
+    }
+    return HttpResponse.createJson(200, Json.formatJson(new Body(acceptedCount)));
+  }
+}

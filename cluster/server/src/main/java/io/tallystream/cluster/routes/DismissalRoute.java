@@ -1,0 +1,71 @@
+package io.tallystream.cluster.routes;
+
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cluster.context.NodeContext;
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.http.Access;
+import io.tallystream.http.HttpRequest;
+import io.tallystream.http.HttpResponder;
+import io.tallystream.http.HttpResponse;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.RejectFilters;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.RejectFilter;
+
+/**
+ * {@code POST /v1/dismissals} on the leader, whose body is a {@link ControlCommand} with a {@link
+ * RejectFilter} and a deadline.
+ */
+public final class DismissalRoute {
+  public static final String PATH = "/v1/dismissals";
+
+  /** A browser cannot send this type to another origin without a preflight request. */
+  private static final String MEDIA_TYPE = "application/x-protobuf";
+
+  /** Every checkpoint of the audit trail holds every dismissal. */
+  private static final int MAX_BODY_BYTES = 8192;
+
+  private DismissalRoute() {}
+
+  public static void addRoute(NodeContext context, Coordinator coordinator) {
+    context
+        .routes()
+        .addRoute(
+            "POST",
+            PATH,
+            Access.ADMIN,
+            (request, responder) -> {
+              ControlCommand dismissal = parseDismissal(request);
+              context
+                  .environment()
+                  .getEventLoop()
+                  .execute(() -> submitDismissal(coordinator, dismissal, responder));
+            });
+  }
+
+  private static ControlCommand parseDismissal(HttpRequest request) {
+    if (!request.getMediaType().equals(MEDIA_TYPE) || request.body().length() > MAX_BODY_BYTES) {
+      throw new MalformedDataException(
+          "the body must be %s of at most %d bytes".formatted(MEDIA_TYPE, MAX_BODY_BYTES));
+    }
+    ControlCommand command = ByteStrings.parseMessage(ControlCommand.parser(), request.body());
+    if (command.getId().isEmpty() || !command.hasDeadlineMillis()) {
+      throw new MalformedDataException("a dismissal needs an id and deadline_millis");
+    }
+    return RejectFilters.createDismissal(command.getId(), RejectFilters.parseDismissal(command))
+        .toBuilder()
+        .setDeadlineMillis(command.getDeadlineMillis())
+        .build();
+  }
+
+  private static void submitDismissal(
+      Coordinator coordinator, ControlCommand dismissal, HttpResponder responder) {
+    coordinator.submitCommand(
+        dismissal,
+        batch ->
+            responder.sendResponse(
+                batch.isPresent()
+                    ? HttpResponse.createJson(200, "{\"batch\": %d}".formatted(batch.getAsLong()))
+                    : HttpResponse.createUnavailable("this coordinator does not lead or is busy")));
+  }
+}

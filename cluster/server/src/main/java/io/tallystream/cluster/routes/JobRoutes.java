@@ -1,0 +1,257 @@
+package io.tallystream.cluster.routes;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.job.LookupTable;
+import io.tallystream.cluster.context.NodeContext;
+import io.tallystream.cluster.job.JobLoader;
+import io.tallystream.cluster.job.analysis.DeterminismScanner;
+import io.tallystream.cluster.job.command.CommandValidator;
+import io.tallystream.cluster.job.command.JobStatus;
+import io.tallystream.cluster.job.command.UpgradeProbe;
+import io.tallystream.cluster.process.Json;
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.leader.state.JobAlarms;
+import io.tallystream.coordinator.metadata.HoldView;
+import io.tallystream.coordinator.metadata.JobRegistry;
+import io.tallystream.http.Access;
+import io.tallystream.http.HttpHandler;
+import io.tallystream.http.HttpRequest;
+import io.tallystream.http.HttpResponder;
+import io.tallystream.http.HttpResponse;
+import io.tallystream.metering.BuiltInJobs;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.JobVersion;
+import io.tallystream.protocol.proto.LookupTableState;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.TaskExecutor;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+
+/**
+ * Serves {@code GET /v1/job} and {@code POST /v1/commands}, whose body is a {@link ControlCommand},
+ * on the leader. The job's code runs off the main loop.
+ */
+public final class JobRoutes {
+  public static final String JOB_PATH = "/v1/job";
+  public static final String COMMANDS_PATH = "/v1/commands";
+
+  /** A browser cannot send this type to another origin without a preflight request. */
+  public static final String COMMAND_MEDIA_TYPE = "application/x-protobuf";
+
+  private static final int MAX_VALIDATION_COUNT = 8;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final NodeEnvironment environment;
+  private final Coordinator coordinator;
+  private final JobLoader loader;
+  private final CommandValidator validator;
+  private final UpgradeProbe probe;
+  private final TaskExecutor validationExecutor;
+  private int validationCount;
+
+  private JobRoutes(NodeContext context, Coordinator coordinator) {
+    environment = context.environment();
+    this.coordinator = coordinator;
+    loader = new JobLoader(context.config().job());
+    probe =
+        new UpgradeProbe(
+            context.config().job(), PROBE_TIMEOUT, Runtime.getRuntime().maxMemory() / 2);
+    validationExecutor = environment.createSerialExecutor("command-validation");
+    validator = new CommandValidator(loader, context.config().spec().partitionCount());
+  }
+
+  public static void addRoutes(NodeContext context, Coordinator coordinator) {
+    JobRoutes routes = new JobRoutes(context, coordinator);
+    DeterminismScanner.checkInstalledJob(routes.loader.getConfiguredJob());
+    context
+        .routes()
+        .addRoute("GET", JOB_PATH, Access.ADMIN, routes.runOnLeader(routes::sendStatus));
+    context
+        .routes()
+        .addRoute("POST", COMMANDS_PATH, Access.ADMIN, routes.runOnLeader(routes::handleCommand));
+  }
+
+  private HttpHandler runOnLeader(HttpHandler handler) {
+    return LeaderHandlers.runOnLeader(
+        environment.getEventLoop(),
+        coordinator,
+        (request, responder) -> {
+          if (validationCount < MAX_VALIDATION_COUNT) {
+            handler.handleRequest(request, responder);
+          } else {
+            responder.sendResponse(createUnavailable());
+          }
+        });
+  }
+
+  private void sendStatus(HttpRequest unusedRequest, HttpResponder responder) {
+    JobRegistry registry = coordinator.getMetadata().getJobRegistry();
+    JobVersion version = registry.getVersion();
+    long firstBatch = registry.getFirstBatch();
+    List<String> pendingCommands = coordinator.listPendingCommands();
+    boolean stalled = coordinator.findJobStall().isPresent() && hasLastingJobAlarm();
+    List<LookupTableState> loadedTables = registry.listLoadedTables();
+    ByteSlice jar = getJar(version);
+    runJobCode(
+        environment.getComputeExecutor(),
+        () -> loader.loadVersion(version, jar),
+        loaded -> {
+          List<LookupTable> joinedTables = loaded.pipeline().getLookupTables();
+          JobStatus status =
+              new JobStatus(
+                  version.getNumber(),
+                  loaded.name(),
+                  version.getJarHash(),
+                  loaded.parameters().values(),
+                  firstBatch,
+                  joinedTables.stream()
+                      .map(
+                          table ->
+                              JobStatus.Table.describeTable(
+                                  table, registry.getTableState(table.name()).getVersionBatch()))
+                      .toList(),
+                  loadedTables.stream()
+                      .filter(
+                          state ->
+                              joinedTables.stream()
+                                  .noneMatch(table -> table.name().equals(state.getTableName())))
+                      .map(JobStatus.Table::parseState)
+                      .toList(),
+                  pendingCommands,
+                  stalled);
+          responder.sendResponse(HttpResponse.createJson(200, Json.formatJson(status)));
+        },
+        responder);
+  }
+
+  /** A job_error alone usually ends by itself, with the rejection of a poison record. */
+  private boolean hasLastingJobAlarm() {
+    return coordinator.getStatus().leaderStatus().stream()
+        .flatMap(status -> status.alarmDetails().stream())
+        .anyMatch(
+            alarm ->
+                JobAlarms.CODES.contains(alarm.code())
+                    && !alarm.code().equals(JobAlarms.JOB_ERROR.code()));
+  }
+
+  private void handleCommand(HttpRequest request, HttpResponder responder) {
+    if (!request.getMediaType().equals(COMMAND_MEDIA_TYPE)) {
+      responder.sendResponse(
+          HttpResponse.createError(415, "Content-Type must be " + COMMAND_MEDIA_TYPE));
+      return;
+    }
+    ControlCommand command;
+    long baseVersionNumber;
+    try {
+      command = ByteStrings.parseMessage(ControlCommand.parser(), request.body());
+      baseVersionNumber = CommandValidator.getBaseVersionNumber(command);
+    } catch (MalformedDataException invalid) {
+      responder.sendResponse(createRefusal(invalid));
+      return;
+    }
+    JobVersion version = coordinator.getMetadata().getJobRegistry().getVersion();
+    OptionalLong plannedBatch = coordinator.getMetadata().findCommandBatch(command.getId());
+    Optional<String> jobStall = coordinator.findJobStall();
+    // An upgrade may be the only way to end a stall.
+    Optional<String> missingIds =
+        jobStall.isEmpty()
+                && List.of(JobCommands.UPGRADE, JobCommands.LOOKUP_TABLE)
+                    .contains(command.getType())
+            ? new HoldView(coordinator.getMetadata()).describeMissingIds()
+            : Optional.empty();
+    if (plannedBatch.isPresent()) {
+      responder.sendResponse(createResult(plannedBatch));
+    } else if (baseVersionNumber > version.getNumber()) {
+      responder.sendResponse(createUnavailable()); // A deposed leader may be behind the sender.
+    } else if (baseVersionNumber < version.getNumber()) {
+      responder.sendResponse(createResult(OptionalLong.of(JobCommands.REFUSED_BATCH)));
+    } else if (jobStall.isPresent() && !JobCommands.canReplan(command)) {
+      responder.sendResponse(createStallRefusal(jobStall.get()));
+    } else if (missingIds.isPresent()) {
+      responder.sendResponse(
+          HttpResponse.createError(409, "nothing was changed. " + missingIds.get()));
+    } else if (new HoldView(coordinator.getMetadata()).closesPeriodOfHeldBlocks(command)) {
+      responder.sendResponse(
+          HttpResponse.createError(
+              409,
+              "nothing was changed, because usage that preceded this close is held since the fork was resolved, and would become an adjustment. First repeat the earlier commands that resolve-fork listed, or send its export"));
+    } else {
+      ByteSlice jar = getJar(version);
+      List<LookupTableState> loadedTables =
+          coordinator.getMetadata().getJobRegistry().listLoadedTables();
+      runJobCode(
+          validationExecutor,
+          () -> {
+            if (command.getType().equals(JobCommands.UPGRADE)
+                && !BuiltInJobs.NAMES.contains(
+                    JobCommands.parseUpgrade(command).getVersion().getJobName())) {
+              probe.checkUpgrade(command, version, jar);
+            }
+            return validator.validateCommand(command, version, jar, loadedTables);
+          },
+          valid ->
+              coordinator.submitCommand(
+                  valid, batch -> responder.sendResponse(createResult(batch))),
+          responder);
+    }
+  }
+
+  private <T> void runJobCode(
+      TaskExecutor executor, Callable<T> task, Consumer<T> onSuccess, HttpResponder responder) {
+    validationCount++;
+    executor.submitTask(
+        task,
+        result -> {
+          validationCount--;
+          onSuccess.accept(result);
+        },
+        failure -> {
+          validationCount--;
+          responder.sendResponse(createRefusal(failure));
+        });
+  }
+
+  private ByteSlice getJar(JobVersion version) {
+    return coordinator
+        .getMetadata()
+        .getJobRegistry()
+        .findJar(version.getJarHash())
+        .map(ByteStrings::toSlice)
+        .orElse(ByteSlice.EMPTY);
+  }
+
+  private static HttpResponse createResult(OptionalLong batch) {
+    if (batch.isEmpty()) {
+      return createUnavailable();
+    }
+    return batch.getAsLong() == JobCommands.REFUSED_BATCH
+        ? HttpResponse.createError(
+            409,
+            "another upgrade or load of the same table came first, so run the command again; or the upgrade reruns stalled batches, and must join the tables that they load and none that they drop, and none of them may close a period")
+        : HttpResponse.createJson(200, "{\"batch\": " + batch.getAsLong() + "}");
+  }
+
+  private static HttpResponse createStallRefusal(String stall) {
+    return HttpResponse.createError(
+        409,
+        "nothing was changed, because %s This change could apply only to later batches. See \"The job stalls a batch\" in docs/runbook.md"
+            .formatted(stall.endsWith(".") ? stall : stall + "."));
+  }
+
+  private static HttpResponse createRefusal(Throwable failure) {
+    return HttpResponse.createError(
+        400, Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+  }
+
+  private static HttpResponse createUnavailable() {
+    return HttpResponse.createUnavailable("this coordinator does not lead or is busy");
+  }
+}

@@ -1,0 +1,35 @@
+package io.tallystream.cluster.routes;
+
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.http.HttpHandler;
+import io.tallystream.http.HttpResponse;
+import io.tallystream.runtime.EventLoop;
+
+/** Wraps the handlers that answer from the leader's metadata. */
+public final class LeaderHandlers {
+  private LeaderHandlers() {}
+
+  /**
+   * Returns a handler that runs {@code handler} on {@code loop} once the leadership is confirmed.
+   */
+  public static HttpHandler runOnLeader(
+      EventLoop loop, Coordinator coordinator, HttpHandler handler) {
+    return HttpHandler.runOnLoop(
+        loop,
+        (request, responder) ->
+            coordinator.confirmLeadership(
+                confirmed ->
+                    HttpHandler.runOnLoop(
+                            loop,
+                            (sameRequest, sameResponder) -> {
+                              if (confirmed && coordinator.isLeading()) {
+                                handler.handleRequest(request, responder);
+                              } else {
+                                responder.sendResponse(
+                                    HttpResponse.createUnavailable(
+                                        "this coordinator is not the leader"));
+                              }
+                            })
+                        .handleRequest(request, responder)));
+  }
+}

@@ -1,0 +1,88 @@
+package io.tallystream.cluster.routes;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.cluster.context.NodeContext;
+import io.tallystream.cluster.process.Json;
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.MembershipResult;
+import io.tallystream.http.Access;
+import io.tallystream.http.HttpRequest;
+import io.tallystream.http.HttpResponse;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Serves {@code PUT /v1/workers/{name}}, whose body is the worker's address or {@code {"removed":
+ * true}}, optionally with {@code "accept_loss": true}. The answer is a {@link MembershipResult}.
+ */
+public final class MembershipRoutes {
+  private static final int MAX_PORT = 65_535;
+  private static final String INVALID_WORKER_MESSAGE =
+      "the body needs domain, host, and node_port, http_port and site_port between 1 and 65535";
+
+  private MembershipRoutes() {}
+
+  public static void addRoutes(NodeContext context, Coordinator coordinator) {
+    context
+        .routes()
+        .addRoute(
+            "PUT",
+            "/v1/workers/{name}",
+            Access.ADMIN,
+            (request, responder) ->
+                context
+                    .environment()
+                    .getEventLoop()
+                    .execute(() -> changeWorker(request, coordinator, responder::sendResponse)));
+  }
+
+  private static void changeWorker(
+      HttpRequest request, Coordinator coordinator, Consumer<HttpResponse> onResponse) {
+    String name = request.getPathParameter("name");
+    JsonNode body;
+    try {
+      body = Json.parseJson(new String(request.body().toByteArray(), StandardCharsets.UTF_8));
+    } catch (JsonProcessingException invalid) {
+      onResponse.accept(
+          HttpResponse.createError(400, "the body is not JSON: " + invalid.getOriginalMessage()));
+      return;
+    }
+    Consumer<MembershipResult> onResult =
+        result -> onResponse.accept(HttpResponse.createJson(200, Json.formatJson(result)));
+    if (body.path("removed").asBoolean()) {
+      if (body.path("accept_loss").asBoolean()) {
+        coordinator.removeLostWorker(name, onResult);
+      } else {
+        coordinator.removeWorker(name, onResult);
+      }
+      return;
+    }
+    parseWorker(name, body)
+        .ifPresentOrElse(
+            node -> coordinator.addWorker(node, onResult),
+            () -> onResponse.accept(HttpResponse.createError(400, INVALID_WORKER_MESSAGE)));
+  }
+
+  private static Optional<NodeSpec> parseWorker(String name, JsonNode body) {
+    NodeSpec node =
+        new NodeSpec(
+            name,
+            Role.WORKER,
+            body.path("domain").asText(),
+            body.path("host").asText(),
+            body.path("node_port").asInt(),
+            body.path("http_port").asInt(),
+            body.path("site_port").asInt());
+    boolean portsValid =
+        Stream.of(node.nodePort(), node.httpPort(), node.sitePort())
+            .allMatch(port -> port >= 1 && port <= MAX_PORT);
+    return portsValid && !node.domain().isEmpty() && !node.host().isEmpty()
+        ? Optional.of(node)
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,56 @@
+package io.tallystream.cluster.routes;
+
+import io.tallystream.cluster.context.NodeContext;
+import io.tallystream.cluster.process.Json;
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.http.Access;
+import io.tallystream.http.HttpHandler;
+import io.tallystream.http.HttpResponder;
+import io.tallystream.http.HttpResponse;
+import io.tallystream.runtime.NodeEnvironment;
+import java.util.Map;
+
+/**
+ * {@code GET /v1/pending} on the leader: the records per site that are stored and not yet visible.
+ */
+public final class PendingRoute {
+  record Body(long publishedBatch, Map<Long, Long> sites) {}
+
+  private PendingRoute() {}
+
+  public static void addRoute(NodeContext context, Coordinator coordinator) {
+    NodeEnvironment environment = context.environment();
+    context
+        .routes()
+        .addRoute(
+            "GET",
+            "/v1/pending",
+            Access.READ,
+            HttpHandler.runOnLoop(
+                environment.getEventLoop(),
+                (request, responder) -> answerRequest(environment, coordinator, responder)));
+  }
+
+  private static void answerRequest(
+      NodeEnvironment environment, Coordinator coordinator, HttpResponder responder) {
+    coordinator
+        .findPendingRecords()
+        .ifPresentOrElse(
+            pending ->
+                environment
+                    .getComputeExecutor()
+                    .submitTask(
+                        () ->
+                            Json.formatJson(
+                                new Body(pending.publishedBatch(), pending.countBySite())),
+                        json -> responder.sendResponse(HttpResponse.createJson(200, json)),
+                        failure ->
+                            responder.sendResponse(
+                                HttpResponse.createError(
+                                    500, "cannot count the pending records: " + failure))),
+            () ->
+                responder.sendResponse(
+                    HttpResponse.createUnavailable(
+                        "this coordinator is not a leader that knows the ledger's state")));
+  }
+}

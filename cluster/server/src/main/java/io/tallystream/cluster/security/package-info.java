@@ -1,0 +1,5 @@
+/** Monitors the expiry of certificates, and distributes revocations among the nodes. */
+@NullMarked
+package io.tallystream.cluster.security;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Creates, starts, inspects and stops a cluster whose nodes are processes of this machine. */
-@NullMarked
-package io.tallystream.cluster;
-
-import org.jspecify.annotations.NullMarked;
