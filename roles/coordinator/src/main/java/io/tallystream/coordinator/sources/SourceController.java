@@ -1,0 +1,110 @@
+package io.tallystream.coordinator.sources;
+
+import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.SourceEntry;
+import io.tallystream.protocol.proto.SourcePage;
+import io.tallystream.protocol.proto.SourceQuery;
+import io.tallystream.protocol.proto.SourceUpdate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Serves the source registry on the leader. It withholds a result until the batches that it depends
+ * on are published, because a recovery can discard a later batch and still bill the records that a
+ * sender has sent in reliance on it. An empty result means that the request must be repeated.
+ */
+public final class SourceController {
+  static final int MAX_PENDING_COUNT = 256;
+
+  private record PendingResult(long batch, Consumer<Boolean> onCompletion) {}
+
+  private final SourceRegistry registry;
+  private final BiConsumer<ControlCommand, Consumer<OptionalLong>> submitCommand;
+  private final LongSupplier publishedBatch;
+  private final long maxRetainedBytes;
+  private final List<PendingResult> pendingResults = new ArrayList<>();
+
+  public SourceController(
+      SourceRegistry registry,
+      BiConsumer<ControlCommand, Consumer<OptionalLong>> submitCommand,
+      LongSupplier publishedBatch,
+      long maxHeapBytes) {
+    maxRetainedBytes = maxHeapBytes / 8;
+    this.registry = registry;
+    this.submitCommand = submitCommand;
+    this.publishedBatch = publishedBatch;
+  }
+
+  /** Passes the entries that {@code query} selects now, once all of them are published. */
+  public void readPage(SourceQuery query, Consumer<Optional<SourcePage>> onResult) {
+    SourcePage page = registry.readPage(query);
+    long batch = page.getEntriesList().stream().mapToLong(SourceEntry::getBatch).max().orElse(0);
+    completeAfterPublication(batch, page, onResult);
+  }
+
+  /** Returns why {@code update} must not be submitted, if it would enlarge a full registry. */
+  public Optional<String> findRefusalReason(SourceUpdate update) {
+    boolean addsEntries =
+        update.getNewFingerprintsCount() > 0
+            || update.getChangesList().stream()
+                .anyMatch(
+                    change -> change.getExpectedValue().isEmpty() && !change.getValue().isEmpty());
+    return addsEntries && registry.getRetainedBytes() >= maxRetainedBytes
+        ? Optional.of(
+            "the source registry takes %d bytes, an eighth of the leader's heap; raise -Xmx in jvm_options.coordinator, and restart the coordinators one at a time"
+                .formatted(registry.getRetainedBytes()))
+        : Optional.empty();
+  }
+
+  /** Passes true once the update is published, or false if one of its conditions does not hold. */
+  public void submitUpdate(ControlCommand command, Consumer<Optional<Boolean>> onResult) {
+    submitCommand.accept(
+        command,
+        batch -> {
+          if (batch.isEmpty()) {
+            onResult.accept(Optional.empty());
+          } else if (batch.getAsLong() == JobCommands.REFUSED_BATCH) {
+            onResult.accept(Optional.of(false));
+          } else {
+            completeAfterPublication(batch.getAsLong(), true, onResult);
+          }
+        });
+  }
+
+  /** Passes on the results whose batches are published. */
+  public void completePublished() {
+    long batch = publishedBatch.getAsLong();
+    List<PendingResult> published =
+        pendingResults.stream().filter(result -> result.batch() <= batch).toList();
+    pendingResults.removeAll(published);
+    published.forEach(result -> result.onCompletion().accept(true));
+  }
+
+  /** Fails the pending requests, at the end of the leader's epoch. */
+  public void failAll() {
+    while (!pendingResults.isEmpty()) {
+      failOldest();
+    }
+  }
+
+  private <T> void completeAfterPublication(long batch, T result, Consumer<Optional<T>> onResult) {
+    pendingResults.add(
+        new PendingResult(
+            batch,
+            published -> onResult.accept(published ? Optional.of(result) : Optional.empty())));
+    completePublished();
+    if (pendingResults.size() > MAX_PENDING_COUNT) {
+      failOldest();
+    }
+  }
+
+  private void failOldest() {
+    pendingResults.remove(0).onCompletion().accept(false);
+  }
+}
