@@ -159,7 +159,7 @@ class ArchitectureTest {
                 call ->
                     call.getTargetOwner()
                             .getPackageName()
-                            .matches(".*coordinator\\.(leader\\.state|metadata)")
+                            .matches(".*coordinator\\.(leader\\.state|metadata.*)")
                         && (call.getTarget().getRawReturnType().isEquivalentTo(void.class)
                             || call.getName()
                                 .matches("(accept|apply|start(?!Millis)|take|remove)[A-Z].*"))))

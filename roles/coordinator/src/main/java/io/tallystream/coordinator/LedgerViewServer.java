@@ -2,7 +2,7 @@ package io.tallystream.coordinator;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.log.MetadataLog;
-import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.metadata.placement.PlacementState;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.proto.Envelope;
@@ -87,7 +87,7 @@ final class LedgerViewServer {
     Map<String, Long> requests = requestIdsBySender;
     requestIdsBySender = new TreeMap<>();
     log.confirmApplied(
-        Metadata::isHolderChange,
+        PlacementState::isViewChange,
         applied -> {
           if (applied && !appliedView.get().equals(storedView)) {
             storeAndSendView(appliedView.get(), requests);

@@ -4,7 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.log.LogHistory;
 import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.Metadata;
-import io.tallystream.coordinator.metadata.StoredHistory;
+import io.tallystream.coordinator.metadata.timelines.StoredHistory;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryLink;
 import io.tallystream.protocol.proto.HistoryMark;

@@ -4,7 +4,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.cluster.recovery.RecordIdSet.StreamKey;
 import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.Metadata;
-import io.tallystream.coordinator.metadata.SegmentBlocks;
+import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.protocol.CommandCounter;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.BlockInterval;
@@ -57,7 +57,7 @@ final class AbandonedStages {
     HoldView hold = new HoldView(metadata);
     isBillingHeld = hold.isBillingHeld();
     if (isBillingHeld) {
-      metadata.getPlannedBlocks().listBlocks().forEach(exemptBlocks::addBlocks);
+      metadata.getPlans().getPlannedBlocks().listBlocks().forEach(exemptBlocks::addBlocks);
       hold.listExemptBlocks().forEach(exemptBlocks::addBlocks);
       for (HoldStage stage : hold.getHold().getStagesList()) {
         stage.getBlocksList().forEach(earlierStageBlocks::addBlocks);

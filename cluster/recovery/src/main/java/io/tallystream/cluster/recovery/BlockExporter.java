@@ -4,7 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.cluster.recovery.RecordIdSet.StreamKey;
-import io.tallystream.coordinator.metadata.SegmentBlocks;
+import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.engine.BlockRecords;
 import io.tallystream.formats.RowWriter;
 import io.tallystream.protocol.Block;

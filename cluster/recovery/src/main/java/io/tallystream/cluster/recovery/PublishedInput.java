@@ -3,7 +3,7 @@ package io.tallystream.cluster.recovery;
 import com.google.protobuf.ByteString;
 import io.tallystream.cluster.recovery.RecordIdSet.StreamKey;
 import io.tallystream.coordinator.metadata.Metadata;
-import io.tallystream.coordinator.metadata.SegmentBlocks;
+import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
@@ -47,7 +47,11 @@ final class PublishedInput {
 
   /** Returns whether the outcome of every record of a block is published. */
   boolean containsBlock(SegmentId segment, long index) {
-    return metadata.getPlannedBlocks().getBlocks(segment).containsInterval(index, index + 1)
+    return metadata
+            .getPlans()
+            .getPlannedBlocks()
+            .getBlocks(segment)
+            .containsInterval(index, index + 1)
         && !unpublishedBlocks.getBlocks(segment).containsInterval(index, index + 1);
   }
 

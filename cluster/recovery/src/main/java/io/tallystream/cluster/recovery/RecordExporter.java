@@ -322,7 +322,9 @@ public final class RecordExporter {
       for (int shardIndex = 0; shardIndex < config.spec().getShardCount(); shardIndex++) {
         StoredAudit.Visitor visitor = abandoned.createVisitor(rejects);
         long shardBatch =
-            Math.max(metadata.getLatestReleasedCheckpointBatch(), metadata.getIntentBatch() - 1);
+            Math.max(
+                metadata.getPlans().getLatestReleasedCheckpointBatch(),
+                metadata.getIntentBatch() - 1);
         for (Path directory : directories) {
           try (OverlayDisk disk = new OverlayDisk(directory)) {
             shardBatch =

@@ -187,7 +187,7 @@ class BlockExporterTest {
                 .setForkResolution(
                     ForkResolution.newBuilder()
                         .addAllSupersededBlocks(exporter.listSupersededBlocks()))));
-    assertThat(metadata.getPlannedBlocks().getBlocks(SEGMENT).listIntervals())
+    assertThat(metadata.getPlans().getPlannedBlocks().getBlocks(SEGMENT).listIntervals())
         .containsExactly(new IntervalSet.Interval(0, 1));
   }
 

@@ -6,8 +6,8 @@ import io.tallystream.cluster.context.NodeContext;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.TimeStatus;
-import io.tallystream.coordinator.metadata.ExcludedRecords;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;
@@ -153,7 +153,7 @@ public final class AcceptedIdsRoute {
     return HttpResponse.createJson(
         200,
         Json.formatJson(
-            Arrays.stream(metadata.listHashedSiteIds())
+            Arrays.stream(metadata.getIds().listHashedSiteIds())
                 .filter(request.principal()::maySendForSite)
                 .toArray()));
   }

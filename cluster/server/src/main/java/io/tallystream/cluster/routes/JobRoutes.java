@@ -13,7 +13,7 @@ import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.leader.state.JobAlarms;
 import io.tallystream.coordinator.metadata.HoldView;
-import io.tallystream.coordinator.metadata.JobRegistry;
+import io.tallystream.coordinator.metadata.jobs.JobRegistry;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;

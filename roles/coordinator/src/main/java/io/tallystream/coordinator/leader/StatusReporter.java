@@ -86,7 +86,7 @@ record StatusReporter(
         fullyReplicated,
         countUnplannedRecords()
             + metadata.getExcludedRecords().getPending().getRecordCount()
-            + metadata.countRecords(publishedBatch, metadata.getPlannedBatch()),
+            + metadata.getPlans().countRecords(publishedBatch, metadata.getPlannedBatch()),
         Math.max(0, metadata.getPlannedBatch() - checkpointBatch),
         checkpointAgeMillis,
         describeWait(publishedBatch + 1),

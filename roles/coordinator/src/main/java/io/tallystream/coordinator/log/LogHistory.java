@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.log;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.coordinator.metadata.StoredHistory;
+import io.tallystream.coordinator.metadata.timelines.StoredHistory;
 import io.tallystream.protocol.proto.HistoryLink;
 import io.tallystream.protocol.proto.HistoryMark;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.metadata;
 
+import io.tallystream.coordinator.metadata.jobs.JobRegistry;
 import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CheckpointRef;

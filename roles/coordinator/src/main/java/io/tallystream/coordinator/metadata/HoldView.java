@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.metadata;
 
+import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.protocol.CommandCounter;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RunList;

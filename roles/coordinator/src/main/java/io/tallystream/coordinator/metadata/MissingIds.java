@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.metadata;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.coordinator.metadata.timelines.CorrectedIds;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.HoldStage;

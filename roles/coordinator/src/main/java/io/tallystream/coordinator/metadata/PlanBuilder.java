@@ -1,6 +1,13 @@
 package io.tallystream.coordinator.metadata;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.coordinator.metadata.ids.RepeatedCorrections;
+import io.tallystream.coordinator.metadata.ids.SequenceIndex;
+import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
+import io.tallystream.coordinator.metadata.resends.VerdictPlanner;
+import io.tallystream.coordinator.metadata.timelines.CorrectedIds;
+import io.tallystream.coordinator.metadata.timelines.HistoryChain;
+import io.tallystream.coordinator.metadata.timelines.LateIds;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.IntervalSet;

@@ -287,7 +287,10 @@ class LeaderFaultsTest {
     cluster.simulator.runFor(5_000);
 
     assertThat(
-            cluster.getMetadata().countRecords(firstBatch, cluster.getMetadata().getPlannedBatch()))
+            cluster
+                .getMetadata()
+                .getPlans()
+                .countRecords(firstBatch, cluster.getMetadata().getPlannedBatch()))
         .isBetween(3_400_000L, 3_600_000L);
   }
 
@@ -348,7 +351,12 @@ class LeaderFaultsTest {
     cluster.simulator.runFor(120_000);
 
     assertThat(
-            cluster.getMetadata().getPlannedBlocks().getBlocks(TestCluster.SEGMENT).listIntervals())
+            cluster
+                .getMetadata()
+                .getPlans()
+                .getPlannedBlocks()
+                .getBlocks(TestCluster.SEGMENT)
+                .listIntervals())
         .containsExactly(new Interval(0, 1 + expectedBlockCount));
   }
 
@@ -379,6 +387,7 @@ class LeaderFaultsTest {
   private static boolean hasPlannedBlocks(FakeCluster cluster, int blockCount) {
     return cluster
         .getMetadata()
+        .getPlans()
         .getPlannedBlocks()
         .getBlocks(TestCluster.SEGMENT)
         .containsInterval(0, blockCount);
@@ -426,11 +435,17 @@ class LeaderFaultsTest {
       cluster.writeBlock(1_000);
     }
     cluster.simulator.runFor(5_000);
-    long blockCount = metadata.countRecords(firstBatch, metadata.getPlannedBatch()) / 1_000;
+    long blockCount =
+        metadata.getPlans().countRecords(firstBatch, metadata.getPlannedBatch()) / 1_000;
     cluster.setStalled(false);
     cluster.waitUntil(
         "the plans of all blocks",
-        () -> metadata.getPlannedBlocks().getBlocks(TestCluster.SEGMENT).containsInterval(0, 101));
+        () ->
+            metadata
+                .getPlans()
+                .getPlannedBlocks()
+                .getBlocks(TestCluster.SEGMENT)
+                .containsInterval(0, 101));
     cluster.waitUntilPublished();
     return blockCount;
   }

@@ -130,7 +130,7 @@ class LeaderOperationsTest {
     refusedWorker.dropsMessages = false;
     cluster.waitUntil("the removal", () -> cluster.getStatus().workers().size() == 3);
     cluster.waitUntil("publication", () -> cluster.ledger.getPublishedBatch() == 3);
-    assertThat(cluster.getMetadata().countRecords(2, 3)).isEqualTo(10);
+    assertThat(cluster.getMetadata().getPlans().countRecords(2, 3)).isEqualTo(10);
   }
 
   @Test
@@ -147,10 +147,10 @@ class LeaderOperationsTest {
                             .anyMatch(envelope -> envelope.getBatchLaunch().hasMaxPoisonCount())));
     reportScreening(0, createFinding(task));
     cluster.simulator.runFor(30_000);
-    assertThat(cluster.getMetadata().getReplanCount()).isZero();
+    assertThat(cluster.getMetadata().getPlans().getReplanCount()).isZero();
     assertThat(cluster.listAlarmCodes()).contains("job_error");
     reportScreening(1, createFinding(task));
-    cluster.waitUntil("a replan", () -> cluster.getMetadata().getReplanCount() == 1);
+    cluster.waitUntil("a replan", () -> cluster.getMetadata().getPlans().getReplanCount() == 1);
     assertThat(cluster.getMetadata().getPlan(3).getRanges(0).getQuarantinedRecordsList())
         .extracting(QuarantinedRecord::getRecordIndex)
         .containsExactly(4);

@@ -2,7 +2,7 @@ package io.tallystream.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.coordinator.metadata.ExcludedRecords;
+import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
 import io.tallystream.protocol.proto.Envelope;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;

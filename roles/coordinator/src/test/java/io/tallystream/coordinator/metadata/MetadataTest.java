@@ -56,11 +56,11 @@ class MetadataTest {
     metadata.applyEntry(createRelease(3, 2));
     metadata.applyEntry(createRelease(4, 1));
 
-    assertThat(metadata.getReleasedBlocks().getBlocks(SEGMENT).listIntervals())
+    assertThat(metadata.getPlans().getReleasedBlocks().getBlocks(SEGMENT).listIntervals())
         .containsExactly(new Interval(0, 2));
-    assertThat(metadata.getReleasedCheckpointBatch(0)).isEqualTo(3);
+    assertThat(metadata.getPlans().getReleasedCheckpointBatch(0)).isEqualTo(3);
     assertThat(metadata.hasPlan(1)).isFalse();
-    assertThat(metadata.countRecords(2, 4)).isEqualTo(20);
+    assertThat(metadata.getPlans().countRecords(2, 4)).isEqualTo(20);
   }
 
   @Test
@@ -86,7 +86,7 @@ class MetadataTest {
     }
     metadata.applyEntry(createAllocation(runs));
 
-    assertThat(Metadata.readSnapshot(metadata.captureSnapshot().get()).listHashedSiteIds())
+    assertThat(Metadata.readSnapshot(metadata.captureSnapshot().get()).getIds().listHashedSiteIds())
         .containsExactly(1L << 60);
   }
 

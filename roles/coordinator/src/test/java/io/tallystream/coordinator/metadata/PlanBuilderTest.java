@@ -3,6 +3,10 @@ package io.tallystream.coordinator.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.tallystream.coordinator.metadata.ids.SequenceIndex;
+import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
+import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
+import io.tallystream.coordinator.metadata.timelines.HistoryChain;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.PackedIdSet;
 import io.tallystream.protocol.RunList;

@@ -121,8 +121,8 @@ public final class InvariantChecker {
 
   private void inspectMetadata(String coordinatorName, Metadata metadata) {
     long plannedBatch = metadata.getPlannedBatch();
-    if (metadata.getReplanCount() > replanCount) {
-      replanCount = metadata.getReplanCount();
+    if (metadata.getPlans().getReplanCount() > replanCount) {
+      replanCount = metadata.getPlans().getReplanCount();
       replacePlans(metadata);
     }
     Long checkedBatch = checkedBatchByCoordinator.put(coordinatorName, plannedBatch);
@@ -132,7 +132,7 @@ public final class InvariantChecker {
         batch++) {
       BatchPlan plan = metadata.getPlan(batch);
       if (batch <= history.getPlannedBatch()
-          && metadata.getReplanCount() < replanCount
+          && metadata.getPlans().getReplanCount() < replanCount
           && history.findPlan(plan.getManifest().getHeader().getPlanHash()) == null) {
         checkAll(invariant -> invariant.checkReplacedPlan(plan));
         history.addReplacedPlan(plan);

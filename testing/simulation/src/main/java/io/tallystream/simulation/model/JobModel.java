@@ -3,7 +3,7 @@ package io.tallystream.simulation.model;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.Pipeline;
-import io.tallystream.coordinator.metadata.JobRegistry;
+import io.tallystream.coordinator.metadata.jobs.JobRegistry;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ControlCommand;

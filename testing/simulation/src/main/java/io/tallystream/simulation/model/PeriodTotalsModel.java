@@ -3,7 +3,7 @@ package io.tallystream.simulation.model;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
-import io.tallystream.coordinator.metadata.JobRegistry;
+import io.tallystream.coordinator.metadata.jobs.JobRegistry;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.LookupChunks;
 import io.tallystream.metering.CycleDayChanges;

@@ -16,7 +16,7 @@ import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Window;
-import io.tallystream.coordinator.metadata.JobRegistry;
+import io.tallystream.coordinator.metadata.jobs.JobRegistry;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.metering.UsageRecord;
 import io.tallystream.protocol.ByteStrings;

@@ -113,7 +113,9 @@ public final class AdmissionController {
   /** Returns the time in which the cluster could publish all unreleased records. */
   public long getLineageMillis() {
     return (long)
-        (1_000 * metadata.countRecords(0, metadata.getPlannedBatch()) / getCapacityPerSecond());
+        (1_000
+            * metadata.getPlans().countRecords(0, metadata.getPlannedBatch())
+            / getCapacityPerSecond());
   }
 
   /** Returns the records per second that the cluster can publish, which is positive. */
@@ -140,7 +142,8 @@ public final class AdmissionController {
     long elapsedMillis = nowMillis - lastRunMillis;
     lastRunMillis = nowMillis;
     while (meter.getLastBatch() < metadata.getPlannedBatch()) {
-      meter.addNextBatch(metadata.countRecords(meter.getLastBatch(), meter.getLastBatch() + 1));
+      meter.addNextBatch(
+          metadata.getPlans().countRecords(meter.getLastBatch(), meter.getLastBatch() + 1));
     }
     blocked = detectBlock(nowMillis);
     blocked |= detectFailover(nowMillis);
@@ -148,8 +151,9 @@ public final class AdmissionController {
     updateMeters(activeMillis);
     long backlogCount =
         state.runs.getPendingRecordCount()
-            + metadata.countRecords(
-                state.publication.getPublishedBatch(), metadata.getPlannedBatch());
+            + metadata
+                .getPlans()
+                .countRecords(state.publication.getPublishedBatch(), metadata.getPlannedBatch());
     double delayMillis = 1_000 * backlogCount / getCapacityPerSecond();
     // Without the bound, one long stall would count as overload for a long time after it.
     // The backlog of a ledger outage counts, since it saturates the cluster when the outage ends.
@@ -202,7 +206,7 @@ public final class AdmissionController {
     }
     long durationMillis = getCutTimeMillis(lastBatch) - getCutTimeMillis(firstBatch);
     return durationMillis > 0
-        ? 1_000.0 * metadata.countRecords(firstBatch, lastBatch) / durationMillis
+        ? 1_000.0 * metadata.getPlans().countRecords(firstBatch, lastBatch) / durationMillis
         : 0;
   }
 

@@ -4,7 +4,7 @@ import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.ShardView;
-import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.metadata.ids.AcceptedIdState;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.proto.WorkerPoll;
 
@@ -27,13 +27,13 @@ public final class IndexGuard {
         new IndexPolicy(
             context.getSetting(CoordinatorSettings.MAX_OPENINGS_PER_HOUR),
             context.environment.getMaxHeapBytes(),
-            context.metadata.getIndexSize().intervalCount(),
+            context.metadata.getIds().getIndexSize().intervalCount(),
             context.getMonotonicMillis());
     checkIndex();
   }
 
   public void checkIndex() {
-    Metadata.IndexSize index = context.metadata.getIndexSize();
+    AcceptedIdState.IndexSize index = context.metadata.getIds().getIndexSize();
     context
         .getMetric("id_index_intervals", "Streams and sequence gaps in the id index.")
         .set(index.intervalCount());

@@ -60,10 +60,12 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
   /** Returns whether the commits that {@code shard} lacks cannot be recomputed from lineage. */
   private boolean needsReseed(ShardView shard) {
     if (!shard.getStatus().getReseeding()) {
-      return shard.getStatus().getPublishedBatch() < metadata.getLatestReleasedCheckpointBatch();
+      return shard.getStatus().getPublishedBatch()
+          < metadata.getPlans().getLatestReleasedCheckpointBatch();
     }
     // A promoted copy can hold seeds that are later than the batch at which the reseed ends.
-    if (shard.getStatus().getLatestSeedBatch() > metadata.getLatestReleasedCheckpointBatch()) {
+    if (shard.getStatus().getLatestSeedBatch()
+        > metadata.getPlans().getLatestReleasedCheckpointBatch()) {
       return true;
     }
     // An old disk can hold the seeds of an earlier reseed, whose lineage has been released.
@@ -104,7 +106,7 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
 
   private void finishReseed(ShardView shard, List<Command> commands) {
     // Seeds come from checkpoints up to this batch, and the archive reaches at least as far.
-    long batch = metadata.getLatestReleasedCheckpointBatch();
+    long batch = metadata.getPlans().getLatestReleasedCheckpointBatch();
     ShardStatus status = shard.getStatus();
     if (status.hasLongestArchiveBatch() && status.getLongestArchiveBatch() < batch) {
       commands.add(
@@ -172,7 +174,7 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
   private void publishIfChecked(
       ShardView shard, long batch, List<ControlTotals> totals, List<Command> commands) {
     long digest = shard.getStatus().getNextDigest();
-    if (metadata.findOutputDigest(batch, shard.index).orElse(digest) == digest) {
+    if (metadata.getPlans().findOutputDigest(batch, shard.index).orElse(digest) == digest) {
       commands.add(new PublishBatch(shard, batch, totals));
       return;
     }

@@ -247,7 +247,7 @@ public final class ForkDetector {
             .setForked(isForked())
             .setVerified(!isHalted() && verifier.isVerified() && !lineageMissing)
             .setLineageMissing(lineageMissing)
-            .setReleasedBatch(context.metadata.getLatestReleasedCheckpointBatch());
+            .setReleasedBatch(context.metadata.getPlans().getLatestReleasedCheckpointBatch());
     WorkerReport report = reportsByWorker.get(worker.name);
     if (report != null && !suspectedNodes.contains(worker.name)) {
       update.setComparedMark(report.getHistoryMark());

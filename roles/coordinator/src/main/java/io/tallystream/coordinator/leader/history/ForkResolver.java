@@ -147,7 +147,7 @@ public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetecto
             .filter(forks.getComparison().history()::containsCheckpoint)
             .collect(Collectors.groupingBy(CheckpointRef::getPartition));
     for (int partition = 0; partition < context.cluster.partitionCount(); partition++) {
-      long minBatch = context.metadata.getReleasedCheckpointBatch(partition);
+      long minBatch = context.metadata.getPlans().getReleasedCheckpointBatch(partition);
       long maxBatch = getLatestStartBatch(shards.getShard(partition).getStatus());
       long batch =
           checkpointsByPartition.getOrDefault(partition, List.of()).stream()
@@ -168,7 +168,7 @@ public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetecto
   /** Returns the latest checkpoint from which a partition of the shard can start. */
   private long getLatestStartBatch(ShardStatus status) {
     return Math.max(
-        context.metadata.getLatestReleasedCheckpointBatch(),
+        context.metadata.getPlans().getLatestReleasedCheckpointBatch(),
         forks.getComparison().containsTotals(status) ? status.getPublishedBatch() : 0);
   }
 

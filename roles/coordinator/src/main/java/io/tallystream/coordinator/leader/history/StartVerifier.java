@@ -127,7 +127,7 @@ final class StartVerifier {
     return IntStream.range(0, context.cluster.partitionCount())
         .allMatch(
             partition -> {
-              long batch = context.metadata.getReleasedCheckpointBatch(partition);
+              long batch = context.metadata.getPlans().getReleasedCheckpointBatch(partition);
               return batch == 0
                   || !state.checkpoints.listReplicas(partition, batch, replica -> true).isEmpty();
             });

@@ -211,7 +211,7 @@ public final class MembershipManager {
     }
     for (BlockInterval held : request.getHeldBlocksList()) {
       BlockDirectory.SegmentView segment = state.blocks.getSegment(held);
-      IntervalSet planned = context.metadata.getPlannedBlocks().getBlocks(segment.id);
+      IntervalSet planned = context.metadata.getPlans().getPlannedBlocks().getBlocks(segment.id);
       IntervalSet heldByMembers = new IntervalSet();
       segment
           .listSpans(planned)

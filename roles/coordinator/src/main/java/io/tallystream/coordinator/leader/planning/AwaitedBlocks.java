@@ -26,7 +26,8 @@ final class AwaitedBlocks {
         state.workers.getWorkers().stream()
             .allMatch(worker -> worker.isReconciled() && !worker.hasUnreadableBlocks());
     for (SegmentView segment : state.blocks.getSegments()) {
-      for (Span span : segment.listSpans(metadata.getPlannedBlocks().getBlocks(segment.id))) {
+      for (Span span :
+          segment.listSpans(metadata.getPlans().getPlannedBlocks().getBlocks(segment.id))) {
         if (WorkerRegistry.countDomains(span.replicas()) < state.cluster.getDurableDomainCount()) {
           // A block that only one unreachable domain holds was never acknowledged.
           if (span.listLiveReplicas().isEmpty()) {

@@ -69,7 +69,7 @@ public final class BatchPlanner {
 
   private void scheduleSecondBatchIfBusy(Runnable onDue) {
     long plannedBatch = context.metadata.getPlannedBatch();
-    long recordCount = context.metadata.countRecords(intervalStartBatch, plannedBatch);
+    long recordCount = context.metadata.getPlans().countRecords(intervalStartBatch, plannedBatch);
     intervalStartBatch = plannedBatch;
     if (BatchLimits.computeLimits(state).splitsInterval(recordCount)) {
       context.schedule(context.cluster.batchIntervalMillis() / 2, () -> makeBatchDue(onDue));
@@ -116,7 +116,8 @@ public final class BatchPlanner {
             >= context.getSetting(CoordinatorSettings.MAX_UNPUBLISHED_BATCHES)
         || (admission.isBehind()
             && plannedBatch - publishedBatch >= AdmissionController.LATE_WINDOW_BATCHES)
-        || context.metadata.countRecords(publishedBatch, plannedBatch) >= windowRecordCount
+        || context.metadata.getPlans().countRecords(publishedBatch, plannedBatch)
+            >= windowRecordCount
         || limits.computeFreeWindowBytes(state.publication.sumUnpublishedBytes()) == 0
         || StateMemoryPolicy.countFittingRecords(state, context.metadata, windowRecordCount) == 0;
   }

@@ -11,7 +11,7 @@ import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.MissingIds;
-import io.tallystream.coordinator.metadata.SegmentBlocks;
+import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.RunList;
@@ -223,7 +223,8 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     Candidates candidates = new Candidates(segment.id);
     int durableDomainCount = state.cluster.getDurableDomainCount();
     List<WorkerView> commonReplicas = new ArrayList<>();
-    for (Span span : segment.listSpans(metadata.getPlannedBlocks().getBlocks(segment.id))) {
+    for (Span span :
+        segment.listSpans(metadata.getPlans().getPlannedBlocks().getBlocks(segment.id))) {
       List<WorkerView> replicas = span.listLiveReplicas();
       if (WorkerRegistry.countDomains(replicas) >= durableDomainCount) {
         commonReplicas.retainAll(replicas);

@@ -22,7 +22,7 @@ record HeldCommandFilter(ClusterState state, Metadata metadata) {
     }
     List<BlockInterval> unplanned =
         hold.listExemptBlocks().stream()
-            .filter(blocks -> !metadata.getPlannedBlocks().containsBlocks(blocks))
+            .filter(blocks -> !metadata.getPlans().getPlannedBlocks().containsBlocks(blocks))
             .toList();
     if (unplanned.isEmpty()) {
       return commands;
@@ -39,7 +39,7 @@ record HeldCommandFilter(ClusterState state, Metadata metadata) {
 
   private boolean hasPlannableBlock(BlockInterval blocks) {
     SegmentView segment = state.blocks.getSegment(blocks);
-    return segment.listSpans(metadata.getPlannedBlocks().getBlocks(segment.id)).stream()
+    return segment.listSpans(metadata.getPlans().getPlannedBlocks().getBlocks(segment.id)).stream()
         .anyMatch(
             span ->
                 span.start() < blocks.getEnd()

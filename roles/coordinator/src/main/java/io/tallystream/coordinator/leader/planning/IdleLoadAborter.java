@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.leader.planning;
 
-import io.tallystream.coordinator.metadata.JobRegistry;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.metadata.jobs.JobRegistry;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.LookupTableState;
 import java.util.HashMap;

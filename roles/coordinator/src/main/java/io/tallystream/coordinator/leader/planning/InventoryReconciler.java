@@ -175,7 +175,7 @@ public final class InventoryReconciler {
   }
 
   private List<Span> listUnplannedSpans(SegmentView segment) {
-    return segment.listSpans(context.metadata.getPlannedBlocks().getBlocks(segment.id));
+    return segment.listSpans(context.metadata.getPlans().getPlannedBlocks().getBlocks(segment.id));
   }
 
   private Map<SegmentId, Long> findSegmentEnds() {

@@ -185,7 +185,7 @@ public final class WorkerPoller {
     return poll.setEpoch(context.epoch)
         .setPollNumber(pollNumber)
         .setLeastAppliedBatch(state.launches.getLeastAppliedBatch())
-        .setReplanCount(context.metadata.getReplanCount())
+        .setReplanCount(context.metadata.getPlans().getReplanCount())
         .setIntentBatch(context.metadata.getIntentBatch())
         .setPublishedBatch(
             worker.getReport().getAttemptsList().stream()
@@ -272,7 +272,7 @@ public final class WorkerPoller {
 
   private boolean isSuperseded(CheckpointRef checkpoint) {
     return checkpoint.getBatch()
-        < context.metadata.getReleasedCheckpointBatch(checkpoint.getPartition());
+        < context.metadata.getPlans().getReleasedCheckpointBatch(checkpoint.getPartition());
   }
 
   private boolean isFullyReplicated(CheckpointRef checkpoint) {
@@ -287,6 +287,7 @@ public final class WorkerPoller {
       for (Interval released :
           context
               .metadata
+              .getPlans()
               .getReleasedBlocks()
               .getBlocks(segment)
               .listPresent(held.getStart(), held.getEnd())) {

@@ -206,7 +206,7 @@ public final class PoisonSearch {
                     .setBatchLaunch(
                         launch
                             .setEpoch(context.epoch)
-                            .setReplanCount(metadata.getReplanCount())
+                            .setReplanCount(metadata.getPlans().getReplanCount())
                             .setHeader(header)
                             .setMaxPoisonCount(maxPoisonCount))));
   }

@@ -72,12 +72,12 @@ public final class ReplanProposer {
 
   private void appendReplan(Replan.Builder replan, Runnable onFinished) {
     appending = true;
-    int replanCount = metadata.getReplanCount();
+    int replanCount = metadata.getPlans().getReplanCount();
     context.appendEntry(
         MetadataEntry.newBuilder().setReplan(replan.setReplanCount(replanCount)),
         () -> {
           appending = false;
-          if (metadata.getReplanCount() > replanCount) {
+          if (metadata.getPlans().getReplanCount() > replanCount) {
             context
                 .getMetric("replans_total", "Times that unpublished plans were replaced.")
                 .increment();

@@ -81,7 +81,7 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
     double intervalMillis = pace.intervalMillis();
     double timeShare = (nowMillis - progress.getRoundMillis()) / intervalMillis;
     double recordShare =
-        (double) metadata.countRecords(progress.getCreditedBatch(), publishedBatch)
+        (double) metadata.getPlans().countRecords(progress.getCreditedBatch(), publishedBatch)
             / pace.recordCount();
     // Time is credited continuously and records once per batch, so a batch adds only its excess.
     double batchTimeShare =
@@ -146,7 +146,8 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
         Comparator.comparingLong(
             partition ->
                 Math.max(
-                    replicatedBatches[partition], metadata.getReleasedCheckpointBatch(partition)));
+                    replicatedBatches[partition],
+                    metadata.getPlans().getReleasedCheckpointBatch(partition)));
     return IntStream.range(0, replicatedBatches.length)
         .filter(
             partition ->

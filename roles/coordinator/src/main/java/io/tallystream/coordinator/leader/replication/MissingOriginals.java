@@ -58,6 +58,7 @@ final class MissingOriginals {
     for (SegmentView segment : state.originals.getSegments()) {
       IntervalSet unreleased = new IntervalSet();
       metadata
+          .getPlans()
           .getReleasedBlocks()
           .getBlocks(segment.id)
           .listAbsent(0, Long.MAX_VALUE)

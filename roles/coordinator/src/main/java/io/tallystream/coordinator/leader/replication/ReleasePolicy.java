@@ -68,7 +68,7 @@ public record ReleasePolicy(ClusterState state, Metadata metadata, long nowMilli
     Release.Builder release = Release.newBuilder();
     boolean advanced = false;
     for (int partition = 0; partition < state.cluster.partitionCount(); partition++) {
-      long namedBatch = metadata.getReleasedCheckpointBatch(partition);
+      long namedBatch = metadata.getPlans().getReleasedCheckpointBatch(partition);
       long replicatedBatch = state.checkpoints.findReplicatedBatch(partition, maxBatch, copyCount);
       long batch = Math.max(namedBatch, replicatedBatch);
       if (batch == 0) {

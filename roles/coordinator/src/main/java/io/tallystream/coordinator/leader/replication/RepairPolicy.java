@@ -124,7 +124,8 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
     long settledEnd =
         segment.findLiveWriter() == null ? Long.MAX_VALUE : state.repair.getSettledEnd(segment.id);
     long end = 0;
-    for (Span span : segment.listSpans(metadata.getReleasedBlocks().getBlocks(segment.id))) {
+    for (Span span :
+        segment.listSpans(metadata.getPlans().getReleasedBlocks().getBlocks(segment.id))) {
       end = span.end();
       if (span.start() < settledEnd) {
         Interval settled = new Interval(span.start(), Math.min(span.end(), settledEnd));
@@ -184,7 +185,7 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
   }
 
   private void repairCheckpoint(Round round, int partition) {
-    long batch = metadata.getReleasedCheckpointBatch(partition);
+    long batch = metadata.getPlans().getReleasedCheckpointBatch(partition);
     if (batch == 0) {
       return;
     }

@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.resends;
 
-import io.tallystream.coordinator.metadata.FrameRangeSet;
+import io.tallystream.coordinator.metadata.resends.FrameRangeSet;
 import io.tallystream.protocol.ResendCost;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.RefusedSites;

@@ -8,7 +8,7 @@ import io.tallystream.coordinator.leader.state.BlockDirectory;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.UnreportedInput;
 import io.tallystream.coordinator.leader.state.WorkerView;
-import io.tallystream.coordinator.metadata.ExcludedRecords;
+import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BlockInterval;
@@ -262,6 +262,7 @@ public final class ResendVerifier {
       if (state.hasAllInventories(context.getMonotonicMillis())
           && !context
               .metadata
+              .getPlans()
               .getReleasedBlocks()
               .getBlocks(resend.segment())
               .containsInterval(block.getStart(), block.getEnd())) {

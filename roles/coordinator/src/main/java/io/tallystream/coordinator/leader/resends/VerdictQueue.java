@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.leader.resends;
 
-import io.tallystream.coordinator.metadata.ExcludedRecords;
-import io.tallystream.coordinator.metadata.FrameRangeSet;
+import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
+import io.tallystream.coordinator.metadata.resends.FrameRangeSet;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Verdict;

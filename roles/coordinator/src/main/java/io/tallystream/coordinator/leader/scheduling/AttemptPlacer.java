@@ -116,9 +116,11 @@ public final class AttemptPlacer {
 
   private List<Copy> listUsableCopies(int partition, List<StateSource> sources) {
     long committedBatch = state.shards.getCommittedBatch(partition);
-    long minBatch = metadata.getReleasedCheckpointBatch(partition);
+    long minBatch = metadata.getPlans().getReleasedCheckpointBatch(partition);
     long maxBatch =
-        committedBatch < 0 ? metadata.getLatestReleasedCheckpointBatch() : committedBatch;
+        committedBatch < 0
+            ? metadata.getPlans().getLatestReleasedCheckpointBatch()
+            : committedBatch;
     Stream<Copy> candidates =
         state.checkpoints.getCopies(partition).stream()
             .filter(copy -> copy.getBatch() >= minBatch && copy.getBatch() <= maxBatch);

@@ -221,7 +221,7 @@ public final class MapLauncher {
             .setBatchLaunch(
                 launch
                     .setEpoch(context.epoch)
-                    .setReplanCount(context.metadata.getReplanCount())
+                    .setReplanCount(context.metadata.getPlans().getReplanCount())
                     .setHeader(header)));
   }
 }

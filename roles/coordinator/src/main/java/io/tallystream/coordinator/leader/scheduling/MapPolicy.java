@@ -105,7 +105,7 @@ public record MapPolicy(ClusterState state, Metadata metadata, long nowMillis) i
 
   private boolean fitsReplayWindow(Attempt attempt, long batch) {
     double awaitedCount =
-        (double) metadata.countRecords(attempt.getAppliedBatch(), batch - 1)
+        (double) metadata.getPlans().countRecords(attempt.getAppliedBatch(), batch - 1)
             * attempt.worker.attempts.size()
             / state.cluster.partitionCount();
     return awaitedCount < state.cluster.getSetting(CoordinatorSettings.REPLAY_WINDOW_RECORDS);

@@ -16,7 +16,7 @@ final class Partitions {
     if (!state.attempts.isPlacementEnabled() || !state.publication.hasFencedAll()) {
       return new int[0];
     }
-    long releasedBatch = metadata.getLatestReleasedCheckpointBatch();
+    long releasedBatch = metadata.getPlans().getLatestReleasedCheckpointBatch();
     return IntStream.range(0, state.cluster.partitionCount())
         .filter(
             partition -> {

@@ -62,7 +62,8 @@ public record RecoveryPolicy(ClusterState state, Metadata metadata, long nowMill
               CHECKPOINT_MISSING,
               "",
               "Partition %d cannot be rebuilt: its checkpoint of batch %d is missing on every worker."
-                  .formatted(partition, metadata.getReleasedCheckpointBatch(partition))));
+                  .formatted(
+                      partition, metadata.getPlans().getReleasedCheckpointBatch(partition))));
     }
     return start;
   }

@@ -129,7 +129,9 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
   }
 
   private static long countUnpublishedRecords(ClusterState state, Metadata metadata) {
-    return metadata.countRecords(state.publication.getPublishedBatch(), metadata.getPlannedBatch());
+    return metadata
+        .getPlans()
+        .countRecords(state.publication.getPublishedBatch(), metadata.getPlannedBatch());
   }
 
   /**

@@ -196,7 +196,9 @@ public final class ClusterState {
 
   /** Returns the records that a new attempt makes the workers scan. */
   public long countReplayedRecords(Metadata metadata) {
-    return metadata.countRecords(
-        hasStatesInLedger() ? publication.getPublishedBatch() : 0, metadata.getPlannedBatch());
+    return metadata
+        .getPlans()
+        .countRecords(
+            hasStatesInLedger() ? publication.getPublishedBatch() : 0, metadata.getPlannedBatch());
   }
 }

@@ -66,6 +66,7 @@ public final class LostBlocks {
 
   private static boolean isPlanned(BlockId id, Metadata metadata) {
     return metadata
+        .getPlans()
         .getPlannedBlocks()
         .getBlocks(id.segment())
         .containsInterval(id.index(), id.index() + 1);

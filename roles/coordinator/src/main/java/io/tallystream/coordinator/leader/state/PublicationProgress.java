@@ -26,7 +26,8 @@ public final class PublicationProgress {
 
   PublicationProgress(Metadata metadata, long nowMillis) {
     publishedBatch =
-        Math.max(metadata.getIntentBatch() - 1, metadata.getLatestReleasedCheckpointBatch());
+        Math.max(
+            metadata.getIntentBatch() - 1, metadata.getPlans().getLatestReleasedCheckpointBatch());
     recordProgress(nowMillis);
   }
 

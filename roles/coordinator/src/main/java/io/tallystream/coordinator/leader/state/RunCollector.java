@@ -126,7 +126,7 @@ public final class RunCollector {
 
   void addPage(RunPage page) {
     SegmentId segment = SegmentId.fromProto(page.getBlocks().getSegment());
-    IntervalSet planned = metadata.getPlannedBlocks().getBlocks(segment);
+    IntervalSet planned = metadata.getPlans().getPlannedBlocks().getBlocks(segment);
     TreeMap<Long, PendingBlock> pending =
         pendingBySegment.computeIfAbsent(segment, key -> new TreeMap<>());
     List<PendingBlock> newBlocks = new ArrayList<>();
@@ -217,7 +217,8 @@ public final class RunCollector {
   public void removePlanned() {
     pendingBySegment.forEach(
         (segment, pending) -> {
-          for (Interval planned : metadata.getPlannedBlocks().getBlocks(segment).listIntervals()) {
+          for (Interval planned :
+              metadata.getPlans().getPlannedBlocks().getBlocks(segment).listIntervals()) {
             Map<Long, PendingBlock> removed = pending.subMap(planned.start(), planned.end());
             removed.values().forEach(block -> recordRemoval(segment, block));
             removed.keySet().forEach(index -> lostBlocks.recordPlannedBlock(segment, index));
@@ -227,7 +228,7 @@ public final class RunCollector {
     pendingBySegment.values().removeIf(Map::isEmpty);
     pendingIndexesBySegment.keySet().retainAll(pendingBySegment.keySet());
     checkedEndsBySegment.keySet().retainAll(pendingBySegment.keySet());
-    scannedPages.removePlanned(metadata.getPlannedBlocks());
+    scannedPages.removePlanned(metadata.getPlans().getPlannedBlocks());
   }
 
   /** Forgets the fetched blocks that an inventory has lost, unless another one lists them. */
@@ -359,7 +360,8 @@ public final class RunCollector {
 
   private long countPlannableRuns(SegmentView segment) {
     long runCount = 0;
-    for (Span span : segment.listSpans(metadata.getPlannedBlocks().getBlocks(segment.id))) {
+    for (Span span :
+        segment.listSpans(metadata.getPlans().getPlannedBlocks().getBlocks(segment.id))) {
       if (!span.listLiveReplicas().isEmpty()) {
         runCount +=
             listPending(segment.id, span.start(), span.end()).stream()
@@ -374,6 +376,7 @@ public final class RunCollector {
   private IntervalSet getKnownBlocks(SegmentView segment) {
     IntervalSet known = copyPendingIndexes(segment.id);
     metadata
+        .getPlans()
         .getPlannedBlocks()
         .getBlocks(segment.id)
         .listIntervals()

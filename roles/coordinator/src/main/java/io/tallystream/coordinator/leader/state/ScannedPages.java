@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.leader.state;
 
 import io.tallystream.coordinator.leader.state.RunCollector.PendingBlock;
-import io.tallystream.coordinator.metadata.SegmentBlocks;
+import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.protocol.SegmentId;
 import java.util.Collection;
 import java.util.Comparator;

@@ -72,7 +72,7 @@ public final class ShardTable {
   /** Starts a round of fences. */
   public void startRound() {
     replicaSets.forEach(
-        replicas -> replicas.startRound(metadata.getLatestReleasedCheckpointBatch()));
+        replicas -> replicas.startRound(metadata.getPlans().getLatestReleasedCheckpointBatch()));
     SlowReplicas.markSlowReplicas(replicaSets);
   }
 
@@ -101,7 +101,8 @@ public final class ShardTable {
    */
   public boolean canResume(int partition) {
     long committedBatch = getCommittedBatch(partition);
-    return committedBatch < 0 || committedBatch >= metadata.getReleasedCheckpointBatch(partition);
+    return committedBatch < 0
+        || committedBatch >= metadata.getPlans().getReleasedCheckpointBatch(partition);
   }
 
   /** Returns the latest batch that every holder has now. */

@@ -2,7 +2,7 @@ package io.tallystream.coordinator.leader.resends;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.coordinator.metadata.FrameRangeSet;
+import io.tallystream.coordinator.metadata.resends.FrameRangeSet;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.config.Timeouts;

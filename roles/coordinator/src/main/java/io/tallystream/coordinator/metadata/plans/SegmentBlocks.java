@@ -1,4 +1,4 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.plans;
 
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.SegmentId;

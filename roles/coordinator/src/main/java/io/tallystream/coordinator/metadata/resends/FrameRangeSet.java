@@ -1,4 +1,4 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.resends;
 
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.ResendCost;

@@ -1,7 +1,9 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.plans;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.coordinator.metadata.HistoryView;
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RunList;
@@ -47,7 +49,7 @@ class ReplannerTest {
     assertThat(metadata.getPlan(2).getRanges(0).getQuarantinedRecordsList())
         .extracting(QuarantinedRecord::getRecordIndex)
         .containsExactly(6, 7);
-    assertThat(metadata.countRecords(1, 3)).isEqualTo(15);
+    assertThat(metadata.getPlans().countRecords(1, 3)).isEqualTo(15);
     for (int batch = 2; batch <= 3; batch++) {
       BatchPlan original = before.get(batch - 1);
       BatchPlan plan = metadata.getPlan(batch);
@@ -73,7 +75,7 @@ class ReplannerTest {
     applyEntry(replan);
 
     assertThat(metadata.getPlan(2)).isEqualTo(plan);
-    assertThat(metadata.getReplanCount()).isZero();
+    assertThat(metadata.getPlans().getReplanCount()).isZero();
   }
 
   @Test
@@ -115,7 +117,7 @@ class ReplannerTest {
 
     assertThat(metadata.findCommandBatch("upgrade")).hasValue(JobCommands.REFUSED_BATCH);
     assertThat(metadata.getJobRegistry().getVersion().getNumber()).isZero();
-    assertThat(metadata.getReplanCount()).isZero();
+    assertThat(metadata.getPlans().getReplanCount()).isZero();
   }
 
   @Test
@@ -211,7 +213,9 @@ class ReplannerTest {
   }
 
   private Replan.Builder startReplan(long batch) {
-    return Replan.newBuilder().setFirstBatch(batch).setReplanCount(metadata.getReplanCount());
+    return Replan.newBuilder()
+        .setFirstBatch(batch)
+        .setReplanCount(metadata.getPlans().getReplanCount());
   }
 
   /** Applies {@code entry}, and continues from a snapshot. */

@@ -1,4 +1,4 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.timelines;
 
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.proto.LateRuns;
@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /** An immutable index of the {@code late_runs} of all fork resolutions. */
-final class LateIds {
+public final class LateIds {
   private record Group(MissedWindows windows, CorrectedIds ids) {}
 
   private final List<Group> groups;
@@ -24,7 +24,7 @@ final class LateIds {
   }
 
   /** Visits the late ids of a run, as offsets from {@code firstSequence}. */
-  void visitOffsets(
+  public void visitOffsets(
       long siteId,
       long streamId,
       long firstSequence,

@@ -1,4 +1,4 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.ids;
 
 import io.tallystream.protocol.RunList;
 import it.unimi.dsi.fastutil.HashCommon;

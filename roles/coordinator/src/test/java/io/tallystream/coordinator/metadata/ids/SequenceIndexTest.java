@@ -1,4 +1,4 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.ids;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

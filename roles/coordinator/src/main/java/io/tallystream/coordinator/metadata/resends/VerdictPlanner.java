@@ -1,4 +1,4 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.resends;
 
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.FrameRange;
@@ -20,11 +20,11 @@ import java.util.TreeMap;
  * Adds the verdicts of an allocation to its plan: counts to the manifest, and a range per rejecting
  * block.
  */
-final class VerdictPlanner {
+public final class VerdictPlanner {
   private VerdictPlanner() {}
 
   /** Skips each verdict whose records are not pending, so that a record has one outcome. */
-  static void planVerdicts(
+  public static void planVerdicts(
       List<Verdict> verdicts,
       ExcludedRecords excluded,
       Manifest.Builder manifest,

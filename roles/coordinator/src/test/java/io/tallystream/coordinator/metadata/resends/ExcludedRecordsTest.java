@@ -1,7 +1,8 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.resends;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.RunList;
@@ -191,7 +192,7 @@ class ExcludedRecordsTest {
         Metadata.encodeEntry(
             MetadataEntry.newBuilder()
                 .setRelease(Release.newBuilder().addCheckpointBatches(lastBatch))));
-    return metadata.getReleasedBlocks().getBlocks(SEGMENT).listIntervals();
+    return metadata.getPlans().getReleasedBlocks().getBlocks(SEGMENT).listIntervals();
   }
 
   private static Verdict createVerdict(int offset, int count, Outcome outcome) {

@@ -1,7 +1,8 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.resends;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.IntervalSet;
@@ -38,7 +39,7 @@ public final class ExcludedRecords {
   private long conflictCount;
   private long unverifiedCount;
 
-  ExcludedRecords(SegmentBlocks plannedBlocks) {
+  public ExcludedRecords(SegmentBlocks plannedBlocks) {
     this.plannedBlocks = plannedBlocks;
   }
 
@@ -91,7 +92,7 @@ public final class ExcludedRecords {
   }
 
   /** Adds records that a plan excluded. A plan of version 1 decides their outcome itself. */
-  void addExclusion(FrameRange records, BatchHeader header) {
+  public void addExclusion(FrameRange records, BatchHeader header) {
     if (header.getPlanVersion() == 0) {
       unequalCopies.addRange(records);
     } else {
@@ -128,7 +129,7 @@ public final class ExcludedRecords {
    * releasedBlocks}. A block is held while it has a pending record, or a reject of {@code
    * laterPlans}.
    */
-  void releaseBlocks(
+  public void releaseBlocks(
       List<BatchPlan> releasedPlans, List<BatchPlan> laterPlans, SegmentBlocks releasedBlocks) {
     SegmentBlocks neededBlocks = new SegmentBlocks();
     pending.listBlocks().forEach(neededBlocks::addBlocks);
@@ -154,7 +155,7 @@ public final class ExcludedRecords {
    * Makes those of {@code blocks} that no plan has count as planned and released, and as no
    * originals.
    */
-  void releaseUnplannedBlocks(BlockInterval blocks, SegmentBlocks releasedBlocks) {
+  public void releaseUnplannedBlocks(BlockInterval blocks, SegmentBlocks releasedBlocks) {
     SegmentId segment = SegmentId.fromProto(blocks.getSegment());
     for (Interval unplanned :
         plannedBlocks.getBlocks(segment).listAbsent(blocks.getStart(), blocks.getEnd())) {
@@ -164,7 +165,7 @@ public final class ExcludedRecords {
   }
 
   /** Returns the state apart from the pending records, which {@link #encodePending} encodes. */
-  ExclusionSnapshot writeSnapshot() {
+  public ExclusionSnapshot writeSnapshot() {
     return unequalCopies
         .writeSnapshot()
         .setPendingChunkCount(
@@ -178,7 +179,7 @@ public final class ExcludedRecords {
   }
 
   /** Appends a copy of the pending records to {@code chunks}. */
-  static void encodePending(List<FrameRange> ranges, List<ByteSlice> chunks) {
+  public static void encodePending(List<FrameRange> ranges, List<ByteSlice> chunks) {
     for (int start = 0; start < ranges.size(); start += SNAPSHOT_RANGES_PER_CHUNK) {
       int end = Math.min(ranges.size(), start + SNAPSHOT_RANGES_PER_CHUNK);
       chunks.add(ByteSlice.wrap(FrameRange.encodeRanges(ranges.subList(start, end)).toByteArray()));
@@ -186,7 +187,7 @@ public final class ExcludedRecords {
   }
 
   /** Reads the pending records from the last of {@code chunks}, and returns the other chunks. */
-  List<ByteSlice> readSnapshot(ExclusionSnapshot snapshot, List<ByteSlice> chunks) {
+  public List<ByteSlice> readSnapshot(ExclusionSnapshot snapshot, List<ByteSlice> chunks) {
     int otherCount = chunks.size() - snapshot.getPendingChunkCount();
     if (otherCount < 0 || otherCount > chunks.size()) {
       throw new MalformedDataException(
@@ -208,7 +209,8 @@ public final class ExcludedRecords {
   }
 
   /** Starts from a snapshot of version 1, which does not say what released plans excluded. */
-  void readVersion1Snapshot(List<BlockInterval> releasedBlocks, List<BatchPlan> retainedPlans) {
+  public void readVersion1Snapshot(
+      List<BlockInterval> releasedBlocks, List<BatchPlan> retainedPlans) {
     releasedBlocks.forEach(untrustedBlocks::addBlocks);
     streamRanges(retainedPlans)
         .filter(range -> range.getExclusionsCount() > 0)

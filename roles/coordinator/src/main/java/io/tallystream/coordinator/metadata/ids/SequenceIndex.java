@@ -1,6 +1,6 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.ids;
 
-import io.tallystream.coordinator.metadata.StreamTable.Column;
+import io.tallystream.coordinator.metadata.ids.StreamTable.Column;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.PackedIdSet;
@@ -28,7 +28,7 @@ import java.util.function.ToLongFunction;
  */
 public final class SequenceIndex {
   /** Receives the parts of an inserted run in ascending order. */
-  interface RunVisitor {
+  public interface RunVisitor {
     void visitAccepted(long firstSequence, long count);
 
     /** Receives ids that an interval whose latest event time is {@code maxEventTime} held. */
@@ -60,11 +60,11 @@ public final class SequenceIndex {
   private long lowerIntervalCount;
   private int keptStreamCount;
 
-  SequenceIndex() {
+  public SequenceIndex() {
     this(new PackedIdSet(), DEFAULT_PACKING_INTERVAL_COUNT);
   }
 
-  SequenceIndex(PackedIdSet packedIds, int packingIntervalCount) {
+  public SequenceIndex(PackedIdSet packedIds, int packingIntervalCount) {
     this.packedIds = packedIds;
     this.packingIntervalCount = packingIntervalCount;
   }
@@ -88,12 +88,12 @@ public final class SequenceIndex {
   }
 
   /** Speeds up the insertion of {@code runs}, and changes nothing. */
-  void prefetchStreams(RunList runs) {
+  public void prefetchStreams(RunList runs) {
     streams.prefetchRows(runs);
   }
 
   /** Adds run {@code runIndex} of {@code runs} and tells {@code visitor} which parts were new. */
-  void insertRun(RunList runs, int runIndex, RunVisitor visitor) {
+  public void insertRun(RunList runs, int runIndex, RunVisitor visitor) {
     Interval run = readInterval(runs, runIndex);
     long siteId = runs.getSiteId(runIndex);
     long streamId = runs.getStreamId(runIndex);
@@ -199,7 +199,7 @@ public final class SequenceIndex {
   }
 
   /** Returns the highest sequence of a stream, or a negative number. */
-  long findLastSequence(long siteId, long streamId) {
+  public long findLastSequence(long siteId, long streamId) {
     int row = streams.findRow(siteId, streamId);
     long packedLast = findPackedLast(row, siteId, streamId);
     return row == StreamTable.NO_ROW
@@ -255,7 +255,7 @@ public final class SequenceIndex {
    * Packs all recent intervals except the highest of each continuing stream, if enough are new.
    * Packed ids have no event time, which the plans of release 0.1 need.
    */
-  void packIdsIfDue() {
+  public void packIdsIfDue() {
     if (streams.getStreamCount() + lowerIntervalCount - keptStreamCount < packingIntervalCount) {
       return;
     }

@@ -1,4 +1,4 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.timelines;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
@@ -33,7 +33,7 @@ public record StoredHistory(
             ? MetadataSnapshot.getDefaultInstance()
             : ByteStrings.parseMessage(MetadataSnapshot.parser(), snapshotChunks.get(0));
     HistoryChain chain = new HistoryChain();
-    chain.readSnapshot(snapshot.getHistory(), snapshot.getIntentBatch() + snapshot.getPlanCount());
+    chain.readSnapshot(snapshot, snapshot.getIntentBatch() + snapshot.getPlanCount());
     // An upper bound, since allocations may be ignored. An intent then marks an earlier entry.
     long plannedBatch = chain.getLastBranch().getLastBatch();
     long intentBatch = snapshot.getIntentBatch();

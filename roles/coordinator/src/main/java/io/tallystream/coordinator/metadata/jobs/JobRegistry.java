@@ -1,4 +1,4 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.jobs;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.JobCommands;
@@ -59,7 +59,7 @@ public final class JobRegistry {
   }
 
   /** Returns the version that the batch of {@code header} gets if it has {@code commands}. */
-  JobVersion predictVersion(List<ControlCommand> commands, BatchHeader.Builder header) {
+  public JobVersion predictVersion(List<ControlCommand> commands, BatchHeader.Builder header) {
     JobRegistry copy = new JobRegistry();
     copy.readSnapshot(writeSnapshot());
     commands.forEach(command -> copy.planCommand(command, header));
@@ -67,7 +67,7 @@ public final class JobRegistry {
   }
 
   /** Applies {@code command} to the batch of {@code header}, or returns false to refuse it. */
-  boolean planCommand(ControlCommand command, BatchHeader.Builder header) {
+  public boolean planCommand(ControlCommand command, BatchHeader.Builder header) {
     if (command.getType().equals(JobCommands.UPGRADE)) {
       // The header gets the version without the JAR, which a worker fetches once.
       return planUpgrade(JobCommands.parseUpgrade(command), header);
@@ -81,7 +81,7 @@ public final class JobRegistry {
   }
 
   /** Names the job version and the loaded tables in {@code header}, after its commands. */
-  void completeHeader(BatchHeader.Builder header) {
+  public void completeHeader(BatchHeader.Builder header) {
     if (version.getNumber() > 0) {
       header.setJobVersion(version);
     }
@@ -91,7 +91,7 @@ public final class JobRegistry {
   }
 
   /** Makes {@code upgrade} the version from {@code batch} on, or returns false to refuse it. */
-  boolean applyUpgrade(JobUpgrade upgrade, long batch) {
+  public boolean applyUpgrade(JobUpgrade upgrade, long batch) {
     JobVersion next = upgrade.getVersion();
     boolean jarAvailable =
         !upgrade.getJar().isEmpty()
@@ -122,11 +122,11 @@ public final class JobRegistry {
   }
 
   /** Drops the JAR files that none of {@code retainedHashes} names. */
-  void retainJars(Collection<String> retainedHashes) {
+  public void retainJars(Collection<String> retainedHashes) {
     jarsByHash.keySet().retainAll(retainedHashes);
   }
 
-  JobRegistrySnapshot writeSnapshot() {
+  public JobRegistrySnapshot writeSnapshot() {
     JobRegistrySnapshot.Builder snapshot =
         JobRegistrySnapshot.newBuilder()
             .setVersion(version)
@@ -139,7 +139,7 @@ public final class JobRegistry {
     return snapshot.build();
   }
 
-  void readSnapshot(JobRegistrySnapshot snapshot) {
+  public void readSnapshot(JobRegistrySnapshot snapshot) {
     version = snapshot.getVersion();
     firstBatch = snapshot.getFirstBatch();
     periodCloseBatch = snapshot.getPeriodCloseBatch();

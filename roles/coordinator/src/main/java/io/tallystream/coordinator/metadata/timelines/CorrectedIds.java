@@ -1,4 +1,4 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.timelines;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.IntervalSet;
@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.Map;
 
 /** An immutable set of an abandoned history's ids, such as those of its corrected rejects. */
-final class CorrectedIds {
+public final class CorrectedIds {
   private record StreamKey(long siteId, long streamId) {}
 
   /** Holds each sequence minus 1, so that an exclusive end cannot overflow. */
   private final Map<StreamKey, IntervalSet> idsByStream = new HashMap<>();
 
-  CorrectedIds(List<ByteString> encodedRunLists) {
+  public CorrectedIds(List<ByteString> encodedRunLists) {
     for (ByteString encodedRuns : encodedRunLists) {
       RunList runs = RunList.decodeRuns(encodedRuns);
       for (int index = 0; index < runs.getRunCount(); index++) {
@@ -29,7 +29,7 @@ final class CorrectedIds {
   }
 
   /** Returns the corrected ids of a run, as offsets from {@code firstSequence}. */
-  List<IntervalSet.Interval> listOffsets(
+  public List<IntervalSet.Interval> listOffsets(
       long siteId, long streamId, long firstSequence, long count) {
     IntervalSet ids =
         idsByStream.isEmpty() ? null : idsByStream.get(new StreamKey(siteId, streamId));

@@ -1,8 +1,9 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.ControlCommand;

@@ -1,6 +1,7 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.timelines;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.protocol.CommandCounter;
 import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -12,8 +13,11 @@ import io.tallystream.protocol.proto.History;
 import io.tallystream.protocol.proto.HistoryBranch;
 import io.tallystream.protocol.proto.HistoryLink;
 import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.MetadataSnapshot;
+import io.tallystream.protocol.proto.WorkerFence;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** The branches of the metadata log, and its latest fork resolution. See journal/forks.md. */
 public final class HistoryChain {
@@ -23,6 +27,7 @@ public final class HistoryChain {
   private ForkEvidence evidence = ForkEvidence.getDefaultInstance();
   private CorrectedIds correctedIds = new CorrectedIds(List.of());
   private LateIds lateIds = new LateIds(List.of());
+  private WorkerFence workerFence = WorkerFence.getDefaultInstance();
   private boolean diverged;
 
   /** Returns the branches, oldest first. The caller must not modify them. */
@@ -64,7 +69,7 @@ public final class HistoryChain {
   }
 
   /** Returns what {@link #applyLink} would return, and changes nothing. */
-  boolean isNextEntry(MetadataEntry entry) {
+  public boolean isNextEntry(MetadataEntry entry) {
     HistoryBranch last = getLastBranch();
     return !diverged
         && (!entry.hasLink()
@@ -73,7 +78,7 @@ public final class HistoryChain {
   }
 
   /** Counts an entry, and returns false if it must not be applied. */
-  boolean applyLink(MetadataEntry entry) {
+  public boolean applyLink(MetadataEntry entry) {
     diverged = !isNextEntry(entry);
     if (!diverged && entry.hasLink()) {
       HistoryLink link = entry.getLink();
@@ -88,7 +93,7 @@ public final class HistoryChain {
   }
 
   /** Adds the next batch to the last branch, and names that in its {@code header}. */
-  void addBatch(BatchHeader.Builder header, long previousPlanHash) {
+  public void addBatch(BatchHeader.Builder header, long previousPlanHash) {
     replaceLastBranch(getLastBranch().toBuilder().setLastBatch(header.getBatch()));
     if (header.getPlanVersion() > 0) {
       header
@@ -98,15 +103,15 @@ public final class HistoryChain {
     }
   }
 
-  CorrectedIds getCorrectedIds() {
+  public CorrectedIds getCorrectedIds() {
     return correctedIds;
   }
 
-  LateIds getLateIds() {
+  public LateIds getLateIds() {
     return lateIds;
   }
 
-  void applyResolution(ForkResolution next) {
+  public void applyResolution(ForkResolution next) {
     setResolution(
         next.toBuilder()
             .clearSupersededBlocks()
@@ -116,7 +121,7 @@ public final class HistoryChain {
     evidence = ForkEvidence.getDefaultInstance();
   }
 
-  void removeDeferredBlocks(SegmentBlocks plannedBlocks) {
+  public void removeDeferredBlocks(SegmentBlocks plannedBlocks) {
     if (resolution.getDeferredBlocksCount() > 0) {
       List<DeferredBlock> unplanned =
           resolution.getDeferredBlocksList().stream()
@@ -127,17 +132,17 @@ public final class HistoryChain {
     }
   }
 
-  /** Removes those of the hold's missing runs whose ids {@code metadata} has all accepted. */
-  void removeAcceptedRuns(Metadata metadata) {
+  /** Applies {@code update} to the missing runs of each stage of the hold that has any. */
+  public void updateMissingRuns(UnaryOperator<ByteString> update) {
     for (int index = 0; index < resolution.getHold().getStagesCount(); index++) {
       ByteString runs = resolution.getHold().getStages(index).getMissingRuns();
       if (!runs.isEmpty()) {
-        setMissingRuns(index, MissingIds.removeAcceptedRuns(runs, metadata));
+        setMissingRuns(index, update.apply(runs));
       }
     }
   }
 
-  void skipMissingIds(int historyNumber, int reachedStageCount) {
+  public void skipMissingIds(int historyNumber, int reachedStageCount) {
     if (historyNumber == resolution.getHistoryNumber() && resolution.hasHold()) {
       for (int index = 0; index < reachedStageCount; index++) {
         setMissingRuns(index, ByteString.EMPTY);
@@ -153,20 +158,20 @@ public final class HistoryChain {
             .setStages(stageIndex, hold.getStages(stageIndex).toBuilder().setMissingRuns(runs)));
   }
 
-  void endHold(int historyNumber) {
+  public void endHold(int historyNumber) {
     if (historyNumber == resolution.getHistoryNumber()) {
       resolution = resolution.toBuilder().clearHold().build();
     }
   }
 
-  void resumeBilling(int historyNumber) {
+  public void resumeBilling(int historyNumber) {
     if (historyNumber == resolution.getHistoryNumber() && resolution.hasHold()) {
       replaceHold(BillingHold.newBuilder().setPlansAllInput(true).setHoldsEventTime(true));
     }
   }
 
   /** Counts the upgrade and the loads of the batch of {@code header} during a hold. */
-  void countCommands(BatchHeader.Builder header) {
+  public void countCommands(BatchHeader.Builder header) {
     BillingHold hold = resolution.getHold();
     if (hold.getStagesCount() > 0) {
       replaceHold(
@@ -181,12 +186,26 @@ public final class HistoryChain {
     resolution = resolution.toBuilder().setHold(hold).build();
   }
 
-  void applyEvidence(ForkEvidence next) {
+  public void applyEvidence(ForkEvidence next) {
     evidence = next;
   }
 
+  public WorkerFence getWorkerFence() {
+    return workerFence;
+  }
+
+  public void applyWorkerFence(WorkerFence next) {
+    workerFence = next;
+  }
+
+  public void writeSnapshot(MetadataSnapshot.Builder snapshot) {
+    snapshot.setHistory(toProto()).setWorkerFence(workerFence);
+  }
+
   /** A snapshot of release 0.1 has no branches; its batches are those of branch 0. */
-  void readSnapshot(History snapshot, long plannedBatch) {
+  public void readSnapshot(MetadataSnapshot metadataSnapshot, long plannedBatch) {
+    workerFence = metadataSnapshot.getWorkerFence();
+    History snapshot = metadataSnapshot.getHistory();
     if (snapshot.getBranchesCount() == 0) {
       replaceLastBranch(HistoryBranch.newBuilder().setLastBatch(plannedBatch));
     } else {

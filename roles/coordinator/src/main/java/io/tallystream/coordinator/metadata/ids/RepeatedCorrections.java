@@ -1,4 +1,4 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.ids;
 
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.CorrectionIds.CorrectionId;
@@ -16,9 +16,9 @@ import java.util.stream.Collectors;
  * correction ids if a fork abandoned its batch of release 0.1, and a later release planned it
  * again.
  */
-final class RepeatedCorrections {
+public final class RepeatedCorrections {
   /** A run of a correction stream that the allocation added to the index. */
-  record AcceptedRun(
+  public record AcceptedRun(
       int rangeIndex, int recordIndex, StreamKey stream, long firstSequence, long count) {}
 
   private final SequenceIndex index;
@@ -30,7 +30,7 @@ final class RepeatedCorrections {
   private final Map<StreamKey, IntervalSet> laterIdsByStream = new HashMap<>();
 
   /** An id of release 0.1 cannot be inverted, so this visits every stream of the runs' sites. */
-  RepeatedCorrections(SequenceIndex index, List<AcceptedRun> runs) {
+  public RepeatedCorrections(SequenceIndex index, List<AcceptedRun> runs) {
     this.index = index;
     for (AcceptedRun run : runs) {
       alternativesByStream.put(run.stream(), new HashSet<>());
@@ -47,7 +47,7 @@ final class RepeatedCorrections {
   }
 
   /** Returns the offsets of the repeated corrections in {@code run}. Call it in plan order. */
-  IntervalSet findOffsets(AcceptedRun run) {
+  public IntervalSet findOffsets(AcceptedRun run) {
     getLaterIds(run.stream())
         .removeInterval(run.firstSequence() - 1, run.firstSequence() - 1 + run.count());
     IntervalSet offsets = new IntervalSet();

@@ -1,8 +1,9 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.resends;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
+import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.RowCodec;

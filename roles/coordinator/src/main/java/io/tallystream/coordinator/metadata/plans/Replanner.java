@@ -1,4 +1,4 @@
-package io.tallystream.coordinator.metadata;
+package io.tallystream.coordinator.metadata.plans;
 
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.protocol.CorrectionIds;
@@ -24,11 +24,11 @@ import java.util.stream.Stream;
  * Derives the plans that a replan puts in the place of unpublished ones. They keep their batch
  * numbers, ranges, exclusions, verdicts, commands and clocks. See journal/replan.md.
  */
-final class Replanner {
+public final class Replanner {
   private Replanner() {}
 
   /** Returns {@code plans} with the quarantines of {@code replan} added. */
-  static List<BatchPlan> addQuarantines(List<BatchPlan> plans, Replan replan) {
+  public static List<BatchPlan> addQuarantines(List<BatchPlan> plans, Replan replan) {
     Map<Long, BatchPlan.Builder> plansByBatch = new TreeMap<>();
     plans.forEach(plan -> plansByBatch.put(getHeader(plan).getBatch(), plan.toBuilder()));
     for (RangeQuarantine added : replan.getQuarantinesList()) {
@@ -45,7 +45,7 @@ final class Replanner {
   }
 
   /** Returns whether each quarantine of {@code replan} names a range of {@code plans}. */
-  static boolean hasQuarantinedRanges(List<BatchPlan> plans, Replan replan) {
+  public static boolean hasQuarantinedRanges(List<BatchPlan> plans, Replan replan) {
     return replan.getQuarantinesList().stream()
         .allMatch(
             added ->
@@ -62,7 +62,7 @@ final class Replanner {
    * Returns {@code plans} with the version of {@code upgrade}, and without the quarantines that
    * other code caused.
    */
-  static List<BatchPlan> replaceVersion(
+  public static List<BatchPlan> replaceVersion(
       List<BatchPlan> plans, Replan replan, JobUpgrade upgrade, List<String> loadedTableNames) {
     List<BatchPlan> replaced = new ArrayList<>();
     for (BatchPlan plan : plans) {
@@ -99,7 +99,7 @@ final class Replanner {
    *
    * @param previousTableNames the loaded tables of the batch before {@code plans}
    */
-  static boolean canApplyTables(
+  public static boolean canApplyTables(
       List<BatchPlan> plans,
       JobUpgrade upgrade,
       List<String> previousTableNames,

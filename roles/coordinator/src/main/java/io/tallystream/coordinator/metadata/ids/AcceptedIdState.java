@@ -1,0 +1,69 @@
+package io.tallystream.coordinator.metadata.ids;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.HashedSites;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.proto.MetadataSnapshot;
+import java.util.Iterator;
+import java.util.List;
+
+/** The {@link SequenceIndex} with its snapshot. Threads that share the index synchronize on it. */
+public final class AcceptedIdState {
+  private static final int SNAPSHOT_RUNS_PER_CHUNK = 1 << 16;
+
+  /** The number of intervals in the sequence index, and the heap that they take. */
+  public record IndexSize(long intervalCount, long byteCount) {}
+
+  private final SequenceIndex sequenceIndex = new SequenceIndex();
+  private IndexSize indexSize = new IndexSize(0, 0);
+
+  public SequenceIndex getSequenceIndex() {
+    return sequenceIndex;
+  }
+
+  public IndexSize getIndexSize() {
+    return indexSize;
+  }
+
+  /**
+   * Returns how many of {@code count} ids from {@code firstSequence} committed allocations have
+   * accepted. It may wait for a preparation, so call it off the main loop.
+   */
+  public long countAcceptedIds(long siteId, long streamId, long firstSequence, long count) {
+    synchronized (sequenceIndex) {
+      return sequenceIndex.countIds(siteId, streamId, firstSequence, count);
+    }
+  }
+
+  /** Returns the {@link HashedSites}. Call it off the main loop, as {@link #countAcceptedIds}. */
+  public long[] listHashedSiteIds() {
+    synchronized (sequenceIndex) {
+      return sequenceIndex.getHashedSiteIds().toLongArray();
+    }
+  }
+
+  public void updateIndexSize() {
+    indexSize = new IndexSize(sequenceIndex.getIntervalCount(), sequenceIndex.getRetainedBytes());
+  }
+
+  /** Appends the packed layers and the pages of intervals to {@code chunks}. */
+  public void writeSnapshot(MetadataSnapshot.Builder snapshot, List<ByteSlice> chunks) {
+    snapshot.addAllHashedSiteIds(sequenceIndex.getHashedSiteIds());
+    snapshot.addAllIndexLayerCounts(sequenceIndex.getPackedIds().exportLayers(chunks));
+    for (RunList page : sequenceIndex.exportIntervals(SNAPSHOT_RUNS_PER_CHUNK)) {
+      chunks.add(ByteStrings.toSlice(page.encodeRuns()));
+    }
+  }
+
+  /** {@code chunks} are exactly those that {@link #writeSnapshot} appended. */
+  public void readSnapshot(MetadataSnapshot snapshot, List<ByteSlice> chunks) {
+    sequenceIndex.getHashedSiteIds().addAll(snapshot.getHashedSiteIdsList());
+    Iterator<ByteSlice> indexPages = chunks.iterator();
+    sequenceIndex.getPackedIds().importLayers(snapshot.getIndexLayerCountsList(), indexPages);
+    while (indexPages.hasNext()) {
+      sequenceIndex.importIntervals(RunList.decodeRuns(ByteStrings.wrapSlice(indexPages.next())));
+    }
+    updateIndexSize();
+  }
+}
