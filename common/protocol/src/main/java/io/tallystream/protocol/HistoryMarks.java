@@ -37,6 +37,12 @@ public final class HistoryMarks {
         .build();
   }
 
+  /** Returns whether two marks name the same metadata entry. */
+  public static boolean isSameEntry(HistoryMark mark, HistoryMark other) {
+    return mark.getBranchId() == other.getBranchId()
+        && mark.getEntryCount() == other.getEntryCount();
+  }
+
   /** Returns the branch that planned {@code batch}, or empty if none of {@code branches} has. */
   public static OptionalInt findBranchId(List<HistoryBranch> branches, long batch) {
     OptionalInt branchId = OptionalInt.empty();

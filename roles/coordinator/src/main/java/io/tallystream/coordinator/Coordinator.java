@@ -6,6 +6,7 @@ import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.log.LogHistory;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.coordinator.log.RaftMetadataLog;
+import io.tallystream.coordinator.logcopy.ReplicatedMetadata;
 import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.time.SteadyTime;
@@ -55,7 +56,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
   private final LinkMonitor links;
   private final String nodeName;
   private final SteadyTime steadyTime = new SteadyTime();
-  private Metadata metadata = new Metadata();
+  private ReplicatedMetadata state = new ReplicatedMetadata();
   private @Nullable Leader leader;
   private long leadingTerm;
 
@@ -142,7 +143,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
                 environment,
                 messenger,
                 log,
-                () -> coordinator.metadata.getLedgerView(),
+                () -> coordinator.getMetadata().getLedgerView(),
                 () -> coordinator.getLeader().filter(Leader::hasVerifiedHistory).isPresent())
             ::handleRequest);
     log.start(coordinator);
@@ -156,8 +157,8 @@ public final class Coordinator implements MetadataLog.StateMachine {
   public ClusterStatus getStatus() {
     return new ClusterStatus(
         log.getStatus(),
-        metadata.getPlannedBatch(),
-        metadata.getReleasedBatch(),
+        getMetadata().getPlannedBatch(),
+        getMetadata().getReleasedBatch(),
         getLeader().map(Leader::getStatus));
   }
 
@@ -216,7 +217,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
 
   /** Returns the applied metadata, which the caller must not modify. */
   public Metadata getMetadata() {
-    return metadata;
+    return state.getMetadata();
   }
 
   /**
@@ -312,44 +313,53 @@ public final class Coordinator implements MetadataLog.StateMachine {
 
   @Override
   public Optional<Runnable> prepareEntry(ByteSlice entry) {
-    return metadata.prepareEntry(entry);
+    return state.prepareEntry(entry);
   }
 
   @Override
   public void applyEntry(ByteSlice entry) {
-    int historyNumber = metadata.getHistory().getResolution().getHistoryNumber();
-    metadata.applyEntry(entry);
+    int historyNumber = getMetadata().getHistory().getResolution().getHistoryNumber();
+    state.applyEntry(entry);
+    getLeader().ifPresent(Leader::handleAppliedEntry);
     // A resolution starts a new epoch in the same term.
-    if (isLeading() && metadata.getHistory().getResolution().getHistoryNumber() != historyNumber) {
+    if (isLeading()
+        && getMetadata().getHistory().getResolution().getHistoryNumber() != historyNumber) {
       stopLeading();
       startLeading(leadingTerm);
     }
-    membership.applyMembership(metadata.getMembership());
+    membership.applyMembership(getMetadata().getMembership());
   }
 
   @Override
   public Supplier<List<ByteSlice>> captureSnapshot() {
-    return metadata.captureSnapshot();
+    return state.captureSnapshot();
   }
 
   @Override
   public Runnable loadSnapshot(List<ByteSlice> chunks) {
-    Metadata loaded = Metadata.readSnapshot(chunks);
+    ReplicatedMetadata loaded = ReplicatedMetadata.readSnapshot(chunks);
     return () -> {
       stopLeading();
-      metadata = loaded;
-      membership.applyMembership(metadata.getMembership());
+      state = loaded;
+      membership.applyMembership(getMetadata().getMembership());
     };
   }
 
   @Override
   public void startLeading(long term) {
     leadingTerm = term;
-    long epoch = term + metadata.getHistory().getResolution().getEpochOffset();
-    LOGGER.info("Leading epoch={} from plannedBatch={}", epoch, metadata.getPlannedBatch());
+    long epoch = term + getMetadata().getHistory().getResolution().getEpochOffset();
+    LOGGER.info("Leading epoch={} from plannedBatch={}", epoch, getMetadata().getPlannedBatch());
     leader =
         Leader.start(
-            new LeaderContext(environment, cluster, messenger, log, metadata, epoch),
+            new LeaderContext(
+                environment,
+                cluster,
+                messenger,
+                log,
+                getMetadata(),
+                state.getCommittedLog(),
+                epoch),
             nodeName,
             steadyTime,
             links::getSilenceMillis);
@@ -366,7 +376,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
   }
 
   private List<WorkerMember> listWorkers() {
-    return Members.mergeWorkers(cluster, metadata.getMembership()).values().stream()
+    return Members.mergeWorkers(cluster, getMetadata().getMembership()).values().stream()
         .filter(member -> member.getState() != WorkerMember.State.REMOVED)
         .toList();
   }
@@ -374,14 +384,14 @@ public final class Coordinator implements MetadataLog.StateMachine {
   @Override
   public LogHistory createLogHistory() {
     return new MetadataHistory(
-        () -> metadata,
+        this::getMetadata,
         (name, mark) -> getLeader().ifPresent(current -> current.handleCommittedMark(name, mark)));
   }
 
   @Override
   public void stopLeading() {
     if (leader != null) {
-      LOGGER.info("Stopped leading at plannedBatch={}", metadata.getPlannedBatch());
+      LOGGER.info("Stopped leading at plannedBatch={}", getMetadata().getPlannedBatch());
       leader.stop();
       leader = null;
     }
@@ -427,12 +437,12 @@ public final class Coordinator implements MetadataLog.StateMachine {
                     Envelope.newBuilder()
                         .setHistoryReport(
                             WorkerReport.newBuilder()
-                                .setHistoryMark(new HistoryView(metadata).getMark()))));
+                                .setHistoryMark(new HistoryView(getMetadata()).getMark()))));
   }
 
   /** Lets a started worker find out, without a leader, that its data directory is restored. */
   private void sendLogMark(String worker, Envelope request) {
-    HistoryMark applied = HistoryMarks.createMark(metadata.getLastHeader());
+    HistoryMark applied = HistoryMarks.createMark(getMetadata().getLastHeader());
     HistoryMark recovered = log.getRecoveredAllocationMark();
     StoredMarks.Builder marks =
         StoredMarks.newBuilder()
@@ -451,7 +461,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
       return;
     }
     JobJar.Builder answer = request.getJarRequest().toBuilder().clearContent();
-    metadata.getJobRegistry().findJar(answer.getJarHash()).ifPresent(answer::setContent);
+    getMetadata().getJobRegistry().findJar(answer.getJarHash()).ifPresent(answer::setContent);
     responder.ifPresent(value -> value.sendResponse(Envelope.newBuilder().setJarResponse(answer)));
   }
 

@@ -5,12 +5,9 @@ import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.contract.WriteQueue;
 import io.tallystream.ledger.filesink.FileSink;
 import io.tallystream.ledger.store.StoreContext;
-import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.OutageTracker;
-import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
-import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.Heartbeat;
@@ -34,10 +31,6 @@ final class HostedShard {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostedShard.class);
   private static final int MERGE_HEAP_DIVISOR = 8;
   private static final long MIN_HEALTHY_SESSION_MILLIS = Timeouts.LOSS_MILLIS / 2;
-  private static final AlarmType STORAGE_FAILING =
-      new AlarmType(
-          "ledger_storage_failing",
-          "Repair or replace the node's disk, or its sink. The node then catches up.");
 
   private final NodeContext node;
   private final OutageTracker outages;
@@ -240,16 +233,6 @@ final class HostedShard {
     openIfHosted();
   }
 
-  private void sendStorageAlarm(String cause) {
-    String nodeName = node.node().name();
-    Alarm alarm =
-        STORAGE_FAILING.createAlarm(
-            nodeName, "The storage of %s keeps failing: %s".formatted(nodeName, cause));
-    for (NodeSpec coordinator : node.cluster().getNodes(Role.COORDINATOR)) {
-      node.messenger().sendMessage(coordinator.name(), Envelope.newBuilder().setNodeAlarm(alarm));
-    }
-  }
-
   private void scheduleReopen(Throwable failure) {
     if (!(failure instanceof IOException)) {
       throw new IllegalStateException("Cannot open the ledger: " + failure.getMessage(), failure);
@@ -261,7 +244,7 @@ final class HostedShard {
             "ledger_storage_failures_total", "Times that the shard had to open its storage again.")
         .increment();
     outages.recordFailure(failure);
-    outages.findLastingCause().ifPresent(this::sendStorageAlarm);
+    outages.findLastingCause().ifPresent(node::sendStorageAlarm);
     // Another node may have taken over a shared sink, so the next fence decides.
     hosted &= !sharesSink;
     environment.getEventLoop().schedule(Timeouts.RETRY_MILLIS, this::finishClosing);

@@ -3,6 +3,7 @@ package io.tallystream.ledger;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.ledger.logcopy.LogCopy;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.QueryExecutor;
 import io.tallystream.ledger.read.QueryRouter;
@@ -36,6 +37,7 @@ public final class LedgerNode {
   private final Requests requests;
   private final QueryRouter router;
   private final LedgerReader reader;
+  private final LogCopy logCopy;
   private boolean fenceReceived;
 
   private LedgerNode(
@@ -68,16 +70,20 @@ public final class LedgerNode {
             router,
             externalSinks,
             environment.getEventLoop().getMonotonicMillis());
+    logCopy = LogCopy.start(environment, messenger, context::sendStorageAlarm);
     specs.forEach(spec -> shards.add(new HostedShard(context, spec, this::handlePublished)));
     for (Envelope.BodyCase type :
         List.of(
             Envelope.BodyCase.FENCE,
-            Envelope.BodyCase.PUBLISH,
             Envelope.BodyCase.DISCARD,
             Envelope.BodyCase.COMMIT_REQUEST,
             Envelope.BodyCase.SEED_REQUEST)) {
       messenger.setHandler(type, this::handleWrite);
     }
+    messenger.setHandler(
+        Envelope.BodyCase.PUBLISH,
+        (sender, envelope) ->
+            logCopy.runWhenCopied(envelope.getPublish(), () -> handleWrite(sender, envelope)));
     router.startProbing(
         LinkMonitor.start(environment.getEventLoop(), cluster, Role.LEDGER, messenger));
     messenger.setHandler(Envelope.BodyCase.LEDGER, this::handlePeerMessage);

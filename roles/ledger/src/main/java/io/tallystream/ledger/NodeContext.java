@@ -2,9 +2,13 @@ package io.tallystream.ledger;
 
 import io.tallystream.api.sink.Sink;
 import io.tallystream.ledger.read.QueryRouter;
+import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.Alarm;
+import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.runtime.NodeEnvironment;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,20 @@ record NodeContext(
     QueryRouter router,
     Sink.@Nullable Factory externalSinks,
     long startMillis) {
+  private static final AlarmType STORAGE_FAILING =
+      new AlarmType(
+          "ledger_storage_failing",
+          "Repair or replace the node's disk, or its sink. The node then catches up.");
+
+  void sendStorageAlarm(String cause) {
+    Alarm alarm =
+        STORAGE_FAILING.createAlarm(
+            node.name(), "The storage of %s keeps failing: %s".formatted(node.name(), cause));
+    for (NodeSpec coordinator : cluster.getNodes(Role.COORDINATOR)) {
+      messenger.sendMessage(coordinator.name(), Envelope.newBuilder().setNodeAlarm(alarm));
+    }
+  }
+
   long getUptimeMillis() {
     return environment.getEventLoop().getMonotonicMillis() - startMillis;
   }

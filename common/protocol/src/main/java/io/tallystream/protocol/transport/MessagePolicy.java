@@ -27,6 +27,8 @@ final class MessagePolicy {
       case FORWARDED_COMPARISONS, RESEND_REPORT, SITE_LOOKUP -> sender == Role.WORKER;
       case SITE_LOOKUP_RESULT -> sender == Role.LEDGER;
       case SHARD_STATUS, COMMIT_RESPONSE, STATE_RESPONSE -> sender == Role.LEDGER;
+      case LOG_COPY_REQUEST -> sender == Role.COORDINATOR;
+      case LOG_COPY_RESPONSE -> sender == Role.LEDGER;
       case LEDGER, LEDGER_VIEW -> sender != Role.WORKER;
       case HISTORY_REPORT -> sender != Role.LEDGER;
       case CLOCK, METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;

@@ -17,6 +17,7 @@ import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.health.HealthTracker;
 import io.tallystream.coordinator.leader.history.ForkDetector;
 import io.tallystream.coordinator.leader.history.ForkResolver;
+import io.tallystream.coordinator.leader.history.LogCopier;
 import io.tallystream.coordinator.leader.membership.MembershipManager;
 import io.tallystream.coordinator.leader.planning.BatchPlanner;
 import io.tallystream.coordinator.leader.planning.ControlCommandQueue;
@@ -81,6 +82,7 @@ public final class Leader {
   private final ClusterState state;
   private final CommandExecutor executor;
   private final ForkDetector forks;
+  private final LogCopier logCopier;
   private final ShardRegistry shardRegistry;
   private final Publisher publisher;
   private final MapLauncher mapLauncher;
@@ -113,6 +115,7 @@ public final class Leader {
             context.getMonotonicMillis());
     forks = new ForkDetector(context, state);
     context.setHaltCondition(forks::isHalted);
+    logCopier = new LogCopier(context, forks);
     shardRegistry = new ShardRegistry(context, state, forks);
     publisher = new Publisher(context, state);
     mapLauncher = new MapLauncher(context, state);
@@ -169,6 +172,10 @@ public final class Leader {
     commands.failAll();
     verifier.stop();
     admission.stop();
+  }
+
+  public void handleAppliedEntry() {
+    context.schedule(0, logCopier::advanceCopies);
   }
 
   public PendingRecords getPendingRecords() {
@@ -366,6 +373,7 @@ public final class Leader {
         TICK_MILLIS, admission.getUtilization(), admission.getLineageMillis(), nowMillis);
     admission.updateLimits();
     forks.reportFork();
+    logCopier.advanceCopies();
     health.evaluateIfDue();
     shardRegistry.fenceIfDue();
     if (nowMillis - state.checkpointProgress.getRoundMillis() >= BACKGROUND_ROUND_MILLIS) {

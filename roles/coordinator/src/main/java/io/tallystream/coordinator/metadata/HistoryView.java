@@ -8,6 +8,7 @@ import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.HistoryBranch;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.JobChanges;
+import io.tallystream.protocol.proto.LogPosition;
 import io.tallystream.protocol.proto.LookupTableState;
 import java.util.List;
 import java.util.OptionalInt;
@@ -24,6 +25,20 @@ public record HistoryView(Metadata metadata) {
         .setEntryCount(branch.getEntryCount())
         .setPlanHash(HistoryMarks.getFirstPlanHash(metadata.getLastHeader()))
         .build();
+  }
+
+  public LogPosition getPosition() {
+    return LogPosition.newBuilder()
+        .setMark(getMark())
+        .setIntentMark(getBatchMark(metadata.getIntentBatch()))
+        .build();
+  }
+
+  /** Returns the mark of a retained plan, and otherwise that of batch 0. */
+  public HistoryMark getBatchMark(long batch) {
+    return metadata.hasPlan(batch)
+        ? HistoryMarks.createMark(metadata.getHeader(batch))
+        : HistoryMark.getDefaultInstance();
   }
 
   public ForkResolution getResolution() {

@@ -182,6 +182,7 @@ public final class Publisher {
               .setGeneration(shard.getStatus().getGeneration())
               .setManifest(
                   batch == 0 ? EMPTY_MANIFEST : metadata.getPublishedManifest(batch, shard.index))
+              .setLogMark(context.committedLog.getEnd().getMark())
               .addAllShardTotals(totals);
       metadata.findOutputDigest(batch, shard.index).ifPresent(publish::setOutputDigest);
       context.sendMessage(shard.name, Envelope.newBuilder().setPublish(publish));

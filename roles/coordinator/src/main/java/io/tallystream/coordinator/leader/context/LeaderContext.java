@@ -1,15 +1,20 @@
 package io.tallystream.coordinator.leader.context;
 
 import io.tallystream.coordinator.log.MetadataLog;
+import io.tallystream.coordinator.logcopy.CommittedLog;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.LogCopyRequest;
+import io.tallystream.protocol.proto.LogCopyResponse;
 import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -20,6 +25,7 @@ public final class LeaderContext {
   public final NodeEnvironment environment;
   public final ClusterSpec cluster;
   public final Metadata metadata;
+  public final CommittedLog committedLog;
   public final long epoch;
   public final Alarms alarms;
   public final PollOutbox outbox = new PollOutbox();
@@ -36,12 +42,14 @@ public final class LeaderContext {
       Messenger messenger,
       MetadataLog log,
       Metadata metadata,
+      CommittedLog committedLog,
       long epoch) {
     this.environment = environment;
     this.cluster = cluster;
     this.messenger = messenger;
     this.log = log;
     this.metadata = metadata;
+    this.committedLog = committedLog;
     this.epoch = epoch;
     alarms = new Alarms(environment.getEventLoop());
     branch = new BranchWriter(metadata.getHistory().getLastBranch(), environment.getRandom());
@@ -74,6 +82,21 @@ public final class LeaderContext {
 
   public void sendMessage(String nodeName, Envelope.Builder envelope) {
     messenger.sendMessage(nodeName, envelope);
+  }
+
+  /** {@code onResult} receives the ledger node's response, or nothing if the request failed. */
+  public void sendLogCopyRequest(
+      Requests.Target target,
+      LogCopyRequest.Builder request,
+      Consumer<Optional<LogCopyResponse>> onResult) {
+    messenger
+        .getRequests()
+        .sendRequest(
+            target,
+            Envelope.newBuilder().setLogCopyRequest(request),
+            response ->
+                runIfLeading(() -> onResult.accept(Optional.of(response.getLogCopyResponse()))),
+            () -> runIfLeading(() -> onResult.accept(Optional.empty())));
   }
 
   public void schedule(long delayMillis, Runnable action) {

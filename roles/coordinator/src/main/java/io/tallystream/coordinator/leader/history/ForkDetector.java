@@ -10,6 +10,7 @@ import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.ForkEvidence;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.HistoryUpdate;
+import io.tallystream.protocol.proto.LogCopyStatus;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.StorageInventory;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -229,6 +231,12 @@ public final class ForkDetector {
         && comparison.streamForeignCopies(status).findAny().isEmpty();
   }
 
+  /** Returns whether the log may continue or replace the copy on the ledger node {@code name}. */
+  boolean checkLogCopy(String name, LogCopyStatus status) {
+    String copyName = "the log copy on " + name;
+    return checkCopy(copyName, () -> comparison.compareLogCopy(copyName, status));
+  }
+
   /**
    * Notes that the copy {@code name} agrees or does not exist. Evidence of lost batches remains.
    */
@@ -315,7 +323,14 @@ public final class ForkDetector {
         new ArrayList<>(
             getDisagreements().values().stream().limit(MAX_LISTED_DISAGREEMENTS).toList());
     if (disagreementsByNode.size() > listed.size()) {
-      listed.add("%d more nodes disagree".formatted(disagreementsByNode.size() - listed.size()));
+      listed.add(
+          "%d more disagree, including %s"
+              .formatted(
+                  disagreementsByNode.size() - listed.size(),
+                  disagreementsByNode.keySet().stream()
+                      .skip(listed.size())
+                      .limit(MAX_LISTED_DISAGREEMENTS)
+                      .collect(Collectors.joining(", "))));
     }
     if (context.metadata.getHistory().isDiverged()) {
       listed.add("the leader has applied entries that the log lost");

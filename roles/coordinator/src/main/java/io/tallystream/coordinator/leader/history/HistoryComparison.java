@@ -7,6 +7,7 @@ import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.LogCopyStatus;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.Optional;
@@ -45,6 +46,18 @@ public record HistoryComparison(HistoryView history, long epoch) {
     return history.containsEntry(mark)
         ? Optional.empty()
         : Optional.of(describeLostEntries(name, mark));
+  }
+
+  Optional<Disagreement> compareLogCopy(String name, LogCopyStatus status) {
+    HistoryMark mark = status.getEnd().getMark();
+    if (!history.precedesResolution(mark) && !history.containsEntry(mark)) {
+      return Optional.of(describeLostEntries(name, mark));
+    }
+    int timeline = status.getFence().getTimeline();
+    return timeline > history.getResolution().getHistoryNumber()
+        ? Optional.of(
+            new Disagreement("%s is fenced for timeline=%d".formatted(name, timeline), false))
+        : Optional.empty();
   }
 
   /** Compares a shard's totals and commits, and the copies of its audit trail. */

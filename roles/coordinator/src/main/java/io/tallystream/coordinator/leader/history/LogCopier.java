@@ -1,0 +1,131 @@
+package io.tallystream.coordinator.leader.history;
+
+import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.log.MetadataLogSettings;
+import io.tallystream.coordinator.logcopy.CommittedLog;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.LogCopyRequest;
+import io.tallystream.protocol.proto.LogCopyResponse;
+import io.tallystream.protocol.proto.LogCopyStatus;
+import io.tallystream.protocol.proto.LogPage;
+import io.tallystream.protocol.transport.Priority;
+import io.tallystream.protocol.transport.Requests;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the committed metadata log to every ledger node. A copy gets a new base once its appended
+ * entries are larger than its base, so bases at most double the bytes of a log of steady size.
+ */
+public final class LogCopier {
+  private final LeaderContext context;
+  private final ForkDetector forks;
+  private final CommittedLog log;
+  private final List<Replica> replicas;
+
+  public LogCopier(LeaderContext context, ForkDetector forks) {
+    this.context = context;
+    this.forks = forks;
+    log = context.committedLog;
+    replicas =
+        context.cluster.getNodes(Role.LEDGER).stream()
+            .map(node -> new Replica(node.name()))
+            .toList();
+  }
+
+  /** Sends each idle copy what it lacks, or asks for its status if that is due. */
+  public void advanceCopies() {
+    replicas.forEach(Replica::advanceCopy);
+  }
+
+  /** One ledger node's copy. It has at most one request for entries and one for a base. */
+  private final class Replica {
+    private final String nodeName;
+
+    /** The pages of the current base that the node has not accepted. */
+    private final Deque<LogPage> basePages = new ArrayDeque<>();
+
+    /** Null until the node answers, and after a request has failed. */
+    private @Nullable LogCopyStatus status;
+
+    private boolean requesting;
+    private long nextPollMillis = Long.MIN_VALUE;
+    private long nextBaseMillis = Long.MIN_VALUE;
+
+    Replica(String nodeName) {
+      this.nodeName = nodeName;
+    }
+
+    void advanceCopy() {
+      if (requesting) {
+        return;
+      }
+      LogCopyRequest.Builder request = createRequest();
+      // A copy that followed a restored log would disagree once the restore is undone.
+      if (status != null && forks.checkLogCopy(nodeName, status) && forks.canFenceStartedShard()) {
+        log.findNextPage(status.getEnd().getMark()).ifPresent(request::setPage);
+        startBaseIfDue(status);
+      }
+      if (request.hasPage() || context.getMonotonicMillis() >= nextPollMillis) {
+        requesting = true;
+        nextPollMillis = context.getMonotonicMillis() + Timeouts.RETRY_MILLIS;
+        context.sendLogCopyRequest(
+            new Requests.Target(
+                nodeName,
+                request.hasPage() ? Priority.PUBLICATION : Priority.CONTROL,
+                Requests.Deadline.SHORT),
+            request,
+            response -> {
+              requesting = false;
+              status = response.map(LogCopyResponse::getStatus).orElse(null);
+              advanceCopy();
+            });
+      }
+    }
+
+    private void startBaseIfDue(LogCopyStatus current) {
+      long maxAppendedBytes =
+          Math.max(
+              current.getBaseBytes(),
+              context.getSetting(MetadataLogSettings.SNAPSHOT_INTERVAL_BYTES));
+      boolean blocksPublication = !log.canContinue(current.getEnd().getMark());
+      if (basePages.isEmpty()
+          && context.getMonotonicMillis() >= nextBaseMillis
+          && (blocksPublication || current.getAppendedBytes() > maxAppendedBytes)) {
+        basePages.addAll(
+            log.createBase(current.getEnd(), context.environment.getRandom().nextLong() | 1));
+        sendBasePage(blocksPublication ? Priority.PUBLICATION : Priority.SPARE_COPY);
+      }
+    }
+
+    private void sendBasePage(Priority priority) {
+      if (basePages.isEmpty()) {
+        return;
+      }
+      context.sendLogCopyRequest(
+          new Requests.Target(nodeName, priority, Requests.Deadline.LONG),
+          createRequest().setPage(basePages.getFirst()),
+          response -> {
+            if (response.filter(LogCopyResponse::getAccepted).isEmpty()) {
+              basePages.clear();
+              nextBaseMillis = context.getMonotonicMillis() + Timeouts.RETRY_MILLIS;
+              return;
+            }
+            basePages.removeFirst();
+            if (basePages.isEmpty()) {
+              status = response.get().getStatus();
+              advanceCopy();
+            } else {
+              sendBasePage(priority);
+            }
+          });
+    }
+
+    private LogCopyRequest.Builder createRequest() {
+      return LogCopyRequest.newBuilder().setTimeline(log.getEnd().getMark().getHistoryNumber());
+    }
+  }
+}
