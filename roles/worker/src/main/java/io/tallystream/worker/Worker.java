@@ -7,7 +7,6 @@ import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.runtime.NodeEnvironment;
-import io.tallystream.worker.context.PeerVerification;
 import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.execution.Executor;
 import io.tallystream.worker.ingest.HttpIngest;
@@ -15,9 +14,11 @@ import io.tallystream.worker.ingest.Receiver;
 import io.tallystream.worker.ingest.SiteRedirector;
 import io.tallystream.worker.ingest.SiteServer;
 import io.tallystream.worker.ingest.TextIngest;
+import io.tallystream.worker.polling.PollDispatcher;
 import io.tallystream.worker.storage.StorageService;
 import io.tallystream.worker.storage.WorkerHealth;
 import io.tallystream.worker.storage.WorkerStorage;
+import io.tallystream.worker.timelines.PeerVerification;
 import java.util.Optional;
 
 /** A running worker: storage, the receiver in front of it, and the executor that reads it. */
@@ -30,10 +31,11 @@ public final class Worker {
   private final WorkerStorage storage;
   private final Receiver receiver;
   private final TextIngest ingest;
-  private final Executor executor;
+  private final PollDispatcher polls;
 
-  private Worker(WorkerStorage storage, Receiver receiver, TextIngest ingest, Executor executor) {
-    this.executor = executor;
+  private Worker(
+      WorkerStorage storage, Receiver receiver, TextIngest ingest, PollDispatcher polls) {
+    this.polls = polls;
     this.storage = storage;
     this.receiver = receiver;
     this.ingest = ingest;
@@ -60,11 +62,11 @@ public final class Worker {
             storage.getBlockLog(),
             () -> job.expandsRecords() || job.getMaxWindowsPerRow() >= MIN_EXPANDING_WINDOW_COUNT);
     WorkerHealth health = storage.startHealthReports();
-    SiteRedirector steering = new SiteRedirector(context, health::isDegraded);
-    SiteServer.start(context, receiver, steering, job.getInputSchema());
-    Executor executor = Executor.start(context, job, sandbox, storage, steering, health);
+    SiteRedirector redirector = new SiteRedirector(context, health::isDegraded);
+    SiteServer.start(context, receiver, redirector, job.getInputSchema());
+    PollDispatcher polls = PollDispatcher.start(context, job, sandbox, storage, redirector, health);
     return new Worker(
-        storage, receiver, new TextIngest(context, receiver, job.getInputSchema()), executor);
+        storage, receiver, new TextIngest(context, receiver, job.getInputSchema()), polls);
   }
 
   public WorkerStorage getStorage() {
@@ -79,6 +81,6 @@ public final class Worker {
   /** Adds {@code POST /v1/records} and the executor's routes to {@code routes}. */
   public void addRoutes(HttpRoutes routes) {
     HttpIngest.addRoutes(routes, ingest);
-    executor.addRoutes(routes);
+    Executor.addRoutes(routes, polls::getExecutor);
   }
 }

@@ -119,7 +119,7 @@ public final class HistoryWitness {
   /**
    * Returns the batch of two writes ago, which every worker that ran beside this one has stored.
    */
-  long getSettledBatch() {
+  public long getSettledBatch() {
     return settledBatch;
   }
 
@@ -128,20 +128,20 @@ public final class HistoryWitness {
     return verified || (hasCurrentDirectory && !outdated);
   }
 
-  boolean isOutdated() {
+  public boolean isOutdated() {
     return outdated;
   }
 
-  void markOutdated() {
+  public void markOutdated() {
     outdated = true;
   }
 
-  void markCurrent() {
+  public void markCurrent() {
     hasCurrentDirectory = true;
   }
 
   /** Returns when a leader last polled this worker, or when it started. */
-  long getLastPollMillis() {
+  public long getLastPollMillis() {
     return lastPollMillis;
   }
 
@@ -149,7 +149,7 @@ public final class HistoryWitness {
    * Returns whether {@code other} is further ahead than the lag of the writes explains. What
    * follows the backup of a stopped cluster is always on another branch.
    */
-  boolean isBehind(HistoryMark other) {
+  public boolean isBehind(HistoryMark other) {
     long allowedCount = other.getBranchId() == getMark().getBranchId() ? maxUnstoredBatchCount : 0;
     return other.getHistoryNumber() > getMark().getHistoryNumber()
         || other.getBatch() > getMark().getBatch() + allowedCount;

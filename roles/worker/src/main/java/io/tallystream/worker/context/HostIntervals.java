@@ -1,7 +1,5 @@
 package io.tallystream.worker.context;
 
-import io.tallystream.worker.storage.LogMaintainer;
-
 /**
  * The intervals that grow with the number of workers on a host, to bound its wake-ups and syncs.
  */
@@ -22,7 +20,7 @@ public record HostIntervals(int hostWorkerCount) {
     return 1_000L * ringIndex / MAX_HOST_BLOCKS_PER_SECOND;
   }
 
-  /** Returns the time between calls of {@link LogMaintainer#runStep}. */
+  /** Returns the time between steps of log maintenance. */
   public long getMaintenanceStepMillis() {
     return MAINTENANCE_STEP_MILLIS * (hostWorkerCount < DENSE_HOST_WORKER_COUNT ? 1 : 2);
   }

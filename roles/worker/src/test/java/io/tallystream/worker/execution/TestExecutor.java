@@ -17,6 +17,7 @@ import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.ingest.SiteRedirector;
+import io.tallystream.worker.polling.PollDispatcher;
 import io.tallystream.worker.storage.StorageService;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.io.IOException;
@@ -61,14 +62,15 @@ final class TestExecutor implements JobSandbox {
               jobOverrides.wrapObject(
                   CompiledJob.class,
                   JobCompiler.compileJob(ExecutorCluster.JOB, spec.partitionCount()));
-          Executor.start(
+          PollDispatcher polls =
+              PollDispatcher.start(
                   context,
                   job,
                   this,
                   storageOverrides.wrapObject(WorkerStorage.class, storage),
                   new SiteRedirector(context, () -> false),
-                  storage.startHealthReports())
-              .addRoutes(routes);
+                  storage.startHealthReports());
+          Executor.addRoutes(routes, polls::getExecutor);
         });
   }
 

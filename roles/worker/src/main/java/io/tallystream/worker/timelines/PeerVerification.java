@@ -1,4 +1,4 @@
-package io.tallystream.worker.context;
+package io.tallystream.worker.timelines;
 
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -6,6 +6,8 @@ import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.HistoryVerification;
 import io.tallystream.protocol.proto.StoredMarks;
+import io.tallystream.worker.context.HistoryWitness;
+import io.tallystream.worker.context.WorkerContext;
 import java.util.List;
 
 /**

@@ -1,10 +1,12 @@
-package io.tallystream.worker.context;
+package io.tallystream.worker.timelines;
 
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.StoredMarks;
+import io.tallystream.worker.context.HistoryWitness;
+import io.tallystream.worker.context.WorkerContext;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

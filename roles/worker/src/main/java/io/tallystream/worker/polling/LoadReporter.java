@@ -1,4 +1,4 @@
-package io.tallystream.worker.execution;
+package io.tallystream.worker.polling;
 
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
@@ -12,8 +12,7 @@ import io.tallystream.worker.context.WorkerContext;
  * leader.
  */
 final class LoadReporter {
-
-  private final ExecutorContext context;
+  private final WorkerContext context;
 
   /** Workers on one machine would all report the same. */
   private final boolean enabled;
@@ -22,9 +21,9 @@ final class LoadReporter {
   private long nextSampleMillis = Long.MIN_VALUE;
   private int sharePercent;
 
-  LoadReporter(ExecutorContext context, WorkerContext worker) {
+  LoadReporter(WorkerContext context) {
     this.context = context;
-    enabled = worker.hostWorkerCount() < worker.cluster().getNodes(Role.WORKER).size();
+    enabled = context.hostWorkerCount() < context.cluster().getNodes(Role.WORKER).size();
   }
 
   void handlePoll(WorkerPoll poll) {
