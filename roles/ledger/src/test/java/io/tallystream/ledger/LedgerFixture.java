@@ -2,11 +2,13 @@ package io.tallystream.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.api.sink.PackedRows;
 import io.tallystream.ledger.read.BatchDetails;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.LedgerStatus;
 import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowQuery;
+import io.tallystream.ledger.read.RowScan;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
@@ -62,6 +64,7 @@ final class LedgerFixture {
   final MessageFaults messageFaults;
   final JobModel job;
   final int shardCount;
+  final int partitionCount;
   long epoch = 1;
   long loggedBatch;
   private final Map<String, SimulatedHost> hosts = new TreeMap<>();
@@ -72,9 +75,14 @@ final class LedgerFixture {
   private long requestNumber;
 
   LedgerFixture(long seed, int shardCount, Map<String, Long> overrides) {
+    this(seed, shardCount, PARTITION_COUNT, overrides);
+  }
+
+  LedgerFixture(long seed, int shardCount, int partitionCount, Map<String, Long> overrides) {
+    this.partitionCount = partitionCount;
     simulator = new Simulator(seed);
     messageFaults = new MessageFaults(simulator);
-    job = new JobModel(seed, PARTITION_COUNT);
+    job = new JobModel(seed, partitionCount);
     this.shardCount = shardCount;
     List<NodeSpec> nodes = new ArrayList<>(List.of(createNode(WORKER, Role.WORKER)));
     for (int index = 0; index < 3; index++) {
@@ -89,7 +97,7 @@ final class LedgerFixture {
     settings.put(LedgerSettings.COMPACTION_MIN_BYTES.name(), 200L);
     settings.put(LedgerSettings.AUDIT_CHECKPOINT_BATCHES.name(), 4L);
     settings.putAll(overrides);
-    ClusterSpec spec = new ClusterSpec("test", PARTITION_COUNT, 1000, false, nodes, settings);
+    ClusterSpec spec = new ClusterSpec("test", partitionCount, 1000, false, nodes, settings);
     nodes.forEach(node -> startNode(spec, node));
     fenceShards();
   }
@@ -179,7 +187,7 @@ final class LedgerFixture {
   }
 
   void commitBatch(long batch) {
-    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+    for (int partition = 0; partition < partitionCount; partition++) {
       commitOutput(job.getOutput(batch, partition));
     }
   }
@@ -222,12 +230,27 @@ final class LedgerFixture {
       if (batch > lastBatch) {
         return;
       }
-      for (int partition = shard; partition < PARTITION_COUNT; partition += shardCount) {
+      for (int partition = shard; partition < partitionCount; partition += shardCount) {
         commitOutput(job.getOutput(batch, partition));
       }
       loggedBatch = Math.max(loggedBatch, batch);
       sendPublish(shard, job.getManifest(batch));
     }
+  }
+
+  /** Leaves time between the batches for counting and archiving. */
+  void publishSlowly(long lastBatch) {
+    for (long batch = loggedBatch + 1; batch <= lastBatch; batch++) {
+      publishThrough(batch);
+      simulator.runFor(600);
+    }
+  }
+
+  void restartWithHeap(long maxHeapBytes) {
+    getHost("ledger-0").killProcess();
+    getHost("ledger-0").setMaxHeapBytes(maxHeapBytes);
+    getHost("ledger-0").restartProcess();
+    fenceShards();
   }
 
   void awaitStatus(int shard, Predicate<ShardStatus> condition) {
@@ -274,6 +297,14 @@ final class LedgerFixture {
                     .get(sender)
                     .getRequests()
                     .sendRequest(target, request, response -> {}, () -> {}));
+  }
+
+  Answer<RowScan<List<PackedRows>>> openScan(RowQuery query) {
+    return runRead(
+        0,
+        reader ->
+            (onSuccess, onFailure) ->
+                reader.openScan(query, (schema, chunks) -> chunks, onSuccess, onFailure));
   }
 
   Answer<LedgerStatus> readStatus(int shard) {

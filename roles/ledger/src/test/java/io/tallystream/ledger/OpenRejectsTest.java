@@ -34,7 +34,7 @@ class OpenRejectsTest {
   void openRejectsOutliveTheRetentionAndLostDisks(long seed) {
     LedgerFixture ledger =
         new LedgerFixture(seed, 1, Map.of(LedgerSettings.AUDIT_BYTES.name(), 2000L));
-    publishSlowly(ledger, 30);
+    ledger.publishSlowly(30);
     Columns export = readRejects(ledger, ALL, false);
     assertThat(listBatches(export)).isEqualTo(listRange(1, 30));
     assertThat(ledger.readTable(0, RowQuery.selectRejects(1)).failure()).isPresent();
@@ -45,13 +45,13 @@ class OpenRejectsTest {
     ledger.job.addDismissal(33, ALL.toBuilder().setSiteId(1).build());
     ledger.job.addDismissal(34, ALL.toBuilder().setReason("too").build());
     wipeNode(ledger, "coordinator-1");
-    publishSlowly(ledger, 70);
+    ledger.publishSlowly(70);
     ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 70);
     wipeNode(ledger, "coordinator-0");
     wipeNode(ledger, "coordinator-2");
     wipeNode(ledger, "ledger-0");
     ledger.simulator.runFor(20_000);
-    publishSlowly(ledger, 80);
+    ledger.publishSlowly(80);
 
     List<Long> expected =
         LongStream.concat(LongStream.of(1), LongStream.rangeClosed(21, 80)).boxed().toList();
@@ -66,10 +66,10 @@ class OpenRejectsTest {
   void fullBudgetRefusesTheSiteUntilItsRejectsAreDismissed() {
     LedgerFixture ledger =
         new LedgerFixture(1, 1, Map.of(LedgerSettings.REJECT_BYTES.name(), 600L));
-    publishSlowly(ledger, 2);
+    ledger.publishSlowly(2);
     assertThat(ledger.fenceShard(0).hasRefusedSites()).isTrue();
     assertThat(ledger.getLastStatus(0).getRefusedSites().getSiteIdsList()).isEmpty();
-    publishSlowly(ledger, 30);
+    ledger.publishSlowly(30);
     ledger.getHost("ledger-0").killProcess();
     ledger.getHost("ledger-0").restartProcess();
     ledger.awaitStatus(0, status -> status.getRefusedSites().getSiteIdsCount() > 0);
@@ -82,7 +82,7 @@ class OpenRejectsTest {
 
     // A dismissal cannot cover its own batch or a later one.
     ledger.job.addDismissal(31, ALL);
-    publishSlowly(ledger, 34);
+    ledger.publishSlowly(34);
     assertThat(ledger.fenceShard(0).getRefusedSites().getSiteIdsList()).isEmpty();
     assertThat(ledger.getLastStatus(0).getAlarmsList()).isEmpty();
     assertThat(listBatches(readRejects(ledger, ALL, true))).isEqualTo(listRange(31, 34));
@@ -108,7 +108,7 @@ class OpenRejectsTest {
   void exportListsRejectsThatALaterBatchHasClosed() {
     LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
     ledger.job.addDismissal(6, ALL);
-    publishSlowly(ledger, 7);
+    ledger.publishSlowly(7);
 
     assertThat(
             listBatches(
@@ -121,7 +121,7 @@ class OpenRejectsTest {
     LedgerFixture ledger =
         new LedgerFixture(1, 1, Map.of(LedgerSettings.REJECT_BYTES.name(), 600L));
     ledger.job.addDismissal(31, ALL);
-    publishSlowly(ledger, 34);
+    ledger.publishSlowly(34);
 
     assertThat(ledger.readTable(0, OPEN_REJECTS.withBatch(30)).failure().map(ReadFailure::kind))
         .contains(ReadFailure.Kind.GONE);
@@ -131,8 +131,8 @@ class OpenRejectsTest {
   void exportDoesNotContinueInAnotherStore() {
     LedgerFixture ledger = new LedgerFixture(1, 2, Map.of());
     ledger.job.addUnverifiedDuplicates(1, 5_000);
-    publishSlowly(ledger, 3);
-    RowScan<List<PackedRows>> scan = openScan(ledger, OPEN_REJECTS);
+    ledger.publishSlowly(3);
+    RowScan<List<PackedRows>> scan = ledger.openScan(OPEN_REJECTS).value().orElseThrow();
     ledger.simulator.runFor(1_000);
     ledger.getHost("ledger-1").killProcess();
     ledger.getHost("ledger-1").restartProcess();
@@ -149,14 +149,14 @@ class OpenRejectsTest {
   void readsTheRejectsOfOneBatchInBoundedChunks() {
     LedgerFixture ledger = new LedgerFixture(1, 1, Map.of(LedgerSettings.PAGE_BYTES.name(), 4096L));
     ledger.job.addUnverifiedDuplicates(2, 5_000);
-    publishSlowly(ledger, 3);
+    ledger.publishSlowly(3);
 
     ledger.checkLedger(1, 3);
     assertThat(JobModel.formatRows(readRejects(ledger, ALL, false)))
         .hasSize(5_003)
         .doesNotHaveDuplicates();
     for (RowQuery query : List.of(OPEN_REJECTS, RowQuery.selectRejects(2))) {
-      RowScan<List<PackedRows>> scan = openScan(ledger, query);
+      RowScan<List<PackedRows>> scan = ledger.openScan(query).value().orElseThrow();
       LedgerFixture.Answer<Optional<List<PackedRows>>> answer =
           ledger.runRead(0, reader -> scan::readPage);
       assertThat(answer.value().orElseThrow().orElseThrow())
@@ -168,9 +168,9 @@ class OpenRejectsTest {
   void copyThatMissedTheRetentionHoldsEachRejectOnce() {
     LedgerFixture ledger =
         new LedgerFixture(1, 1, Map.of(LedgerSettings.AUDIT_BYTES.name(), 2000L));
-    publishSlowly(ledger, 6);
+    ledger.publishSlowly(6);
     ledger.getHost("coordinator-2").killProcess();
-    publishSlowly(ledger, 70);
+    ledger.publishSlowly(70);
     ledger.getHost("coordinator-2").restartProcess();
     ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 70);
 
@@ -178,7 +178,7 @@ class OpenRejectsTest {
     ledger.simulator.runFor(20_000);
     ledger.fenceShards();
     ledger.simulator.runFor(20_000);
-    publishSlowly(ledger, 72);
+    ledger.publishSlowly(72);
 
     assertThat(listBatches(readRejects(ledger, ALL, false))).isEqualTo(listRange(1, 72));
     assertThat(ledger.getMetric("ledger-0", "ledger_open_rejects")).isEqualTo(72);
@@ -200,7 +200,7 @@ class OpenRejectsTest {
 
     // Carrying changes which occurrence is the last, and a restart discards what was counted.
     for (long batch = 42; batch <= 80; batch++) {
-      publishSlowly(ledger, batch);
+      ledger.publishSlowly(batch);
       if (batch % 20 == 0) {
         restartLedgerNode(ledger);
       }
@@ -214,12 +214,12 @@ class OpenRejectsTest {
   @ValueSource(longs = {21, 23, 26, 34})
   void exportOmitsNoRepeatedRejectThatIsCarriedBetweenItsPages(long lastCopiedBatch) {
     LedgerFixture ledger = restoreFromCopyWithOtherCarriedRejects(lastCopiedBatch);
-    RowScan<List<PackedRows>> scan = openScan(ledger, OPEN_REJECTS);
+    RowScan<List<PackedRows>> scan = ledger.openScan(OPEN_REJECTS).value().orElseThrow();
     Columns export = new Columns(scan.getSchema(), 0);
 
     Optional<List<PackedRows>> page;
     do {
-      publishSlowly(ledger, Math.min(70, ledger.loggedBatch + 2));
+      ledger.publishSlowly(Math.min(70, ledger.loggedBatch + 2));
       page =
           ledger
               .<Optional<List<PackedRows>>>runRead(0, reader -> scan::readPage)
@@ -228,7 +228,7 @@ class OpenRejectsTest {
       page.ifPresent(chunks -> chunks.forEach(chunk -> chunk.appendTo(export)));
     } while (page.isPresent());
 
-    assertThat(listBatches(export)).hasSameElementsAs(listRange(1, 42));
+    assertThat(listBatches(export)).isEqualTo(listRange(1, 42));
   }
 
   private static void restartLedgerNode(LedgerFixture ledger) {
@@ -242,10 +242,10 @@ class OpenRejectsTest {
     LedgerFixture ledger =
         new LedgerFixture(1, 1, Map.of(LedgerSettings.AUDIT_BYTES.name(), 2000L));
     List<String> otherNodes = List.of("coordinator-0", "coordinator-1", "ledger-0");
-    publishSlowly(ledger, lastCopiedBatch - 3);
+    ledger.publishSlowly(lastCopiedBatch - 3);
     var images =
         otherNodes.stream().map(name -> ledger.getHost(name).getDisk().copyImage()).toList();
-    publishSlowly(ledger, lastCopiedBatch);
+    ledger.publishSlowly(lastCopiedBatch);
     ledger.getHost("coordinator-2").killProcess();
     for (int index = 0; index < otherNodes.size(); index++) {
       ledger.getHost(otherNodes.get(index)).killProcess();
@@ -254,34 +254,15 @@ class OpenRejectsTest {
     }
     ledger.publishThrough(lastCopiedBatch + 2);
     ledger.getHost("coordinator-2").restartProcess();
-    publishSlowly(ledger, 40);
+    ledger.publishSlowly(40);
     ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 40);
 
     otherNodes.forEach(name -> wipeNode(ledger, name));
     ledger.simulator.runFor(20_000);
     ledger.fenceShards();
     ledger.simulator.runFor(20_000);
-    publishSlowly(ledger, 42);
+    ledger.publishSlowly(42);
     return ledger;
-  }
-
-  private static RowScan<List<PackedRows>> openScan(LedgerFixture ledger, RowQuery query) {
-    return ledger
-        .<RowScan<List<PackedRows>>>runRead(
-            0,
-            reader ->
-                (onSuccess, onFailure) ->
-                    reader.openScan(query, (schema, chunks) -> chunks, onSuccess, onFailure))
-        .value()
-        .orElseThrow();
-  }
-
-  /** Leaves time between the batches for counting and archiving. */
-  private static void publishSlowly(LedgerFixture ledger, long lastBatch) {
-    for (long batch = ledger.loggedBatch + 1; batch <= lastBatch; batch++) {
-      ledger.publishThrough(batch);
-      ledger.simulator.runFor(600);
-    }
   }
 
   private static void wipeNode(LedgerFixture ledger, String name) {

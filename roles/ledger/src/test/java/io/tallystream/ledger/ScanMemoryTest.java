@@ -2,12 +2,9 @@ package io.tallystream.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.api.data.Columns;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.ledger.read.RowQuery;
 import io.tallystream.ledger.read.RowScan;
-import io.tallystream.ledger.store.EncodedRowsCodec;
-import io.tallystream.protocol.RowCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +24,7 @@ class ScanMemoryTest {
     publishLongRows();
 
     for (RowQuery query : List.of(RowQuery.selectTotals(), RowQuery.selectChangedRows(1))) {
-      List<List<PackedRows>> pages = readPages(openScan(query).value().orElseThrow());
+      List<List<PackedRows>> pages = readPages(ledger.openScan(query).value().orElseThrow());
       assertThat(countRows(pages)).isEqualTo(LedgerFixture.PARTITION_COUNT * ROWS_PER_PARTITION);
       assertThat(
               pages.stream()
@@ -38,12 +35,12 @@ class ScanMemoryTest {
 
   @Test
   void refusesScansWhileSlowOnesHoldTheirShareOfTheHeap() {
-    restartWithHeap(128 << 20);
+    ledger.restartWithHeap(128 << 20);
     publishLongRows();
 
     List<RowScan<List<PackedRows>>> scans = new ArrayList<>();
     for (int index = 0; index < 6; index++) {
-      openScan(RowQuery.selectTotals()).value().ifPresent(scans::add);
+      ledger.openScan(RowQuery.selectTotals()).value().ifPresent(scans::add);
       ledger.simulator.runFor(1_000);
     }
 
@@ -52,51 +49,23 @@ class ScanMemoryTest {
       assertThat(countRows(readPages(scan)))
           .isEqualTo(LedgerFixture.PARTITION_COUNT * ROWS_PER_PARTITION);
     }
-    assertThat(openScan(RowQuery.selectTotals()).value()).isPresent();
+    assertThat(ledger.openScan(RowQuery.selectTotals()).value()).isPresent();
   }
 
   @Test
   void readsEveryKeyRangeOfAPartitionOnce() {
-    restartWithHeap(32 << 20);
+    ledger.restartWithHeap(32 << 20);
     publishLongRows();
 
-    assertThat(countRows(readPages(openScan(RowQuery.selectTotals()).value().orElseThrow())))
+    assertThat(countRows(readPages(ledger.openScan(RowQuery.selectTotals()).value().orElseThrow())))
         .isEqualTo(LedgerFixture.PARTITION_COUNT * ROWS_PER_PARTITION);
-  }
-
-  private void restartWithHeap(long maxHeapBytes) {
-    ledger.getHost("ledger-0").killProcess();
-    ledger.getHost("ledger-0").setMaxHeapBytes(maxHeapBytes);
-    ledger.getHost("ledger-0").restartProcess();
-    ledger.fenceShards();
   }
 
   private void publishLongRows() {
     for (int partition = 0; partition < LedgerFixture.PARTITION_COUNT; partition++) {
-      Columns rows = new Columns(JobModel.SCHEMAS.outputSchema(), 0);
-      for (long account = 0; rows.getRowCount() < ROWS_PER_PARTITION; account++) {
-        if (JobModel.SCHEMAS.getPartition(
-                JobModel.createKey(account), 0, LedgerFixture.PARTITION_COUNT)
-            == partition) {
-          EncodedRowsCodec.appendValues(rows, account);
-          rows.setString(1, rows.getRowCount() - 1, "x".repeat(10_000));
-        }
-      }
-      ledger.commitOutput(
-          ledger.job.getOutput(1, partition).toBuilder()
-              .setRows(RowCodec.encodeRows(rows))
-              .clearFinalRows()
-              .build());
+      PagedReadsTest.commitLongRows(ledger, partition, ROWS_PER_PARTITION);
     }
     ledger.publishThrough(1);
-  }
-
-  private LedgerFixture.Answer<RowScan<List<PackedRows>>> openScan(RowQuery query) {
-    return ledger.runRead(
-        0,
-        reader ->
-            (onSuccess, onFailure) ->
-                reader.openScan(query, (schema, chunks) -> chunks, onSuccess, onFailure));
   }
 
   private List<List<PackedRows>> readPages(RowScan<List<PackedRows>> scan) {

@@ -253,6 +253,11 @@ public final class AuditTrail {
       }
       state = getState(batch);
     }
+    RejectScans scans = rejects.getScans();
+    long scanId = query.getRejectOffset().getScanId();
+    if (query.getPosition() != 0 && !scans.isValid(scanId)) {
+      return ShardResult.Outcome.UNAVAILABLE;
+    }
     if (rejects.indexRepeats(writerState)) {
       new RejectExport(spec.schemas(), query).readPage(createPager(state, query), result);
     } else {
@@ -260,6 +265,14 @@ public final class AuditTrail {
       result
           .setNextPosition(Math.max(1, query.getPosition()))
           .setNextRejectOffset(query.getRejectOffset());
+    }
+    if (result.getNextPosition() == 0) {
+      scans.finishScan(scanId);
+    } else {
+      scanId =
+          scans.continueScan(
+              scanId, query.getRejectFilter().getFirstBatch(), writerState.getBatch());
+      result.setNextRejectOffset(result.getNextRejectOffset().toBuilder().setScanId(scanId));
     }
     return ShardResult.Outcome.FOUND;
   }

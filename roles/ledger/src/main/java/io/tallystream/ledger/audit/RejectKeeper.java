@@ -32,6 +32,7 @@ final class RejectKeeper {
   private final Schema rejectSchema;
   private final AuditTrail.Options options;
   private final RepeatedEntryIndex repeats = new RepeatedEntryIndex();
+  private final RejectScans scans = new RejectScans();
 
   /** The latest counter that has completed a pass, and its successor while that has not. */
   private @Nullable RejectCounter counter;
@@ -64,6 +65,11 @@ final class RejectKeeper {
     counter = null;
     nextCounter = null;
     repeats.removeAll();
+    scans.invalidateScans(Long.MAX_VALUE);
+  }
+
+  RejectScans getScans() {
+    return scans;
   }
 
   RepeatedEntryIndex getRepeats() {
@@ -127,7 +133,8 @@ final class RejectKeeper {
 
   /**
    * Appends to {@code batch} the open rejects of the oldest batches, if those are past the audit
-   * retention or if closed rejects take half of the budget. Call it at most once per commit.
+   * retention or if closed rejects take half of the budget. It waits for running scans unless space
+   * is short. Call it at most once per commit.
    */
   void carryRejects(AuditState state, long batch) throws IOException {
     if (counter == null) {
@@ -141,6 +148,10 @@ final class RejectKeeper {
     long closedBytes = store.sumRejectBytes(counter.getNextBatch()) - counter.getByteCount();
     if (closedBytes <= budgetBytes / 2) {
       endBatch = Math.min(endBatch, store.getFirstBatch() + 1);
+    }
+    if (closedBytes <= budgetBytes / 2
+        || store.sumRejectBytes(Long.MAX_VALUE) <= budgetBytes + budgetBytes / 2) {
+      endBatch = Math.min(endBatch, scans.findFirstPinnedBatch(batch));
     }
     long firstBatch = store.findRejectBatch(1);
     AuditBatchRange.Builder replaced = AuditBatchRange.newBuilder().setFirstBatch(firstBatch);
@@ -182,6 +193,7 @@ final class RejectKeeper {
     if (replaced.getLastBatch() > 0) {
       pages.flushPage();
       store.replaceRejects(batch, replaced.build());
+      scans.invalidateScans(replaced.getLastBatch());
     }
   }
 

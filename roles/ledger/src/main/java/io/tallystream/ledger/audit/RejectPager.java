@@ -55,7 +55,6 @@ record RejectPager(
     for (long batch = store.findRejectBatch(Math.max(query.getPosition(), minBatch));
         batch != 0 && (allBatches || batch == maxBatch);
         batch = store.findRejectBatch(batch + 1)) {
-      // If the batch of the position has been carried since, a later batch has all its open rows.
       RejectOffset.Builder offset =
           batch == query.getPosition()
               ? query.getRejectOffset().toBuilder()

@@ -16,8 +16,8 @@ import java.util.function.LongFunction;
 
 /**
  * Finds, for one page of a scan, the rejects that the store holds again at a later position. A scan
- * lists the last occurrence, because carrying only moves that one further ahead. The index is only
- * a hint: a row is omitted only after its later occurrence has been read.
+ * lists the last occurrence. The index is only a hint: a row is omitted only after its later
+ * occurrence has been read.
  */
 final class RepeatedRowFinder {
   private record EntryKey(long batch, long cutTimeMillis, int partition) {

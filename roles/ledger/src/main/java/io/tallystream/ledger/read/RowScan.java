@@ -69,6 +69,8 @@ public final class RowScan<T> {
   private final Set<Integer> unansweredShards;
   private final Deque<Integer> unqueriedShards;
   private final Map<Integer, ShardQuery> nextQueriesByShard = new HashMap<>();
+
+  /** Only a result with rows of a partition changes its position, not one that leaves it unread. */
   private final Map<Integer, Long> keyPositionsByPartition = new HashMap<>();
 
   /** The heap that the next query is expected to take while it runs. */
@@ -233,7 +235,7 @@ public final class RowScan<T> {
     while (!partitions.isEmpty() && query.getPartitionsCount() < partitionsPerQuery) {
       int partition = partitions.removeFirst();
       query.addPartitions(partition);
-      Long keyPosition = keyPositionsByPartition.remove(partition);
+      Long keyPosition = keyPositionsByPartition.get(partition);
       if (keyPosition != null) {
         query.putKeyPositions(partition, keyPosition);
       }
