@@ -19,6 +19,8 @@ public enum Access {
   INGEST,
   /** Reporting a source's backlog, which holds the watermark of every site. */
   GATEWAY,
+  /** Reading and updating the source registry. */
+  SOURCES,
   /** Changing the cluster. Without TLS, the request must also carry the {@link AdminSecret}. */
   ADMIN;
 
@@ -33,6 +35,7 @@ public enum Access {
           case READ -> kind == Kind.READER;
           case INGEST -> kind == Kind.SITE || kind == Kind.GATEWAY;
           case GATEWAY -> kind == Kind.GATEWAY;
+          case SOURCES -> kind == Kind.GATEWAY || kind == Kind.ADMIN;
           case ADMIN -> kind == Kind.ADMIN;
         };
   }

@@ -3,6 +3,7 @@ package io.tallystream.coordinator;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.leader.Leader;
 import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.leader.sources.SourceController;
 import io.tallystream.coordinator.log.LogHistory;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.coordinator.log.RaftMetadataLog;
@@ -179,6 +180,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
   /** Returns the type of each command that this node, as the leader, may still plan. */
   public List<String> listPendingCommands() {
     return getLeader().map(Leader::listPendingCommands).orElse(List.of());
+  }
+
+  /** Returns the access to the source registry, if this node leads. */
+  public Optional<SourceController> findSources() {
+    return getLeader().map(Leader::getSources);
   }
 
   /** Returns the cluster's time, if this node leads. */

@@ -13,6 +13,7 @@ import io.tallystream.cluster.routes.HistoryRoutes;
 import io.tallystream.cluster.routes.JobRoutes;
 import io.tallystream.cluster.routes.MembershipRoutes;
 import io.tallystream.cluster.routes.PendingRoute;
+import io.tallystream.cluster.routes.SourceRoutes;
 import io.tallystream.cluster.routes.TimeRoutes;
 import io.tallystream.cluster.sandbox.ProcessSandbox;
 import io.tallystream.coordinator.Coordinator;
@@ -57,6 +58,7 @@ final class RoleAssembly {
     CoordinatorMonitor.start(context, coordinator);
     DashboardAssets.addRoutes(context.routes());
     AcceptedIdsRoute.addRoutes(context, coordinator);
+    SourceRoutes.addRoutes(context, coordinator);
     PendingRoute.addRoute(context, coordinator);
     DismissalRoute.addRoute(context, coordinator);
     MembershipRoutes.addRoutes(context, coordinator);

@@ -43,6 +43,7 @@ import io.tallystream.coordinator.leader.scheduling.SpeculationPolicy;
 import io.tallystream.coordinator.leader.scheduling.StartupPolicy;
 import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.leader.shards.ShardRegistry;
+import io.tallystream.coordinator.leader.sources.SourceController;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.JobAlarms;
 import io.tallystream.coordinator.leader.state.WorkerView;
@@ -91,6 +92,7 @@ public final class Leader {
   private final InventoryReconciler inventories;
   private final WorkerPoller poller;
   private final ControlCommandQueue commands;
+  private final SourceController sources;
   private final IdleLoadAborter idleLoads;
   private final ReplanProposer replans;
   private final TimePlanner timePlanner;
@@ -143,6 +145,12 @@ public final class Leader {
                 (worker, poll) -> poll.setHistory(forks.createUpdate(worker))));
     timePlanner = new TimePlanner(context, state, nodeName, steadyTime);
     commands = new ControlCommandQueue(context.metadata, timePlanner::getPlanTimeMillis);
+    sources =
+        new SourceController(
+            context.metadata.getSourceRegistry(),
+            commands::submitCommand,
+            state.publication::getPublishedBatch,
+            context.environment.getMaxHeapBytes());
     idleLoads = new IdleLoadAborter(context.metadata, commands);
     verifier = new ResendVerifier(context, state);
     planner = new BatchPlanner(context, state, admission, poller, commands, verifier, timePlanner);
@@ -170,12 +178,17 @@ public final class Leader {
   public void stop() {
     context.stop();
     commands.failAll();
+    sources.failAll();
     verifier.stop();
     admission.stop();
   }
 
   public void handleAppliedEntry() {
     context.schedule(0, logCopier::advanceCopies);
+  }
+
+  public SourceController getSources() {
+    return sources;
   }
 
   public PendingRecords getPendingRecords() {
@@ -453,5 +466,6 @@ public final class Leader {
     if (publisher.updateProgress(forks.isForked())) {
       executor.applyPolicy(PublicationPolicy::new);
     }
+    sources.completePublished();
   }
 }

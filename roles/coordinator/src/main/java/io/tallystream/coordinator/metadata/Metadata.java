@@ -11,6 +11,7 @@ import io.tallystream.coordinator.metadata.placement.PlacementState;
 import io.tallystream.coordinator.metadata.plans.PlanState;
 import io.tallystream.coordinator.metadata.plans.Replanner;
 import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
+import io.tallystream.coordinator.metadata.sources.SourceRegistry;
 import io.tallystream.coordinator.metadata.time.TimeState;
 import io.tallystream.coordinator.metadata.timelines.HistoryChain;
 import io.tallystream.protocol.ByteStrings;
@@ -32,6 +33,7 @@ import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.proto.Replan;
 import io.tallystream.protocol.proto.WorkerFence;
+import io.tallystream.protocol.sources.SourceCommands;
 import io.tallystream.protocol.time.StreamTimes;
 import io.tallystream.runtime.Checksums;
 import java.nio.ByteBuffer;
@@ -62,6 +64,7 @@ public final class Metadata {
   private final MembershipState members = new MembershipState();
   private final PlacementState placement = new PlacementState();
   private final HistoryChain history = new HistoryChain();
+  private final SourceRegistry sources = new SourceRegistry(ids::findLastSequence);
 
   /** Set from {@link #prepareEntry} until the allocation is applied. */
   private @Nullable PlanBuilder preparedPlan;
@@ -104,6 +107,7 @@ public final class Metadata {
     if (!history.applyLink(entry)) {
       return;
     }
+    sources.applyFormatVersion(entry.getFormatVersion());
     switch (entry.getBodyCase()) {
       case ALLOCATION ->
           applyAllocation(entry.getAllocation(), entry.getFormatVersion(), computeHash(encoded));
@@ -194,6 +198,10 @@ public final class Metadata {
     return history;
   }
 
+  public SourceRegistry getSourceRegistry() {
+    return sources;
+  }
+
   public JobRegistry getJobRegistry() {
     return jobRegistry;
   }
@@ -249,6 +257,7 @@ public final class Metadata {
       time.writeStreamTimes(snapshot);
       ids.writeSnapshot(snapshot, chunks);
       ExcludedRecords.encodePending(pending, chunks);
+      snapshot.setSourceRegistry(sources.writeSnapshot(chunks));
       chunks.add(0, ByteSlice.wrap(snapshot.build().toByteArray()));
       return chunks;
     };
@@ -262,9 +271,11 @@ public final class Metadata {
     return metadata;
   }
 
-  /** {@code chunks} are the plans, then the accepted ids, then the pending resends. */
+  /** {@code chunks} are the plans, the accepted ids, the pending resends and the sources. */
   private void readFeatures(MetadataSnapshot snapshot, List<ByteSlice> chunks) {
-    List<ByteSlice> remainingChunks = plans.readSnapshot(snapshot, chunks);
+    List<ByteSlice> remainingChunks =
+        plans.readSnapshot(snapshot, sources.readSnapshot(snapshot.getSourceRegistry(), chunks));
+    sources.applyFormatVersion(snapshot.getFormatVersion());
     List<ByteSlice> idChunks =
         excludedRecords.readSnapshot(snapshot.getExclusions(), remainingChunks);
     if (!snapshot.hasExclusions()) {
@@ -322,6 +333,7 @@ public final class Metadata {
     }
     history.addBatch(header, previous.getPlanHash());
     time.addBatch(allocation, header);
+    sources.applyPublication(getIntentBatch() - 1);
     allocation.getCommandsList().forEach(command -> planCommand(command, header));
     jobRegistry.completeHeader(header);
     history.countCommands(header);
@@ -374,7 +386,11 @@ public final class Metadata {
     if (commands.containsCommand(command)) {
       return;
     }
-    commands.addCommand(command, jobRegistry.planCommand(command, header), header.getBatch());
+    boolean accepted =
+        SourceCommands.isUpdate(command)
+            ? sources.applyUpdate(SourceCommands.parseUpdate(command), header.getBatch())
+            : jobRegistry.planCommand(command, header);
+    commands.addCommand(command, accepted, header.getBatch());
   }
 
   private void applyResolution(ForkResolution resolution) {

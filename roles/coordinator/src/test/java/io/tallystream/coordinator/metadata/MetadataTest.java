@@ -1,18 +1,23 @@
 package io.tallystream.coordinator.metadata;
 
+import static io.tallystream.coordinator.metadata.sources.SourceRegistryTest.createUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.IntervalSet.Interval;
+import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Exclusion;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.Release;
+import io.tallystream.protocol.proto.SourceUpdate;
+import io.tallystream.protocol.sources.SourceCommands;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +93,40 @@ class MetadataTest {
 
     assertThat(Metadata.readSnapshot(metadata.captureSnapshot().get()).getIds().listHashedSiteIds())
         .containsExactly(1L << 60);
+  }
+
+  @Test
+  void appliesSourceUpdatesAfterTheRecordsOfTheirBatch() {
+    ControlCommand applied = SourceCommands.createCommand("1", createUpdate("a", "", "1").build());
+    SourceUpdate.UnusedIds.Builder ids =
+        SourceUpdate.UnusedIds.newBuilder().setSiteId(1).setStreamId(1);
+    ControlCommand refused =
+        SourceCommands.createCommand("2", createUpdate("b", "", "1").addUnusedIds(ids).build());
+    MetadataEntry.Builder entry =
+        ByteStrings.parseMessage(MetadataEntry.parser(), createAllocation(0, 10, 0)).toBuilder();
+    entry.setAllocation(
+        entry.getAllocation().toBuilder().addAllCommands(List.of(applied, refused, applied)));
+    metadata.applyEntry(Metadata.encodeEntry(entry));
+    Metadata restored = Metadata.readSnapshot(metadata.captureSnapshot().get());
+
+    assertThat(restored.findCommandBatch(applied.getId())).hasValue(1);
+    assertThat(restored.findCommandBatch(refused.getId())).hasValue(JobCommands.REFUSED_BATCH);
+    assertThat(restored.getSourceRegistry().listValues("")).containsOnlyKeys("a");
+    assertThat(restored.getSourceRegistry().isUpgraded()).isFalse();
+    assertThat(restored.getHeader(1).getCommandsList()).isEmpty();
+  }
+
+  @Test
+  void remembersThatAnEarlierReleaseWroteAnEntry() {
+    MetadataEntry.Builder entry =
+        MetadataEntry.newBuilder().setFormatVersion(3).setIdleExpiryTimeMillis(1);
+    metadata.applyEntry(ByteSlice.wrap(entry.build().toByteArray()));
+
+    assertThat(
+            Metadata.readSnapshot(metadata.captureSnapshot().get())
+                .getSourceRegistry()
+                .isUpgraded())
+        .isTrue();
   }
 
   /** Returns the next batch: one block with one run. */

@@ -36,6 +36,13 @@ public final class AcceptedIdState {
     }
   }
 
+  /** Returns the last accepted sequence of a stream, or a negative number. */
+  public long findLastSequence(long siteId, long streamId) {
+    synchronized (sequenceIndex) {
+      return sequenceIndex.findLastSequence(siteId, streamId);
+    }
+  }
+
   /** Returns the {@link HashedSites}. Call it off the main loop, as {@link #countAcceptedIds}. */
   public long[] listHashedSiteIds() {
     synchronized (sequenceIndex) {

@@ -1,5 +1,6 @@
-package io.tallystream.coordinator.sources;
+package io.tallystream.coordinator.leader.sources;
 
+import io.tallystream.coordinator.metadata.sources.SourceRegistry;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.SourceEntry;

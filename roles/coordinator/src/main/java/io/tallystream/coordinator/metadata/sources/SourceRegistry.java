@@ -1,4 +1,4 @@
-package io.tallystream.coordinator.sources;
+package io.tallystream.coordinator.metadata.sources;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
@@ -24,8 +24,8 @@ import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
 
 /**
- * The source registry's replicated state. It changes only while an entry is applied, so the
- * preparation of an allocation or a snapshot may read it on another thread.
+ * The source registry's replicated state. Its content changes only while an allocation is applied,
+ * so the preparation of an allocation or a snapshot may read it on another thread.
  */
 public final class SourceRegistry {
   private static final int FIRST_FORMAT_VERSION = 4;

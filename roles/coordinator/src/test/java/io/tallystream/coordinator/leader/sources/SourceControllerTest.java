@@ -1,8 +1,9 @@
-package io.tallystream.coordinator.sources;
+package io.tallystream.coordinator.leader.sources;
 
-import static io.tallystream.coordinator.sources.SourceRegistryTest.createUpdate;
+import static io.tallystream.coordinator.metadata.sources.SourceRegistryTest.createUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.coordinator.metadata.sources.SourceRegistry;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.SourcePage;

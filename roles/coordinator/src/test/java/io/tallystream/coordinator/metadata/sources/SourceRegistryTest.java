@@ -1,4 +1,4 @@
-package io.tallystream.coordinator.sources;
+package io.tallystream.coordinator.metadata.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,11 +18,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SourceRegistryTest {
+public class SourceRegistryTest {
   private final SourceRegistry registry =
       new SourceRegistry((siteId, streamId) -> siteId == 1 ? 9 : -1);
 
-  static SourceUpdate.Builder createUpdate(String key, String expectedValue, String value) {
+  public static SourceUpdate.Builder createUpdate(String key, String expectedValue, String value) {
     return SourceUpdate.newBuilder()
         .addChanges(
             SourceCommands.createChange(

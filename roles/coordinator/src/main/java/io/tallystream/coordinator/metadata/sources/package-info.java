@@ -1,5 +1,5 @@
 /** The source registry: what is known about each source whose records have no ids. */
 @NullMarked
-package io.tallystream.coordinator.sources;
+package io.tallystream.coordinator.metadata.sources;
 
 import org.jspecify.annotations.NullMarked;
