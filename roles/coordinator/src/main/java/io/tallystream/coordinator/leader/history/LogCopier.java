@@ -5,6 +5,7 @@ import io.tallystream.coordinator.log.MetadataLogSettings;
 import io.tallystream.coordinator.logcopy.CommittedLog;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LogCopyRequest;
 import io.tallystream.protocol.proto.LogCopyResponse;
 import io.tallystream.protocol.proto.LogCopyStatus;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * entries are larger than its base, so bases at most double the bytes of a log of steady size.
  */
 public final class LogCopier {
+  /** Pages are pipelined, or each publication would wait for up to one more round trip. */
+  private static final int MAX_PENDING_REQUEST_COUNT = 8;
+
   private final LeaderContext context;
   private final ForkDetector forks;
   private final CommittedLog log;
@@ -41,17 +45,20 @@ public final class LogCopier {
     replicas.forEach(Replica::advanceCopy);
   }
 
-  /** One ledger node's copy. It has at most one request for entries and one for a base. */
+  /** One ledger node's copy. The transfer of a base delays no entry. */
   private final class Replica {
     private final String nodeName;
 
     /** The pages of the current base that the node has not accepted. */
     private final Deque<LogPage> basePages = new ArrayDeque<>();
 
-    /** Null until the node answers, and after a request has failed. */
+    /** Null until the node answers, and after a request has failed or was refused. */
     private @Nullable LogCopyStatus status;
 
-    private boolean requesting;
+    /** The end of the last page that was sent, while any request is pending. */
+    private @Nullable HistoryMark sentMark;
+
+    private int pendingRequestCount;
     private long nextPollMillis = Long.MIN_VALUE;
     private long nextBaseMillis = Long.MIN_VALUE;
 
@@ -60,30 +67,45 @@ public final class LogCopier {
     }
 
     void advanceCopy() {
-      if (requesting) {
-        return;
-      }
-      LogCopyRequest.Builder request = createRequest();
+      LogCopyStatus current = status;
       // A copy that followed a restored log would disagree once the restore is undone.
-      if (status != null && forks.checkLogCopy(nodeName, status) && forks.canFenceStartedShard()) {
-        log.findNextPage(status.getEnd().getMark()).ifPresent(request::setPage);
-        startBaseIfDue(status);
+      if (current != null
+          && forks.checkLogCopy(nodeName, current)
+          && forks.canFenceStartedShard()) {
+        if (pendingRequestCount < MAX_PENDING_REQUEST_COUNT) {
+          log.findNextPage(sentMark == null ? current.getEnd().getMark() : sentMark)
+              .ifPresent(
+                  page -> {
+                    sentMark = page.getEnd().getMark();
+                    sendRequest(createRequest().setPage(page));
+                  });
+        }
+        startBaseIfDue(current);
       }
-      if (request.hasPage() || context.getMonotonicMillis() >= nextPollMillis) {
-        requesting = true;
-        nextPollMillis = context.getMonotonicMillis() + Timeouts.RETRY_MILLIS;
-        context.sendLogCopyRequest(
-            new Requests.Target(
-                nodeName,
-                request.hasPage() ? Priority.PUBLICATION : Priority.CONTROL,
-                Requests.Deadline.SHORT),
-            request,
-            response -> {
-              requesting = false;
-              status = response.map(LogCopyResponse::getStatus).orElse(null);
-              advanceCopy();
-            });
+      if (pendingRequestCount == 0 && context.getMonotonicMillis() >= nextPollMillis) {
+        sendRequest(createRequest());
       }
+    }
+
+    private void sendRequest(LogCopyRequest.Builder request) {
+      pendingRequestCount++;
+      nextPollMillis = context.getMonotonicMillis() + Timeouts.RETRY_MILLIS;
+      context.sendLogCopyRequest(
+          new Requests.Target(nodeName, Priority.PUBLICATION, Requests.Deadline.LONG),
+          request,
+          response -> {
+            pendingRequestCount--;
+            // The pages after a refused one are refused too, so sending resumes after the last.
+            status =
+                response
+                    .filter(answer -> answer.getAccepted() || pendingRequestCount == 0)
+                    .map(LogCopyResponse::getStatus)
+                    .orElse(null);
+            if (pendingRequestCount == 0) {
+              sentMark = null;
+            }
+            advanceCopy();
+          });
     }
 
     private void startBaseIfDue(LogCopyStatus current) {
