@@ -21,6 +21,15 @@ public interface Disk {
     return openFile(name);
   }
 
+  /**
+   * As {@link #openUncached}, but no read is served from the page cache.
+   *
+   * @throws IOException also if the file system has no direct I/O
+   */
+  default DiskFile openDirect(String name) throws IOException {
+    return openFile(name);
+  }
+
   /** Returns the file names in ascending order. */
   List<String> listFiles() throws IOException;
 

@@ -67,10 +67,13 @@ public final class DiskReads {
     return ByteSlice.wrap(bytes);
   }
 
-  /** Writes a page and reads it back repeatedly, bypassing the page cache. */
+  /**
+   * Writes a page and reads it back repeatedly from the device. It fails without direct I/O, since
+   * the page cache also answers while the device does not.
+   */
   private static void probeDisk(Disk disk) throws IOException {
     synchronized (disk) {
-      try (DiskFile probe = disk.openUncached(PROBE_FILE_NAME)) {
+      try (DiskFile probe = disk.openDirect(PROBE_FILE_NAME)) {
         byte[] page = new byte[PAGE_BYTES];
         probe.writeBytes(0, ByteSlice.wrap(page));
         probe.sync();

@@ -48,7 +48,6 @@ public final class FileSystemDisk implements Disk, Closeable {
   private final Map<FileChannel, OpenFile> openFiles = new ConcurrentHashMap<>();
 
   private final Path directory;
-  private volatile boolean directIoPossible = true;
   private final FileChannel lockFile;
   private final Object lockFileKey;
   private final long capacityBytes;
@@ -114,17 +113,27 @@ public final class FileSystemDisk implements Disk, Closeable {
 
   @Override
   public DiskFile openUncached(String name) throws IOException {
-    if (directIoPossible) {
-      try {
-        if (DirectFile.PAGE_BYTES % Files.getFileStore(directory).getBlockSize() == 0) {
-          return new DirectFile(openChannel(name, CREATE, READ, WRITE, ExtendedOpenOption.DIRECT));
-        }
-      } catch (IOException | UnsupportedOperationException noDirectIo) {
-        // Some file systems have none. Any other failure recurs below.
-      }
-      directIoPossible = false;
+    try {
+      return openDirect(name);
+    } catch (IOException noDirectIo) {
+      // The page cache costs only speed here. A failure with another cause recurs below.
+      return openFile(name);
     }
-    return openFile(name);
+  }
+
+  @Override
+  public DiskFile openDirect(String name) throws IOException {
+    try {
+      long blockBytes = Files.getFileStore(directory).getBlockSize();
+      if (DirectFile.PAGE_BYTES % blockBytes != 0) {
+        throw new IOException(
+            "directory=%s has blockBytes=%d, and direct I/O needs a divisor of %d"
+                .formatted(directory, blockBytes, DirectFile.PAGE_BYTES));
+      }
+      return new DirectFile(openChannel(name, CREATE, READ, WRITE, ExtendedOpenOption.DIRECT));
+    } catch (UnsupportedOperationException failure) {
+      throw new IOException("directory=%s has no direct I/O".formatted(directory), failure);
+    }
   }
 
   @Override
