@@ -86,4 +86,4 @@ The check [now follows each worker's startup](loosened-checks.md#a-check-during-
 
 ## Two open seeds at `c90b6758`
 
-Of 8,000 new seeds, 9724058 and 9726129 fail `AlarmsAreJustified`: `input_throttled` is raised at 62 s, and the check accepts it only in runs that change the minimum admission rate. With that check disabled, both pass every other invariant. Whether the alarm or the check is wrong was not determined, and no fix was tried. `RandomRunTest.raisesNoUnjustifiedThrottlingAlarm` runs the first.
+Of 8,000 new seeds, 9724058 and 9726129 fail `AlarmsAreJustified`: `input_throttled` is raised at 62 s, and the check accepts it only in runs that change the minimum admission rate. With that check disabled, both pass every other invariant. The alarm [was wrong](untrue-status.md).

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Formats a cluster's status for a terminal. */
 final class StatusText {
@@ -48,6 +49,7 @@ final class StatusText {
     lines.add(formatLine("Leader", leaderUnknown ? "unknown" : leaderText));
     lines.add(formatLine("Visible batch", Objects.toString(status.visibleBatch(), "unknown")));
     lines.add(formatLine("Fully replicated", leaderUnknown ? "unknown" : replicationText));
+    formatScrubAge(leader).ifPresent(age -> lines.add(formatLine("Last scrub", age)));
     status.notes().forEach(note -> lines.add(formatLine("Note", note)));
     leader.path("notes").forEach(note -> lines.add(formatLine("Note", note.asText())));
     status.nodes().stream()
@@ -75,6 +77,21 @@ final class StatusText {
         .filter(node -> node.name().equals(status.leader()))
         .forEach(node -> lines.add(formatLine("Dashboard", node.httpUrl() + "/")));
     return String.join("\n", lines);
+  }
+
+  /** Describes the oldest of the workers' last complete scrubs. */
+  private static Optional<String> formatScrubAge(JsonNode leader) {
+    long maxAgeMillis = -1;
+    for (JsonNode worker : leader.path("workers")) {
+      JsonNode ageMillis = worker.path("scrub_age_millis");
+      if (!ageMillis.isNumber()) {
+        return Optional.of("none is known for " + worker.path("name").asText());
+      }
+      maxAgeMillis = Math.max(maxAgeMillis, ageMillis.asLong());
+    }
+    return maxAgeMillis < 0
+        ? Optional.empty()
+        : Optional.of("started %d s ago".formatted(maxAgeMillis / 1_000));
   }
 
   static String formatWatermark(TimeStatus time) {

@@ -35,7 +35,9 @@ class DashboardIT {
     List<WorkerStatus> workers =
         IntStream.range(0, 1000)
             .mapToObj(
-                index -> new WorkerStatus("worker-" + index, "rack", index != 987, false, 1, 1, 5))
+                index ->
+                    new WorkerStatus(
+                        "worker-" + index, "rack", index != 987, false, 1, 1, 5, Optional.empty()))
             .toList();
     BatchTimeline running = new BatchTimeline(8, 1000, 50, 0, 5, 40, -1, -1, -1, 2, 1);
     LeaderStatus leader =
@@ -92,7 +94,8 @@ class DashboardIT {
   }
 
   private static Optional<LeaderStatus> createLeader(List<String> alarms) {
-    WorkerStatus worker = new WorkerStatus("worker-0", "rack", true, true, 500, 333, 5);
+    WorkerStatus worker =
+        new WorkerStatus("worker-0", "rack", true, true, 500, 333, 5, Optional.empty());
     RecordFlow flow = new RecordFlow(0, false, Optional.empty(), Optional.of(60L));
     return Optional.of(
         new LeaderStatus(

@@ -34,6 +34,21 @@ class StatusTextTest {
         .doesNotContain("unreachable");
   }
 
+  @Test
+  void showsOldestCompleteScrub() throws IOException {
+    Node node = new Node("w0", "worker", "a", 1L, true, null, "data", "http://w0", null);
+    String report =
+        """
+        {"leader_status": {"workers": [
+          {"name": "w0", "scrub_age_millis": 42000}, {"name": "w1", "scrub_age_millis": %s}]}}
+        """;
+
+    assertThat(formatStatus(node, Json.parseJson(report.formatted("7000"))))
+        .containsPattern("Last scrub: +started 42 s ago");
+    assertThat(formatStatus(node, Json.parseJson(report.formatted("null"))))
+        .containsPattern("Last scrub: +none is known for w1");
+  }
+
   private static String formatStatus(Node node, JsonNode leaderReport) {
     return StatusText.formatStatus(
         new LocalClusterStatus(

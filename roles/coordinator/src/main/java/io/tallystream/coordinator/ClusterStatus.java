@@ -74,6 +74,7 @@ public record ClusterStatus(
    * A worker as the leader sees it.
    *
    * @param partitionCount the partitions whose preferred live attempt runs on it
+   * @param scrubAgeMillis the time since its last complete scrub started; empty before the first
    */
   public record WorkerStatus(
       String name,
@@ -82,7 +83,8 @@ public record ClusterStatus(
       boolean draining,
       int attemptCount,
       int partitionCount,
-      int logUsagePercent) {}
+      int logUsagePercent,
+      Optional<Long> scrubAgeMillis) {}
 
   /**
    * When a batch passed each stage, in milliseconds after its allocation; -1 if it has not. The map

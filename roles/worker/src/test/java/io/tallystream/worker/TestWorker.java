@@ -12,7 +12,6 @@ import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageInventory;
-import io.tallystream.protocol.proto.WorkerFence;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedHost;
@@ -95,14 +94,6 @@ public final class TestWorker {
 
   public StorageInventory getInventory() {
     return applyCommands(StorageCommands.newBuilder());
-  }
-
-  public void applyFence(String fencedWorkerName) {
-    HistoryUpdate update =
-        HistoryUpdate.newBuilder()
-            .setWorkerFence(WorkerFence.newBuilder().setId(1).addWorkerNames(fencedWorkerName))
-            .build();
-    host.callOnEventLoop(() -> history.applyUpdate(update));
   }
 
   public void resolveFork(int historyNumber) {

@@ -55,6 +55,7 @@ public final class SimulationRun {
           "history_unverified",
           "input_uncopied",
           "input_unreported",
+          "ledger_alarms_unknown",
           "ledger_copy_missing",
           "ledger_link_broken",
           "release_stalled",

@@ -189,7 +189,7 @@ class PartialFaultsTest extends ScenarioTestBase {
     shape.setWorkerCount(3);
     startCluster(seed);
     ActiveFault fault = faults.separateHosts(List.of(getLeader().getHost()), listWorkerHosts(0, 1));
-    simulator.runFor(seed % 2 == 0 ? 15_000 : 0); // With and without a fence around worker 0.
+    simulator.runFor(seed % 2 == 0 ? 15_000 : 0);
     SimulatedDisk disk = getWorker(1).getHost().getDisk();
     disk.setCapacityBytes(disk.getUsedBytes() + (1 << 20));
     simulator.runFor(15_000);

@@ -1,7 +1,6 @@
 package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tallystream.simulation.cluster.ClusterShape;
 import io.tallystream.simulation.runtime.Simulator;
@@ -15,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Whole-cluster runs under random faults. {@code -Dsimulation.seeds=N} sets their number. */
@@ -76,14 +77,14 @@ class RandomRunTest {
     assertThat(REQUIRED_COVERAGE).allMatch(name -> command.getReport().getSeedCount(name) > 0);
   }
 
-  /** Expected to fail; see "Known issues" in README.md. */
-  @Test
-  void raisesNoUnjustifiedThrottlingAlarm() {
+  @ParameterizedTest
+  @ValueSource(longs = {9_724_058, 9_726_129})
+  void raisesNoUnjustifiedThrottlingAlarm(long seed) {
     StringWriter output = new StringWriter();
+
     int exitCode =
-        new CommandLine(new SimulateCommand(new PrintWriter(output))).execute("--seed=9724058");
-    assumeFalse(
-        output.toString().contains("AlarmsAreJustified"), "failed as expected: input_throttled");
+        new CommandLine(new SimulateCommand(new PrintWriter(output))).execute("--seed=" + seed);
+
     assertThat(exitCode).as(output.toString()).isZero();
   }
 

@@ -1,7 +1,6 @@
 package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedNode;
@@ -48,6 +47,9 @@ class ReadErrorsTest extends ScenarioTestBase {
       outage.endFault();
 
       run.waitForBatches(5);
+      if (role == Role.WORKER) {
+        replaceDisksAfterRepair(List.of(node));
+      }
       run.waitUntil("fully_replicated", cluster::isFullyReplicated);
       cluster.getDamagedDomains().clear();
     }
@@ -67,6 +69,7 @@ class ReadErrorsTest extends ScenarioTestBase {
     // Earlier files may have a summary, which lists all their records.
     assertThat(getWorker(0).getHost().getDisk().listFiles()).contains(Collections.max(names));
     waitForAlarm("Reads fail on worker-0");
+    replaceDisksAfterRepair(List.of(getWorker(0)));
     run.finishRun();
   }
 
@@ -95,7 +98,7 @@ class ReadErrorsTest extends ScenarioTestBase {
     }
     faults.killNodes(cluster.listNodes(Role.WORKER)).endFault();
     run.waitForBatches(5);
-    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    replaceDisksAfterRepair(List.of(getWorker(0), getWorker(1)));
     run.finishRun();
   }
 
@@ -124,7 +127,6 @@ class ReadErrorsTest extends ScenarioTestBase {
     run.finishRun();
   }
 
-  /** Expected to fail; see "Known issues" in README.md. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void reportsIncompleteRepairBesideRolledBackOrCorruptDisk(boolean isRolledBack) {
@@ -149,9 +151,10 @@ class ReadErrorsTest extends ScenarioTestBase {
     List.of(restart, thirdWorkerOutage, outage).forEach(ActiveFault::endFault);
     simulator.runFor(40_000);
 
-    if (cluster.isFullyReplicated()) {
-      abort("failed as expected: fully_replicated=true");
-    }
+    assertThat(cluster.isFullyReplicated()).isFalse();
+    disk.setUnreadablePages((name, pageIndex) -> false);
+    faults.killNodes(List.of(getWorker(0))).endFault();
+    run.finishRun();
   }
 
   @SeededTest
@@ -165,6 +168,7 @@ class ReadErrorsTest extends ScenarioTestBase {
     faults.killNodes(List.of(getWorker(1), getWorker(2))).endFault();
     restartWithBadSectors(getWorker(0));
 
+    replaceDisksAfterRepair(List.of(getWorker(0)));
     run.finishRun();
   }
 
@@ -180,9 +184,24 @@ class ReadErrorsTest extends ScenarioTestBase {
     outage.endFault();
 
     run.waitForBatches(5);
-    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    waitForRepairBesideBadSector();
     cluster.getDamagedDomains().clear();
     simulator.runFor(2_000);
     return names;
+  }
+
+  private void waitForRepairBesideBadSector() {
+    waitForAlarm("Every known block has been repaired");
+    assertThat(cluster.isFullyReplicated()).isFalse();
+  }
+
+  private void replaceDisksAfterRepair(List<SimulatedNode> workers) {
+    for (SimulatedNode worker : workers) {
+      waitForRepairBesideBadSector();
+      cluster.getDamagedDomains().clear();
+      worker.getHost().getDisk().setUnreadablePages((name, pageIndex) -> false);
+      wipeNodes(List.of(worker));
+      simulator.runFor(2_500);
+    }
   }
 }

@@ -1,7 +1,6 @@
 package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.protocol.RejectFilters;
@@ -112,23 +111,24 @@ class RejectBudgetTest extends ScenarioTestBase {
     assertThat(getCount("ledger_read_status_410")).isZero();
   }
 
-  /** Expected to fail; see "Known issues" in README.md. */
   @Test
-  void keepsAlarmThroughALeaderChangeDuringALedgerOutage() {
+  void reportsAlarmsAsUnknownAfterALeaderChangeDuringALedgerOutage() {
     traffic = new TrafficProfile(3, 30, 8, 100, 0, 0, 0, 0.3, false);
     shape.putSetting(LedgerSettings.REJECT_BYTES, 40_000);
     startCluster(1);
     waitForAlarm("sites is refused");
+
     Faults.ActiveFault outage = faults.killNodes(cluster.listNodes(Role.LEDGER));
     faults.killNodes(List.of(getLeader())).endFault();
     simulator.runFor(10_000);
-    List<String> alarms = cluster.findLeader().orElseThrow().status().alarms();
 
+    assertThat(cluster.findLeader().orElseThrow().status().notes())
+        .contains("The alarms of ledger-0 are unknown until it answers.");
+    assertThat(waitForAlarm("are unknown")).contains("ledger-0 has not answered");
     outage.endFault();
     waitForAlarm("sites is refused");
-    if (alarms.stream().noneMatch(alarm -> alarm.contains("sites is refused"))) {
-      abort("failed as expected: alarms=" + alarms);
-    }
+    simulator.runFor(2_000);
+    assertThat(listAlarms("are unknown")).isEmpty();
   }
 
   private void dismissAllRejects() {

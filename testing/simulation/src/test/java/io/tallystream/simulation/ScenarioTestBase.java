@@ -133,7 +133,7 @@ abstract class ScenarioTestBase {
     cluster.getDamagedDomains().add(node.getSpec().domain());
   }
 
-  private List<String> listAlarms(String text) {
+  List<String> listAlarms(String text) {
     return cluster.findLeader().stream()
         .flatMap(leader -> leader.status().alarms().stream())
         .filter(alarm -> alarm.contains(text))

@@ -1,22 +1,22 @@
 package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.simulation.runtime.SimulatedHost;
+import io.tallystream.worker.context.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import org.junit.jupiter.api.Test;
 
 /** Input that the leader cannot see: it is on unreachable workers, or waits at the sites. */
 class UnreportedInputTest extends ScenarioTestBase {
@@ -119,7 +119,7 @@ class UnreportedInputTest extends ScenarioTestBase {
   }
 
   @SeededTest
-  void advancesTimeAfterRestartsBesideWorkerThatDiedEarlier(long seed) {
+  void holdsTimeAfterRestartsBesideWorkerThatDiedEarlierUntilItReturns(long seed) {
     startSixWorkers(seed);
     ActiveFault outage = faults.killNodes(List.of(getWorker(4)));
     simulator.runFor(15_000);
@@ -131,16 +131,22 @@ class UnreportedInputTest extends ScenarioTestBase {
 
     simulator.runFor(20_000);
 
+    assertThat(run.getPublishedBatch()).isGreaterThan(earlier.getBatch() + 10);
+    assertThat(getLastHeader().getWatermarkMillis()).isEqualTo(earlier.getWatermarkMillis());
+    assertThat(waitForAlarm("may exist only")).contains("[worker-4], because [worker-1]");
+
+    outage.endFault();
+    simulator.runFor(20_000);
+
     assertThat(getLastHeader().getWatermarkMillis())
         .isGreaterThan(earlier.getWatermarkMillis() + 10_000);
     assertThat(getLastHeader().getTimes().getExpiryTimeMillis())
         .isGreaterThan(earlier.getTimes().getExpiryTimeMillis() + 10_000);
-    outage.endFault();
     run.finishRun();
   }
 
   @SeededTest
-  void countsNoCopyOnFencedWorkerUntilTheLeaderReachesIt(long seed) {
+  void acknowledgesWithLongUnreachableWorkerBeforeTheLeaderReachesIt(long seed) {
     startSixWorkers(seed);
     List<SimulatedNode> pair = List.of(getWorker(1), getWorker(4));
     List<SimulatedNode> others = new ArrayList<>(cluster.listNodes(Role.WORKER));
@@ -157,15 +163,14 @@ class UnreportedInputTest extends ScenarioTestBase {
     faults.killNodes(List.of(getWorker(1))).endFault();
     simulator.runFor(20_000);
 
-    assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+    assertThat(getAcknowledgedCount()).isGreaterThan(acknowledgedCount + 100);
     pairIsolation.endFault();
-    run.waitUntil("input on the pair", () -> getAcknowledgedCount() > acknowledgedCount + 100);
     outage.endFault();
     run.finishRun();
   }
 
   @SeededTest
-  void keepsFencedWorkerIfAnotherHasLostTheFence(long seed) {
+  void keepsDeadWorkerIfAnotherHasLostItsDisk(long seed) {
     startSixWorkers(seed);
     ActiveFault outage = faults.killNodes(List.of(getWorker(4)));
     simulator.runFor(15_000);
@@ -183,9 +188,9 @@ class UnreportedInputTest extends ScenarioTestBase {
     run.finishRun();
   }
 
-  /** No reachable disk distinguishes this from {@link #leaveOnlyCopiesOnFencedWorker}. */
+  /** No reachable disk distinguishes this from {@link #leaveOnlyCopiesOnDeadWorker}. */
   @SeededTest
-  void keepsFencedWorkerAndAnotherThatHasRestarted(long seed) {
+  void keepsDeadWorkerAndAnotherThatHasRestarted(long seed) {
     startSixWorkers(seed);
     ActiveFault outage = faults.killNodes(List.of(getWorker(4)));
     simulator.runFor(15_000);
@@ -198,14 +203,14 @@ class UnreportedInputTest extends ScenarioTestBase {
     simulator.runFor(30_000);
 
     assertThat(removed).isEmpty();
-    assertThat(waitForAlarm("may exist only")).contains("worker-4, because worker-1");
+    assertThat(waitForAlarm("may exist only")).contains("[worker-4], because [worker-1]");
     outage.endFault();
     run.waitUntil("the removals", () -> removed.size() == 2);
     run.finishRun();
   }
 
   @SeededTest
-  void removesFencedWorkerAfterFailoverIfNoOtherHasRestarted(long seed) {
+  void removesDeadWorkerAfterFailoverIfNoOtherHasRestarted(long seed) {
     startSixWorkers(seed);
     ActiveFault firstOutage = faults.killNodes(List.of(getWorker(4)));
     simulator.runFor(15_000);
@@ -223,7 +228,7 @@ class UnreportedInputTest extends ScenarioTestBase {
   }
 
   @SeededTest
-  void removesFencedWorkerAfterRestartOfAnotherOnceLossIsAccepted(long seed) {
+  void removesDeadWorkerAfterRestartOfAnotherOnceLossIsAccepted(long seed) {
     startSixWorkers(seed);
     SimulatedNode dead = getWorker(4);
     faults.killNodes(List.of(dead));
@@ -238,18 +243,16 @@ class UnreportedInputTest extends ScenarioTestBase {
         .noneMatch(alarm -> alarm.contains("may exist only"));
   }
 
-  /** Expected to fail; see "Known issues" in README.md. */
-  @Test
-  void holdsWatermarkForFencedWorkerIfAnotherHasSwappedItsDirectory() {
-    startSixWorkers(1);
-    leaveOnlyCopiesOnFencedWorker();
+  @SeededTest
+  void holdsWatermarkForDeadWorkerIfAnotherHasSwappedItsDirectory(long seed) {
+    startSixWorkers(seed);
+    ActiveFault outage = leaveOnlyCopiesOnDeadWorker();
 
-    Throwable violation = catchThrowable(() -> simulator.runFor(20_000));
+    simulator.runFor(20_000);
 
-    if (violation != null) {
-      assertThat(violation).hasMessageContaining("OnlySendersMakeRecordsLate");
-      abort("failed as expected: the watermark has passed acknowledged records");
-    }
+    assertThat(waitForAlarm("may exist only")).contains("[worker-4], because [worker-1]");
+    outage.endFault();
+    run.finishRun();
   }
 
   @SeededTest
@@ -292,6 +295,31 @@ class UnreportedInputTest extends ScenarioTestBase {
     waitForAlarm("No other failure domain has copied input of worker-1");
 
     brokenLinks.endFault();
+    run.finishRun();
+  }
+
+  @SeededTest
+  void namesNoWorkerWhoseBlocksASlowRepairIsCopying(long seed) {
+    shape
+        .setWorkerCount(2)
+        .putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 3_600_000)
+        .putSetting(StorageSettings.REPAIR_BYTES_PER_SECOND, 4_096);
+    startCluster(seed);
+    simulator.runFor(20_000);
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
+    simulator.runFor(2_000);
+    wipeNodes(List.of(getWorker(0)));
+    outage.endFault();
+    long startMillis = simulator.getNowMillis();
+
+    run.waitUntil(
+        "fully_replicated",
+        () -> {
+          assertThat(listAlarms("No other failure domain has copied")).isEmpty();
+          return cluster.isFullyReplicated();
+        });
+
+    assertThat(simulator.getNowMillis() - startMillis).isGreaterThan(2 * Timeouts.LOSS_MILLIS);
     run.finishRun();
   }
 
@@ -395,10 +423,10 @@ class UnreportedInputTest extends ScenarioTestBase {
   }
 
   /**
-   * Lets the fenced worker 4 acknowledge with worker 1 on an empty disk, stops it, and restores the
-   * former disk of worker 1.
+   * Lets the long unreachable worker 4 acknowledge with worker 1 on an empty disk, stops it, and
+   * restores the former disk of worker 1.
    */
-  private void leaveOnlyCopiesOnFencedWorker() {
+  private ActiveFault leaveOnlyCopiesOnDeadWorker() {
     List<SimulatedNode> pair = List.of(getWorker(1), getWorker(4));
     List<SimulatedNode> others = new ArrayList<>(cluster.listNodes(Role.WORKER));
     others.removeAll(pair);
@@ -412,11 +440,12 @@ class UnreportedInputTest extends ScenarioTestBase {
     firstIsolation.endFault();
     int acknowledgedCount = getAcknowledgedCount();
     run.waitUntil("input on the pair", () -> getAcknowledgedCount() > acknowledgedCount + 100);
-    faults.killNodes(List.of(getWorker(4)));
+    ActiveFault outage = faults.killNodes(List.of(getWorker(4)));
     ActiveFault restart = faults.killNodes(List.of(getWorker(1)));
     recordDamage(getWorker(1));
     disk.restoreImage(formerImage);
     List.of(restart, pairIsolation, sitesReachOnlyPair).forEach(ActiveFault::endFault);
+    return outage;
   }
 
   private void requestRemoval(SimulatedNode worker) {

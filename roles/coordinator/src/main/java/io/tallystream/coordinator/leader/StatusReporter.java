@@ -21,6 +21,7 @@ import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.protocol.proto.StorageInventory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +61,7 @@ record StatusReporter(
             && state.shards.hasAllCopies()
             && context.getLogStatus().laggingMembers().isEmpty()
             && state.workers.getWorkers().stream().allMatch(WorkerView::isReconciled)
+            && state.workers.getWorkers().stream().noneMatch(WorkerView::hasBadSector)
             && hasAllPartitions()
             && !forks.isForked();
     Map<String, Integer> partitionCounts = new HashMap<>();
@@ -78,7 +80,8 @@ record StatusReporter(
                         worker.isDraining(),
                         worker.attempts.size(),
                         partitionCounts.getOrDefault(worker.name, 0),
-                        worker.getReport().getStorage().getLogUsagePercent()))
+                        worker.getReport().getStorage().getLogUsagePercent(),
+                        findScrubAgeMillis(worker)))
             .toList();
     return new LeaderStatus(
         context.epoch,
@@ -96,6 +99,13 @@ record StatusReporter(
         state.timelines.listTimelines(),
         listNotes(),
         getRecordFlow());
+  }
+
+  private Optional<Long> findScrubAgeMillis(WorkerView worker) {
+    long reportAgeMillis = context.getMonotonicMillis() - worker.getReportMillis();
+    return Optional.of(worker.getReport().getStorage())
+        .filter(StorageInventory::hasScrubAgeMillis)
+        .map(storage -> storage.getScrubAgeMillis() + reportAgeMillis);
   }
 
   private RecordFlow getRecordFlow() {
@@ -138,6 +148,11 @@ record StatusReporter(
     for (String name : context.getLogStatus().laggingMembers()) {
       notes.add("%s is unreachable or has not caught up.".formatted(name));
     }
+    state.shards.getShards().stream()
+        .filter(shard -> !shard.hasAnswered())
+        .map(shard -> "The alarms of %s are unknown until it answers.".formatted(shard.name))
+        .distinct()
+        .forEach(notes::add);
     return notes;
   }
 

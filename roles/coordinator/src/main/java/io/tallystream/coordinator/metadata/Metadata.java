@@ -32,7 +32,6 @@ import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.proto.Replan;
-import io.tallystream.protocol.proto.WorkerFence;
 import io.tallystream.protocol.sources.SourceCommands;
 import io.tallystream.protocol.time.StreamTimes;
 import io.tallystream.runtime.Checksums;
@@ -119,7 +118,7 @@ public final class Metadata {
       case MEMBERSHIP -> members.applyMembership(entry.getMembership());
       case LEDGER_PROCESS -> placement.applyProcess(entry.getLedgerProcess());
       case SHARD_HOLDER -> placement.applyHolder(entry.getShardHolder());
-      case WORKER_FENCE -> history.applyWorkerFence(entry.getWorkerFence());
+      case WORKER_FENCE -> {}
       case FORK_EVIDENCE -> history.applyEvidence(entry.getForkEvidence());
       case FORK_RESOLUTION -> applyResolution(entry.getForkResolution());
       case HOLD_END -> history.endHold(entry.getHoldEnd());
@@ -156,10 +155,6 @@ public final class Metadata {
 
   public Membership getMembership() {
     return members.getMembership();
-  }
-
-  public WorkerFence getWorkerFence() {
-    return history.getWorkerFence();
   }
 
   public LedgerView getLedgerView() {

@@ -231,10 +231,30 @@ class LeaderBatchesTest {
     assertThat(cluster.listAlarmCodes()).doesNotContain("input_throttled");
 
     cluster.getWorker(0).reportChange =
-        report -> report.setPendingMapCount(1).setInputLimited(true).setRefusesInput(true);
+        report ->
+            report
+                .setPendingMapCount(1)
+                .setInputLimited(true)
+                .setRefusesInput(true)
+                .setInputThrottled(true);
     cluster.simulator.runFor(70_000);
 
     assertThat(cluster.listAlarmCodes()).contains("input_throttled");
+  }
+
+  /** A draining worker and one with a full log send such reports. */
+  @Test
+  void raisesNoThrottlingAlarmIfInputIsRefusedForAnotherReason() {
+    FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of());
+    cluster.publishBatches(3);
+    cluster.setStalled(true);
+    cluster.getWorker(0).reportChange =
+        report -> report.setPendingMapCount(1).setInputLimited(true).setRefusesInput(true);
+
+    cluster.planBatch(10);
+    cluster.simulator.runFor(70_000);
+
+    assertThat(cluster.listAlarmCodes()).doesNotContain("input_throttled");
   }
 
   @Test

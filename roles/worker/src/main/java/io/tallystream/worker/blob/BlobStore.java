@@ -123,7 +123,9 @@ public final class BlobStore {
     this.syncDelayMillis = syncDelayMillis;
     this.owner = owner;
     damageCount =
-        context.getMetric(name + "_log_damage_total", "Damaged records or ranges found on disk.");
+        context.getMetric(
+            name + "_log_damage_total",
+            "Damaged records or ranges found on disk, except in the last write before a crash.");
     readErrorCount =
         context.getMetric(
             name + "_log_read_errors_total", "Records that an I/O error made unreadable.");
@@ -166,7 +168,7 @@ public final class BlobStore {
   }
 
   /** Returns the error that kept the recovery from reading a whole file, if any did. */
-  private Optional<String> findScanError() {
+  public Optional<String> findScanError() {
     return scanError;
   }
 

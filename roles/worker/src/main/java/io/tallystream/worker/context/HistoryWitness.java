@@ -5,7 +5,6 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.StorageCommands;
-import io.tallystream.protocol.proto.WorkerFence;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
@@ -82,16 +81,6 @@ public final class HistoryWitness {
     return current.getMark();
   }
 
-  /** Returns the fence as of the mark, so a deposed leader cannot replace it with an older one. */
-  public WorkerFence getWorkerFence() {
-    return current.getWorkerFence();
-  }
-
-  /** Returns the id of the fence if it is reconciled, and otherwise 0. */
-  long getReconciledFenceId() {
-    return current.getFenceReconciled() ? getWorkerFence().getId() : 0;
-  }
-
   /** Returns whether no reconciliation has followed a start on an empty data directory. */
   public boolean hasStartedEmpty() {
     return startedEmpty;
@@ -100,10 +89,6 @@ public final class HistoryWitness {
   void clearStartedEmpty() {
     startedEmpty = false;
     setState(current.toBuilder());
-  }
-
-  void markFenceReconciled() {
-    setState(current.toBuilder().setFenceReconciled(true));
   }
 
   /** Returns whether the cluster has stopped at a fork, as far as this worker knows. */
@@ -176,11 +161,7 @@ public final class HistoryWitness {
           HistoryUpdate.newBuilder()
               .setMark(next)
               .setReleasedBatch(update.getReleasedBatch())
-              .setJobChanges(update.getJobChanges())
-              .setWorkerFence(update.getWorkerFence())
-              .setFenceReconciled(
-                  current.getFenceReconciled()
-                      && update.getWorkerFence().getId() == getWorkerFence().getId()));
+              .setJobChanges(update.getJobChanges()));
       verified |= update.getVerified();
     }
     return getMark().getHistoryNumber() != previous.getHistoryNumber();

@@ -72,7 +72,7 @@ public record WorkerContext(
             environment.getEventLoop()::getMonotonicMillis, cluster.batchIntervalMillis()),
         new InputRateLimiter(environment.getEventLoop()::getMonotonicMillis),
         new AdmissionState(),
-        new InputReporter(environment.getRandom().nextLong(), nodeName, history, roster),
+        new InputReporter(environment.getRandom().nextLong(), history),
         (int) hostWorkerCount);
   }
 

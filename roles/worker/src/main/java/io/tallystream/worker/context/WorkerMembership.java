@@ -93,14 +93,6 @@ public final class WorkerMembership {
     return workersByName.containsKey(workerName) && getState(workerName) != State.ACTIVE;
   }
 
-  /** Returns whether {@code workerName} is draining, and not in this worker's failure domain. */
-  boolean isDrainingInOtherDomain(String workerName) {
-    WorkerMember member = workersByName.get(workerName);
-    return member != null
-        && member.getState() == State.DRAINING
-        && !member.getDomain().equals(ownNode.domain());
-  }
-
   /** One copy suffices only if this worker's file and the log both allow it. */
   public int getDurableDomainCount() {
     return tracker.getMembership().getSingleCopy() ? cluster.getDurableDomainCount() : 2;

@@ -39,10 +39,6 @@ record Deferral(int delayMillis, boolean switchReceiver, boolean limitsOneSite, 
         Math.min(delayMillis, maxDelayMillis), switchReceiver, limitsOneSite, reason);
   }
 
-  Deferral appendReason(String detail) {
-    return new Deferral(delayMillis, switchReceiver, limitsOneSite, reason + "; " + detail);
-  }
-
   static Deferral createSiteLimit(int delayMillis, String reason) {
     return new Deferral(delayMillis, false, true, reason);
   }

@@ -103,6 +103,7 @@ public final class Receiver {
         .removeIf(deadlineMillis -> deadlineMillis <= context.getMonotonicMillis());
     report
         .setRefusesInput(refusesInput())
+        .setInputThrottled(context.inputLimiter().isThrottling())
         .setStateMemoryFull(context.admission().isStateMemoryFull())
         .setDeferredForStateMemory(context.admission().mayHaveDeferredForStateMemory())
         .addAllLimitedSiteIds(retryDeadlinesBySite.keySet());
@@ -135,17 +136,9 @@ public final class Receiver {
       return Deferral.LOG_FULL;
     }
     if (status == BlockLog.Status.STALLED) {
-      return addFenceReason(Deferral.LOG_STALLED);
+      return Deferral.LOG_STALLED;
     }
     return pendingBytes >= maxPendingBytes ? Deferral.OUT_OF_MEMORY : null;
-  }
-
-  /** Names the worker fence, if there is one, in a {@code deferral} for failed replication. */
-  Deferral addFenceReason(Deferral deferral) {
-    return log.hasWorkerFence()
-        ? deferral.appendReason(
-            "a worker is fenced, and its copies do not count until a leader reaches it")
-        : deferral;
   }
 
   /** Like {@link #findDeferral}, for input that has arrived, whose deferral it counts. */
@@ -153,7 +146,7 @@ public final class Receiver {
     Deferral deferral = findDeferral(/* includesStateMemory= */ true);
     if (Deferral.LOG_FULL.equals(deferral)) {
       fullDeferralCount.increment();
-    } else if (deferral != null && deferral.equals(addFenceReason(Deferral.LOG_STALLED))) {
+    } else if (Deferral.LOG_STALLED.equals(deferral)) {
       stallDeferralCount.increment();
     } else if (Deferral.OUT_OF_MEMORY.equals(deferral)) {
       memoryDeferralCount.increment();

@@ -329,7 +329,7 @@ public final class SiteServer {
         lastAcknowledgementMillis = context.getMonotonicMillis();
         sendAnswer(new Acknowledgement(requestId));
       } else {
-        deferRequest(requestId, receiver.addFenceReason(Deferral.TIMED_OUT));
+        deferRequest(requestId, Deferral.TIMED_OUT);
       }
       if (readSuspended && !closed && pendingBytes <= getMemoryShareBytes()) {
         readSuspended = false;

@@ -153,7 +153,7 @@ public final class TextIngest {
       if (allDurable) {
         finishRequest(new IngestResult.Acknowledged(recordCount));
       } else {
-        deferRequest(receiver.addFenceReason(Deferral.TIMED_OUT));
+        deferRequest(Deferral.TIMED_OUT);
       }
     }
 

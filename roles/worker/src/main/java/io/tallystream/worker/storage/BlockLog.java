@@ -21,9 +21,6 @@ public interface BlockLog {
 
   Status getStatus();
 
-  /** Returns whether a worker fence excludes this worker's or a peer's copies from durability. */
-  boolean hasWorkerFence();
-
   /** Appends an encoded block to this worker's segment. The caller bounds the pending bytes. */
   void appendBlock(ByteSlice block, AppendListener listener);
 

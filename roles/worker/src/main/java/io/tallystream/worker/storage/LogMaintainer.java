@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -45,6 +46,8 @@ public final class LogMaintainer {
   private boolean hasUnverifiedRecords;
   private long scrubCreditBytes;
   private long nextScrubMillis;
+  private long passStartMillis;
+  private OptionalLong completePassStartMillis = OptionalLong.empty();
   private boolean compacting;
   private boolean scrubbing;
   private boolean retrying;
@@ -73,6 +76,7 @@ public final class LogMaintainer {
   void startVerification() {
     scrubFileIds.clear();
     scrubRecords.clear();
+    passStartMillis = context.getMonotonicMillis();
     hasUnverifiedRecords = scrubBytesPerStep > 0 && store.getLiveBytes() > 0;
     nextScrubMillis =
         context.getMonotonicMillis() + (hasUnverifiedRecords ? 0 : scrubIntervalMillis);
@@ -82,7 +86,16 @@ public final class LogMaintainer {
           .flatMap(fileId -> store.getFiles().listRecords(fileId).stream())
           .filter(record -> !record.released)
           .forEach(scrubRecords::add);
+    } else if (scrubBytesPerStep > 0) {
+      completePassStartMillis = OptionalLong.of(passStartMillis);
     }
+  }
+
+  /** Returns the time since the last complete pass started. Later damage may be undetected. */
+  OptionalLong findScrubAgeMillis() {
+    return completePassStartMillis.stream()
+        .map(startMillis -> context.getMonotonicMillis() - startMillis)
+        .findFirst();
   }
 
   /** Returns whether the pass of {@link #startVerification} is unfinished. */
@@ -153,6 +166,7 @@ public final class LogMaintainer {
 
   private void scrubNextRecords() {
     if (scrubRecords.isEmpty() && scrubFileIds.isEmpty()) {
+      passStartMillis = context.getMonotonicMillis();
       scrubFileIds.addAll(store.getFiles().listFileIds());
     }
     List<StoredBlob> records = new ArrayList<>();
@@ -180,6 +194,7 @@ public final class LogMaintainer {
     if (scrubRecords.isEmpty() && scrubFileIds.isEmpty()) {
       nextScrubMillis = context.getMonotonicMillis() + scrubIntervalMillis;
       hasUnverifiedRecords = false;
+      completePassStartMillis = OptionalLong.of(passStartMillis);
     } else if (accelerated) {
       scrubbing = true;
       context.getEventLoop().schedule(FIRST_SCRUB_PAUSE_MILLIS, this::scrubNextRecords);

@@ -14,8 +14,7 @@ import java.util.TreeMap;
 /**
  * Chooses the replicas of a worker's blocks: its first unsuspected successors in other failure
  * domains, on a ring in which the domains alternate. With no failure and equal domains, every
- * worker holds the replicas of exactly two others. A degraded worker is the last choice, and a
- * fenced one is never chosen.
+ * worker holds the replicas of exactly two others. A degraded worker is the last choice.
  */
 final class PeerSelector {
   private static final int PEER_COUNT = ClusterSpec.TARGET_COPY_COUNT - 1;
@@ -25,7 +24,6 @@ final class PeerSelector {
 
   private final Map<String, Long> lastProbeMillisBySuspect = new TreeMap<>();
   private List<String> degradedWorkers = List.of();
-  private List<String> fencedWorkers = List.of();
   private int ringIndex;
   private List<NodeSpec> successors = List.of();
   private List<NodeSpec> peers = List.of();
@@ -58,11 +56,6 @@ final class PeerSelector {
 
   void setDegradedWorkers(List<String> names) {
     degradedWorkers = names;
-    selectPeers();
-  }
-
-  void setFencedWorkers(List<String> names) {
-    fencedWorkers = names;
     selectPeers();
   }
 
@@ -128,7 +121,6 @@ final class PeerSelector {
     for (int index = 0; index < successors.size() && selected.size() < PEER_COUNT; index++) {
       NodeSpec candidate = successors.get(index);
       if (!lastProbeMillisBySuspect.containsKey(candidate.name())
-          && !fencedWorkers.contains(candidate.name())
           && !excludedWorkers.contains(candidate.name())) {
         (domains.add(candidate.domain()) ? selected : sameDomainCandidates).add(candidate);
       }

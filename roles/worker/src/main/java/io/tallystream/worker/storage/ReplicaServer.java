@@ -49,11 +49,7 @@ final class ReplicaServer {
         ByteStrings.toSlice(message.getBlock()),
         () ->
             sendStatus(
-                sender,
-                ReplicaStatus.newBuilder()
-                    .setAvailable(true)
-                    .setSyncedBlocks(interval)
-                    .addAllFencedWorkers(context.history().getWorkerFence().getWorkerNamesList())));
+                sender, ReplicaStatus.newBuilder().setAvailable(true).setSyncedBlocks(interval)));
   }
 
   void handleProbe(String sender) {

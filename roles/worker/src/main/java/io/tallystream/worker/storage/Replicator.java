@@ -46,9 +46,6 @@ final class Replicator implements BlockLog {
 
     final Set<String> syncedPeers = new HashSet<>();
 
-    /** The workers that any of {@link #syncedPeers} had fenced when it answered. */
-    final Set<String> fencedWorkers = new HashSet<>();
-
     boolean syncedLocally;
     boolean durable;
 
@@ -80,8 +77,6 @@ final class Replicator implements BlockLog {
   private final Metric replacementCount;
   private final Metric resendCount;
   private final Metric timeoutCount;
-  private List<String> fencedWorkers = List.of();
-  private boolean fencedByPeer;
   private long nextIndex;
   private long pendingBytes;
   private long currentTick;
@@ -128,18 +123,12 @@ final class Replicator implements BlockLog {
   }
 
   @Override
-  public boolean hasWorkerFence() {
-    return fencedByPeer || !fencedWorkers.isEmpty();
-  }
-
-  @Override
   public int getRingIndex() {
     return selector.getRingIndex();
   }
 
   @Override
   public void appendBlock(ByteSlice content, AppendListener listener) {
-    applyFence();
     PendingBlock block = new PendingBlock(nextIndex++, content, listener, currentTick);
     pendingBlocks.put(block.index, block);
     pendingBytes += content.length();
@@ -162,14 +151,12 @@ final class Replicator implements BlockLog {
 
   void handleStatus(String sender, ReplicaStatus status) {
     if (status.hasSyncedBlocks()) {
-      fencedByPeer = status.getFencedWorkersList().contains(context.node().name());
       BlockInterval synced = status.getSyncedBlocks();
       PendingBlock block = pendingBlocks.get(synced.getStart());
       if (block != null && SegmentId.fromProto(synced.getSegment()).equals(segment)) {
         if (block.recipients.contains(sender)) {
           block.sendTickByAwaitedPeer.remove(sender);
           block.syncedPeers.add(sender);
-          block.fencedWorkers.addAll(status.getFencedWorkersList());
           handleSyncedCopy(block);
         }
       }
@@ -193,34 +180,11 @@ final class Replicator implements BlockLog {
     selector.setWorkers(context.roster().getActiveWorkers());
   }
 
-  private void applyFence() {
-    List<String> names = context.history().getWorkerFence().getWorkerNamesList();
-    if (!names.equals(fencedWorkers)) {
-      fencedWorkers = names;
-      selector.setFencedWorkers(names);
-      List.copyOf(pendingBlocks.values()).forEach(this::handleSyncedCopy);
-      resendPendingBlocks();
-    }
-  }
-
-  private boolean isDurable(PendingBlock block) {
-    return context
-        .roster()
-        .isDurable(
-            block.syncedLocally && !isFenced(context.node().name(), block),
-            block.syncedPeers.stream().filter(peer -> !isFenced(peer, block)).toList());
-  }
-
-  private boolean isFenced(String workerName, PendingBlock block) {
-    return block.fencedWorkers.contains(workerName)
-        || context.history().getWorkerFence().getWorkerNamesList().contains(workerName);
-  }
-
   private void handleSyncedCopy(PendingBlock block) {
     if (!pendingBlocks.containsKey(block.index)) {
       return;
     }
-    if (!block.durable && isDurable(block)) {
+    if (!block.durable && context.roster().isDurable(block.syncedLocally, block.syncedPeers)) {
       block.durable = true;
       ticksWithoutProgress = 0;
       averageLatencyTicks += (currentTick - block.appendTick - averageLatencyTicks) / 8;
@@ -319,7 +283,6 @@ final class Replicator implements BlockLog {
   private void runTick() {
     tickTimer = null;
     currentTick++;
-    applyFence();
     double peerTimeoutTicks =
         Math.min(MAX_PEER_TIMEOUT_TICKS, Math.max(MIN_PEER_TIMEOUT_TICKS, 4 * averageLatencyTicks));
     boolean waiting = !selector.canReachDurability();

@@ -3,6 +3,7 @@ package io.tallystream.worker.storage;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.ActiveCopy;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.DiskLevel;
@@ -18,6 +19,7 @@ import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 
 /**
@@ -169,6 +171,7 @@ public final class StorageService implements WorkerStorage {
     }
     StorageInventory.Builder inventory = StorageInventory.newBuilder();
     findUnreadableData().ifPresent(inventory::setUnreadable);
+    findScrubAgeMillis().ifPresent(inventory::setScrubAgeMillis);
     blocks.getRetainedBlocks().addToInventory(inventory);
     return inventory
         .setOwnSegment(ownSegment.toProto())
@@ -177,9 +180,30 @@ public final class StorageService implements WorkerStorage {
         .addAllRunPages(runPages.createPages(commands.getRunRequestsList()))
         .setLogUsagePercent(diskSpace.getUsagePercent())
         .setDiskLevel(diskSpace.getLevel())
+        .addAllActiveCopies(listActiveCopies())
         .setScrubId(scrubId)
         .setUnverified(maintainers.stream().anyMatch(LogMaintainer::hasUnverifiedRecords))
         .build();
+  }
+
+  private List<ActiveCopy> listActiveCopies() {
+    return blockTransfers
+        .streamActiveRepairs()
+        .map(
+            transfer ->
+                ActiveCopy.newBuilder()
+                    .setSegment(((BlockTransfer) transfer).getKey().getSegment())
+                    .setSource(transfer.getSource())
+                    .build())
+        .distinct()
+        .toList();
+  }
+
+  private OptionalLong findScrubAgeMillis() {
+    List<OptionalLong> ages = maintainers.stream().map(LogMaintainer::findScrubAgeMillis).toList();
+    return ages.contains(OptionalLong.empty())
+        ? OptionalLong.empty()
+        : ages.stream().mapToLong(OptionalLong::getAsLong).max();
   }
 
   private Optional<UnreadableData> findUnreadableData() {
@@ -193,6 +217,7 @@ public final class StorageService implements WorkerStorage {
                     .addAllBlocks(blocks.listUnreadableBlocks())
                     .addAllCheckpoints(checkpoints.listUnreadableCheckpoints())
                     .setIncompleteScan(blocks.getStore().hasIncompleteScan())
+                    .setBadSector(blocks.getStore().findScanError().isPresent())
                     .setError(error)
                     .build());
   }

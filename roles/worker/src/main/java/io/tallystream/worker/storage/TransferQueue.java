@@ -12,9 +12,12 @@ import io.tallystream.protocol.transport.Requests.Deadline;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.context.WorkerContext;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +51,10 @@ final class TransferQueue {
   private final Map<Object, Transfer> queuedOffers = new LinkedHashMap<>();
   private final Map<Object, Transfer> queuedRepairs = new LinkedHashMap<>();
   private final Map<Object, RunningTransfer> runningTransfers = new LinkedHashMap<>();
+
+  /** The sources that have delivered no page since a transfer from them failed. */
+  private final Set<String> failedSources = new HashSet<>();
+
   private final Metric repairedBytes;
   private final Metric failureCount;
   private double nextRepairMillis;
@@ -85,6 +92,16 @@ final class TransferQueue {
     startTransfers();
   }
 
+  /** Returns the running and the queued repairs, except those from {@link #failedSources}. */
+  Stream<Transfer> streamActiveRepairs() {
+    return Stream.concat(
+            runningTransfers.values().stream()
+                .filter(running -> running.paced)
+                .map(running -> running.transfer),
+            queuedRepairs.values().stream())
+        .filter(transfer -> !failedSources.contains(transfer.getSource()));
+  }
+
   void cancelTransfer(Object key) {
     queuedOffers.remove(key);
     queuedRepairs.remove(key);
@@ -101,6 +118,7 @@ final class TransferQueue {
         || !running.transfer.storePage(request, response, items, () -> continueTransfer(running))) {
       failTransfer(running);
     } else if (running.paced) {
+      failedSources.remove(running.transfer.getSource());
       long byteCount = Transfer.sumLengths(items);
       repairedBytes.add(byteCount);
       nextRepairMillis =
@@ -192,6 +210,7 @@ final class TransferQueue {
 
   private void failTransfer(RunningTransfer running) {
     failureCount.increment();
+    failedSources.add(running.transfer.getSource());
     finishTransfer(running);
   }
 

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationTest {
   enum PeerFault {
@@ -152,18 +151,6 @@ class ReplicationTest {
     cluster.simulator.runFor(3_000);
     site.sendAcknowledgedFrames(1, 10);
     assertThat(cluster.getWorker(3).readAllRows()).containsAll(site.acknowledgedRows);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void namesWorkerFenceInDeferral(int receiverIndex) {
-    TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
-    cluster.getWorker(0).applyFence(cluster.getWorker(1).node.name());
-    TestSite site = cluster.connectSite(receiverIndex);
-
-    assertThat(site.waitForAnswer(site.sendNextFrame(10), 10_000))
-        .isInstanceOfSatisfying(
-            RetryLater.class, answer -> assertThat(answer.reason()).contains("a worker is fenced"));
   }
 
   @Test

@@ -102,7 +102,7 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
           .anyMatch(
               node -> node.getHost().getMaxClockErrorMillis() > PlanClock.TOLERANCE_MILLIS / 2);
     }
-    if (alarm.startsWith("Started nodes refuse")) {
+    if (alarm.startsWith("Started nodes refuse") || alarm.startsWith("The alarms of shard")) {
       return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS) || cluster.hasHadFileError();
     }
     if (alarm.contains("has no hot copy")) {

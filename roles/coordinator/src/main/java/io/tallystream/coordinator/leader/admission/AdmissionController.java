@@ -339,7 +339,7 @@ public final class AdmissionController {
         && state.workers.getWorkers().stream()
             .filter(WorkerView::isLive)
             .map(WorkerView::getReport)
-            .anyMatch(report -> report.getInputLimited() && report.getRefusesInput())) {
+            .anyMatch(WorkerReport::getInputThrottled)) {
       lastThrottledMillis = nowMillis;
     }
     // A limit that is lifted for moments, or that keeps the backlog short, still delays senders.

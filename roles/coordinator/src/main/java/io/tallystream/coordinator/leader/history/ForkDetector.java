@@ -251,7 +251,6 @@ public final class ForkDetector {
         HistoryUpdate.newBuilder()
             .setMark(history.getMark())
             .setJobChanges(history.getJobChanges())
-            .setWorkerFence(context.metadata.getWorkerFence())
             .setForked(isForked())
             .setVerified(!isHalted() && verifier.isVerified() && !lineageMissing)
             .setLineageMissing(lineageMissing)

@@ -4,9 +4,7 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.UnreportedInput;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
-import io.tallystream.protocol.InputAlarms;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -25,15 +23,12 @@ final class DrainPolicy {
       ClusterState state, Metadata metadata, Set<WorkerView> lostWorkers) {
     long version = metadata.getMembership().getVersion();
     Collection<WorkerView> workers = state.workers.getWorkers();
-    List<WorkerView> holders =
-        new UnreportedInput(state, metadata.getWorkerFence()).listPossibleHolders();
+    List<WorkerView> holders = new UnreportedInput(state).listPossibleHolders();
     boolean lossAccepted =
         holders.stream().allMatch(worker -> worker.isLive() || lostWorkers.contains(worker));
-    Set<WorkerView> fenceHolders = listFenceHolders(state, lostWorkers);
     return workers.stream()
         .filter(worker -> worker.isDraining() && (!worker.isLive() || worker.attempts.isEmpty()))
         .filter(worker -> !holders.contains(worker) || (lossAccepted && !worker.isLive()))
-        .filter(worker -> !fenceHolders.contains(worker))
         .findFirst()
         .filter(
             drained ->
@@ -44,23 +39,5 @@ final class DrainPolicy {
                                 worker.isLive()
                                     ? worker.getReport().getMembershipVersion() == version
                                     : worker.isDraining()));
-  }
-
-  /**
-   * Returns the fenced workers, other than {@code lostWorkers}, that may have acknowledged input
-   * with an earlier start of a live worker, and those live workers.
-   */
-  private static Set<WorkerView> listFenceHolders(ClusterState state, Set<WorkerView> lostWorkers) {
-    Set<WorkerView> holders = new HashSet<>();
-    for (WorkerView worker : state.workers.getWorkers()) {
-      for (String name : InputAlarms.listHolderNames(worker.getReport())) {
-        WorkerView fenced = state.workers.findWorker(name);
-        if (worker.isLive() && fenced != null && !lostWorkers.contains(fenced)) {
-          holders.add(fenced);
-          holders.add(worker);
-        }
-      }
-    }
-    return holders;
   }
 }

@@ -31,7 +31,6 @@ public final class InventoryReconciler {
 
   private final LeaderContext context;
   private final ClusterState state;
-  private final WorkerFencer fencer;
   private final UncopiedInputMonitor uncopiedInput;
   private final ReportTimes reportTimes = new ReportTimes();
   private final Map<String, Long> reconciledIdsByName = new HashMap<>();
@@ -50,8 +49,7 @@ public final class InventoryReconciler {
   public InventoryReconciler(LeaderContext context, ClusterState state) {
     this.context = context;
     this.state = state;
-    fencer = new WorkerFencer(context, state);
-    uncopiedInput = new UncopiedInputMonitor(context);
+    uncopiedInput = new UncopiedInputMonitor(context, state.workers);
     completeMillis = state.startMillis;
   }
 
@@ -70,10 +68,8 @@ public final class InventoryReconciler {
   public void reconcileInventories() {
     long nowMillis = context.getMonotonicMillis();
     reconcileNewMembers(nowMillis);
-    fencer.updateFence();
     uncopiedInput.updateAlarms(listAwaitedSpans());
-    List<WorkerView> holders =
-        new UnreportedInput(state, context.metadata.getWorkerFence()).listPossibleHolders();
+    List<WorkerView> holders = new UnreportedInput(state).listPossibleHolders();
     if (holders.isEmpty()) {
       completeMillis = nowMillis;
       context.alarms.clearAlarm(InputAlarms.INPUT_UNREPORTED, "");
@@ -115,10 +111,8 @@ public final class InventoryReconciler {
         reportTimes.findReportedUntilMillis(
             workers.stream().filter(WorkerView::isLive).toList(), 1);
     if (Math.max(
-                reportedUntilMillis.orElse(Long.MIN_VALUE), liveReportMillis.orElse(Long.MIN_VALUE))
-            < roundMillis
-        // Its copies would count as durable, although it may fail again before the fence ends.
-        || fencer.hasLiveFencedWorker()) {
+            reportedUntilMillis.orElse(Long.MIN_VALUE), liveReportMillis.orElse(Long.MIN_VALUE))
+        < roundMillis) {
       return;
     }
     Map<SegmentId, Long> ends = segmentEnds == null ? findSegmentEnds() : segmentEnds;
@@ -146,8 +140,7 @@ public final class InventoryReconciler {
 
   /** Returns the id for which {@code worker} awaits a round, or 0. */
   private static long getPendingId(WorkerView worker) {
-    long inventoryId = worker.getReport().getUnreconciledInventoryId();
-    return inventoryId != 0 ? inventoryId : worker.getReport().getFenceReconciliationId();
+    return worker.getReport().getUnreconciledInventoryId();
   }
 
   /**

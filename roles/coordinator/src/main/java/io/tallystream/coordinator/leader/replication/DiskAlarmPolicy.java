@@ -39,9 +39,7 @@ public record DiskAlarmPolicy(ClusterState state) implements Policy {
                       .formatted(
                           worker.name,
                           storage.getUnreadable().getError(),
-                          mayHideOnlyCopy
-                              ? " It may be the only copy of acknowledged records, so keep this disk."
-                              : ""))
+                          describeRisk(worker, mayHideOnlyCopy)))
               : new ClearAlarm(DISK_UNREADABLE, worker.name));
       commands.add(
           worker.isLive()
@@ -58,5 +56,14 @@ public record DiskAlarmPolicy(ClusterState state) implements Policy {
               : new ClearAlarm(WORKER_DISK_FULL, worker.name));
     }
     return commands;
+  }
+
+  private String describeRisk(WorkerView worker, boolean mayHideOnlyCopy) {
+    if (mayHideOnlyCopy) {
+      return " It may be the only copy of acknowledged records, so keep this disk.";
+    }
+    return worker.hasBadSector() && state.repair.isComplete()
+        ? " Every known block has been repaired, but fully_replicated stays false until this disk is readable or replaced."
+        : "";
   }
 }

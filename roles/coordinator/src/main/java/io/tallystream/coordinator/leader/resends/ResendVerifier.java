@@ -235,9 +235,7 @@ public final class ResendVerifier {
     long nowMillis = context.getMonotonicMillis();
     // After damage on another worker, an unreachable one may hold a recent original's only copy.
     boolean mayHoldOnlyCopy =
-        !new UnreportedInput(state, context.metadata.getWorkerFence())
-                .listPossibleHolders()
-                .isEmpty()
+        !new UnreportedInput(state).listPossibleHolders().isEmpty()
             || context.alarms.isRaised(RepairPolicy.BLOCKS_MISSING);
     return current.exhaustive
         && state.workers.getWorkers().stream()

@@ -97,6 +97,11 @@ public final class ShardView {
     return fenced;
   }
 
+  /** Returns whether this leader has received a status. */
+  public boolean hasAnswered() {
+    return status.getStatusNumber() > 0;
+  }
+
   public ShardStatus getStatus() {
     return status;
   }

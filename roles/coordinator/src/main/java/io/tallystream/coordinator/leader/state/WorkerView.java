@@ -118,6 +118,11 @@ public final class WorkerView implements Comparable<WorkerView> {
     return live && report.getStorage().getUnreadable().getBlocksCount() > 0;
   }
 
+  /** Returns whether a bad sector may hide blocks that no inventory has ever listed. */
+  public boolean hasBadSector() {
+    return report.getStorage().getUnreadable().getBadSector();
+  }
+
   public long getSentPollNumber() {
     return sentPollNumber;
   }

@@ -14,7 +14,6 @@ import io.tallystream.protocol.proto.HistoryBranch;
 import io.tallystream.protocol.proto.HistoryLink;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
-import io.tallystream.protocol.proto.WorkerFence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -27,7 +26,6 @@ public final class HistoryChain {
   private ForkEvidence evidence = ForkEvidence.getDefaultInstance();
   private CorrectedIds correctedIds = new CorrectedIds(List.of());
   private LateIds lateIds = new LateIds(List.of());
-  private WorkerFence workerFence = WorkerFence.getDefaultInstance();
   private boolean diverged;
 
   /** Returns the branches, oldest first. The caller must not modify them. */
@@ -190,21 +188,12 @@ public final class HistoryChain {
     evidence = next;
   }
 
-  public WorkerFence getWorkerFence() {
-    return workerFence;
-  }
-
-  public void applyWorkerFence(WorkerFence next) {
-    workerFence = next;
-  }
-
   public void writeSnapshot(MetadataSnapshot.Builder snapshot) {
-    snapshot.setHistory(toProto()).setWorkerFence(workerFence);
+    snapshot.setHistory(toProto());
   }
 
   /** A snapshot of release 0.1 has no branches; its batches are those of branch 0. */
   public void readSnapshot(MetadataSnapshot metadataSnapshot, long plannedBatch) {
-    workerFence = metadataSnapshot.getWorkerFence();
     History snapshot = metadataSnapshot.getHistory();
     if (snapshot.getBranchesCount() == 0) {
       replaceLastBranch(HistoryBranch.newBuilder().setLastBatch(plannedBatch));

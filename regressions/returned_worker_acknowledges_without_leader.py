@@ -1,4 +1,4 @@
-"""A worker that was down for over 5 s stays fenced while no leader exists, so two live domains acknowledge nothing.
+"""A worker that was down for over 5 s returns while no leader exists. The two live domains must acknowledge input.
 
 Machine B runs the coordinator and worker-1. worker-2 is paused for 9 s, machine B fails, and worker-2 resumes.
 --control pauses worker-2 for 2 s. --restart kills and starts worker-2 instead of pausing it."""

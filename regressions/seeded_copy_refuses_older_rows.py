@@ -1,4 +1,4 @@
-"""A hot copy is down while later batches are released, and then its holder loses its disk. The copy deletes its row history.
+"""A hot copy is down while later batches are released, and then its holder loses its disk. The totals must be exact, and the lost row history must answer 410.
 
 --control keeps the holder's disk."""
 import time
@@ -24,7 +24,9 @@ def run_case(work_directory):
     cluster.require_outcomes(200, timeout=120)
     wait_until(lambda: cluster.read_rows("/v1/batches/1/rows"), 25)
     status = cluster.send_request("ledger-1", "/v1/batches/1/rows")[0]
-    return report_result("status=200 for the rows of batch 1", f"status={status}", status == 200)
+    expected = {"status": 200 if IS_CONTROL else 410, "record_count": 200}
+    actual = {"status": status, "record_count": sum(row["record_count"] for row in cluster.read_rows("/v1/totals") or [])}
+    return report_result(expected, actual, actual == expected)
 
 
 run_isolated(run_case)
