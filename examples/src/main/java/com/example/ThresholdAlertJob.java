@@ -34,8 +34,7 @@ public final class ThresholdAlertJob implements Job {
         .keyBy(SENSOR)
         .process(
             List.of(ALERTED_AT, READING), List.of(STREAK_LENGTH), ThresholdAlertJob::checkReading)
-        .allowOverwrite(READING)
-        .expireAfter(Duration.ofHours(1));
+        .expireAfter(Duration.ofHours(1), STREAK_LENGTH);
   }
 
   private static void checkReading(Row row, KeyedState state) {

@@ -3,6 +3,7 @@ package io.tallystream.engine;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.job.BatchContext;
+import io.tallystream.api.job.FieldExpiry;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Window;
 import io.tallystream.engine.operator.CallMonitor;
@@ -12,8 +13,10 @@ import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.proto.LookupChange;
 import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** Tracks the rows that a batch touches, collects its output, and evicts the keys that are done. */
 final class BatchChanges {
@@ -42,6 +45,10 @@ final class BatchChanges {
   private final Columns finalOutput;
   private final StateRow stateRow;
   private final KeyTombstones tombstones;
+  private final FieldResets fieldResets;
+
+  /** The index of the key field that {@link Pipeline#closeBy} names, or -1 without a bound. */
+  private final int boundField;
 
   /** The output rows that expiry or a function overwrote in this batch. */
   private final Columns resetOutput;
@@ -53,10 +60,16 @@ final class BatchChanges {
   private int[] selection = new int[0];
   private Expiry expiry = Expiry.NONE;
 
-  BatchChanges(Program program) {
+  BatchChanges(Program program, FieldResets fieldResets) {
     this.program = program;
+    this.fieldResets = fieldResets;
     pipeline = program.pipeline;
     layout = program.layout;
+    boundField =
+        pipeline
+            .keyBound()
+            .map(bound -> layout.stateSchema.getFieldIndex(bound.keyField().name()))
+            .orElse(-1);
     recorder = new ChangeRecorder(layout);
     tombstones = new KeyTombstones(pipeline.keyFields());
     changedOutput = new Columns(layout.outputSchema, 0);
@@ -256,10 +269,8 @@ final class BatchChanges {
     state.sweepRemainingRows = Math.max(0, end - budget);
     for (int rowIndex = state.sweepRemainingRows; rowIndex < end; rowIndex++) {
       if (!evictIfFinal(state, rowIndex, context)
-          && expiry.isActive()
-          && expiry.isExpired(rows.getLong(layout.statusField, rowIndex))
-          && !keepsPrivateFields(rowIndex)) {
-        layout.expirePrivateFields(rows, rowIndex, rules);
+          && layout.hasStatus
+          && freeExpiredFields(rows, rowIndex)) {
         state.imageChanges.requireFullImage();
         clearedRows.reserveRows(rows.getRowCount(), 1);
         clearedRows.addRow(rowIndex);
@@ -270,11 +281,34 @@ final class BatchChanges {
     removeEvictedRows(state);
   }
 
+  /** Returns whether the row has changed. */
+  private boolean freeExpiredFields(RowStore rows, int rowIndex) {
+    long status = rows.getLong(layout.statusField, rowIndex);
+    if (expiry.isActive() && expiry.isExpired(status) && !keepsPrivateFields(rowIndex)) {
+      layout.expirePrivateFields(rows, rowIndex, rules);
+      return true;
+    }
+    // A predicate may read the fields, and its result must not depend on the progress of a sweep.
+    return fieldResets.isExpired(status)
+        && pipeline.finalPredicate().isEmpty()
+        && fieldResets.clearExpiredPrivateFields(rows, rowIndex);
+  }
+
   /** Returns a value that changes whenever untouched rows may have become final. */
   private long computeSweepTrigger(BatchContext context) {
-    long trigger = pipeline.finalPredicate().isPresent() ? program.versionNumber : 0;
-    if (pipeline.timeToLive().isPresent()) {
-      long periodMillis = 1 + pipeline.timeToLive().get().toMillis() / SWEEPS_PER_TIME_TO_LIVE;
+    long trigger =
+        pipeline.finalPredicate().isPresent() || boundField >= 0 ? program.versionNumber : 0;
+    Optional<Duration> timeToLive =
+        pipeline
+            .timeToLive()
+            .or(
+                () ->
+                    pipeline
+                        .fieldExpiry()
+                        .filter(named -> named.eventTimeField().isEmpty())
+                        .map(FieldExpiry::timeToLive));
+    if (timeToLive.isPresent()) {
+      long periodMillis = 1 + timeToLive.get().toMillis() / SWEEPS_PER_TIME_TO_LIVE;
       trigger = KeyHash.combineHash(trigger << 32, expiry.nowMillis() / periodMillis);
     }
     if (pipeline.window().isPresent() && context.watermarkMillis() != Long.MIN_VALUE) {
@@ -302,11 +336,15 @@ final class BatchChanges {
         return true;
       }
     }
-    if (hasNoState(rows, rowIndex)) {
+    if (isClosed(rows, rowIndex) || hasNoState(rows, rowIndex)) {
       evictRow(rows, rowIndex);
       return true;
     }
-    // A key that has left can be recognized only by its key fields.
+    // A later predicate may reopen the key, whose totals must then continue.
+    if (keepsFinalOutput && hasOutput && rules.isAtLeast(PlanRules.VERSION_4)) {
+      return false;
+    }
+    // Earlier plan versions evict a final key that its key fields identify.
     if (!matchesPredicate(rowIndex)
         || (keepsFinalOutput && hasOutput && !stateRow.wasOnlyKeyRead())) {
       return false;
@@ -316,6 +354,12 @@ final class BatchChanges {
       tombstones.addKey(stateRow.getReadKeyMask(), finalOutput, finalOutput.getRowCount() - 1);
     }
     return true;
+  }
+
+  private boolean isClosed(RowStore rows, int rowIndex) {
+    return boundField >= 0
+        && rows.getLong(boundField, rowIndex)
+            <= pipeline.keyBound().orElseThrow().lastClosedValue();
   }
 
   private void evictRow(RowStore rows, int rowIndex) {
@@ -330,7 +374,9 @@ final class BatchChanges {
       return false;
     }
     long status = rows.getLong(layout.statusField, rowIndex);
-    return status == 0 || (expiry.isExpired(status) && !expiry.keepsRow(status));
+    return status == 0
+        || (expiry.isExpired(status) && !expiry.keepsRow(status))
+        || fieldResets.isEmptyAfterExpiry(rows, rowIndex);
   }
 
   private boolean matchesPredicate(int rowIndex) {

@@ -33,8 +33,7 @@ record Expiry(
     Pipeline pipeline = program.pipeline;
     long nowMillis = context.getBatchContext().expiryTimeMillis();
     long timeToLiveMillis = pipeline.timeToLive().map(Duration::toMillis).orElse(0L);
-    // A record that was acknowledged before its key's time to live ended must find the key's state.
-    long plannedUntilMillis = nowMillis - context.getHeader().getTimes().getExpiryDelayMillis();
+    long plannedUntilMillis = getPlannedUntilMillis(context);
     long horizonMillis = computeHorizon(plannedUntilMillis, timeToLiveMillis);
     if (context.getPlanRules() == PlanRules.VERSION_1) {
       return new Expiry(nowMillis, horizonMillis, horizonMillis, OptionalLong.empty());
@@ -195,7 +194,15 @@ record Expiry(
         && StateLayout.getUpdateMillis(status) <= restartHorizonMillis;
   }
 
-  private static long computeHorizon(long nowMillis, long timeToLiveMillis) {
+  /**
+   * A record that was acknowledged before its key's time to live ended must find the key's state.
+   */
+  static long getPlannedUntilMillis(OperatorContext context) {
+    return context.getBatchContext().expiryTimeMillis()
+        - context.getHeader().getTimes().getExpiryDelayMillis();
+  }
+
+  static long computeHorizon(long nowMillis, long timeToLiveMillis) {
     return timeToLiveMillis == 0 ? Long.MIN_VALUE : nowMillis - timeToLiveMillis;
   }
 }

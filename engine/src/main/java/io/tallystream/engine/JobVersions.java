@@ -1,11 +1,14 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.KeyBound;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.protocol.proto.JobVersion;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -53,6 +56,7 @@ public final class JobVersions {
       throw new IllegalArgumentException(
           "incompatible upgrade: restartAfter cannot be removed, because the totals of restarted keys are gone; give it a longer duration instead");
     }
+    current.keyBound().ifPresent(bound -> checkBoundKept(bound, next.keyBound()));
     checkEqual("window", describeWindow(current), describeWindow(next));
     for (LookupTable table : next.getLookupTables()) {
       for (LookupTable previous : current.getLookupTables()) {
@@ -60,6 +64,44 @@ public final class JobVersions {
           checkSameFields("lookup table " + table.name(), previous.getSchema(), table.getSchema());
         }
       }
+    }
+  }
+
+  /** Returns whether {@code pipeline} resets private fields that it does not name. */
+  public static boolean resetsUnnamedFields(Pipeline pipeline) {
+    return pipeline.timeToLive().isPresent()
+        && !pipeline.restartsOutput()
+        && pipeline.explicitOutput()
+        && !pipeline.getPrivateFields().isEmpty();
+  }
+
+  /**
+   * Checks a pipeline that does not run yet.
+   *
+   * @throws IllegalArgumentException with the call to write, if {@link #resetsUnnamedFields}
+   */
+  public static void checkResetsAreNamed(Pipeline pipeline) {
+    if (resetsUnnamedFields(pipeline)) {
+      List<String> names = pipeline.getPrivateFields().stream().map(Field::name).toList();
+      throw new IllegalArgumentException(
+          ("expireAfter(duration) would reset all private fields %s. Name the fields to reset: "
+                  + ".expireAfter(Duration.parse(\"%s\"), %s). Leave out each field that a total depends on, "
+                  + "such as a sum or the last value of a cumulative counter; if none is left, remove the call")
+              .formatted(
+                  names,
+                  pipeline.timeToLive().orElseThrow(),
+                  String.join(", ", names).toUpperCase(Locale.ROOT)));
+    }
+  }
+
+  private static void checkBoundKept(KeyBound current, Optional<KeyBound> next) {
+    if (next.isEmpty()
+        || !next.get().keyField().equals(current.keyField())
+        || next.get().lastClosedValue() < current.lastClosedValue()) {
+      throw new IllegalArgumentException(
+          "incompatible upgrade: the job must keep closeBy on field=%s with %s=%s or later, because the closed keys are evicted"
+              .formatted(
+                  current.keyField().name(), KeyBound.CLOSED_THROUGH, current.formatValue()));
     }
   }
 

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the final keys that have left a partition, because a later predicate, or the same one
- * at an earlier time, need not match them.
+ * at an earlier time, need not match them. Only a replay of plan version 3 adds tombstones, but
+ * every later batch rejects the keys that they cover.
  *
  * <p>The first keys are stored exactly. To bound memory, later keys share one tombstone if they
  * agree in the fields that the predicate read; it has the minimum and maximum of each other field.

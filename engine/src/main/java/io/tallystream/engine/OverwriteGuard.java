@@ -10,6 +10,9 @@ import java.util.List;
 /**
  * Detects a call that may restart a total: one that reads state which expiry or {@code clearState}
  * has reset, and then replaces the value of an output field instead of extending it.
+ *
+ * <p>Its rules are frozen, because stored plans replay with them. {@link FieldResets} needs no
+ * guard.
  */
 final class OverwriteGuard {
   private final StateLayout layout;

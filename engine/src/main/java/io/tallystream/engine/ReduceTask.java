@@ -21,6 +21,7 @@ import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.SplitRecords.PartOutcome;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.protocol.proto.StateImageHeader.FieldHorizon;
 import io.tallystream.table.RowHashTable;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -52,6 +53,7 @@ final class ReduceTask {
 
   private final int windowsPerRow;
   private final boolean addsStrings;
+  private final FieldResets fieldResets;
   private final BatchChanges changes;
   private final StateUpdater updater;
   private final Rejections rejections = new Rejections();
@@ -71,8 +73,9 @@ final class ReduceTask {
             .anyMatch(field -> field.type() == FieldType.STRING);
     input =
         windowsPerRow == 1 && !addsStrings ? chain.getInput() : new RowBatch(program.shuffleSchema);
-    changes = new BatchChanges(program);
-    updater = new StateUpdater(program, chain.getOutput(), changes);
+    fieldResets = new FieldResets(program);
+    changes = new BatchChanges(program, fieldResets);
+    updater = new StateUpdater(program, chain.getOutput(), changes, fieldResets);
   }
 
   PendingOutput reduceBatch(
@@ -153,7 +156,10 @@ final class ReduceTask {
       this.header = header;
       context = contexts.createContext(header);
       lateRecords = new LateRecordIndex(header, state.partition);
+      List<FieldHorizon> fieldHorizons =
+          state.expiry == null ? List.of() : state.expiry.getFieldHorizonsList();
       expiry = Expiry.advanceExpiry(state, program, this);
+      fieldResets.advanceHorizons(state, fieldHorizons, this);
       if (Expiry.dependsOnSite(program, header)) {
         header
             .getTimes()

@@ -78,9 +78,11 @@ final class SampleTask implements OperatorContext {
 
     StateTables state = StateTables.createEmpty(program, 0);
     Expiry expiry = Expiry.advanceExpiry(state, program, this);
-    BatchChanges changes = new BatchChanges(program);
+    FieldResets fieldResets = new FieldResets(program);
+    fieldResets.advanceHorizons(state, List.of(), this);
+    BatchChanges changes = new BatchChanges(program, fieldResets);
     changes.startBatch(state, this, expiry);
-    new StateUpdater(program, reduceChain.getOutput(), changes)
+    new StateUpdater(program, reduceChain.getOutput(), changes, fieldResets)
         .updateState(state, this, expiry, origin -> expiry, rejections);
     changes.finishBatch(state, this);
     Columns stateRows = new Columns(program.layout.tableSchema, 0);

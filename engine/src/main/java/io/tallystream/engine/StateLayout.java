@@ -83,11 +83,16 @@ final class StateLayout {
     rows.setLong(statusField, rowIndex, status);
   }
 
+  /** Returns whether a field is neither 0 nor the empty string. */
+  boolean hasValue(RowStore rows, int rowIndex, int field) {
+    return stateSchema.getField(field).type() == FieldType.STRING
+        ? rows.getUtf8(field, rowIndex).length() > 0
+        : rows.getLong(field, rowIndex) != 0;
+  }
+
   private boolean hasPrivateValues(RowStore rows, int rowIndex) {
     for (int field = outputSchema.getFieldCount(); field < statusField; field++) {
-      if (stateSchema.getField(field).type() == FieldType.STRING
-          ? rows.getUtf8(field, rowIndex).length() > 0
-          : rows.getLong(field, rowIndex) != 0) {
+      if (hasValue(rows, rowIndex, field)) {
         return true;
       }
     }

@@ -44,6 +44,7 @@ final class StateUpdater {
   private final StateRow probeState;
   private final Columns probeRow;
   private final BatchChanges changes;
+  private final FieldResets fieldResets;
   private final int rowWidth;
   private final long[] cellsBeforeCall;
   private final boolean hasBuiltIns;
@@ -51,14 +52,15 @@ final class StateUpdater {
   private int[] rowIndexes = new int[0];
   private long[] undoLog = new long[0];
   private RowStore rows;
-  private long updatedStatus;
+
   private PlanRules rules = PlanRules.VERSION_3;
 
-  StateUpdater(Program program, RowBatch input, BatchChanges changes) {
+  StateUpdater(Program program, RowBatch input, BatchChanges changes, FieldResets fieldResets) {
     layout = program.layout;
     pipeline = program.pipeline;
     this.input = input;
     this.changes = changes;
+    this.fieldResets = fieldResets;
     keyFields = Program.getFieldIndexes(input.getColumns().getSchema(), pipeline.keyFields());
     keys = new Columns(new Schema(pipeline.keyFields()), 0);
     builtIns = new BuiltInAggregates(pipeline.aggregates(), layout, input.getColumns());
@@ -125,7 +127,6 @@ final class StateUpdater {
     probeState.setContext(context);
     probeState.setRows(rows);
     rules = context.getPlanRules();
-    updatedStatus = expiry.nowMillis() << StateLayout.FLAG_BIT_COUNT | StateLayout.HAS_STATE;
     if (expiry.isActive()) {
       resetExpiredRows(expiryByOrigin);
     }
@@ -170,14 +171,22 @@ final class StateUpdater {
     if (!layout.hasStatus) {
       return;
     }
-    long resetFlags = callFunctions(index, page[offset + layout.statusField]);
+    long previousStatus = page[offset + layout.statusField];
+    inputRow.moveTo(index);
+    boolean wasOutputReset = fieldResets.resetExpiredFields(rows, rowIndex, inputRow);
+    long resetFlags = callFunctions(index, previousStatus);
     long outputFlags = StateLayout.HAS_OUTPUT | StateLayout.OUTPUT_CHANGED;
-    if (!pipeline.explicitOutput() || stateRow.wasOutputSet()) {
+    if (!pipeline.explicitOutput() || stateRow.wasOutputSet() || wasOutputReset) {
       stateRow.checkRequiredFields(layout.keyFieldCount, layout.outputSchema.getFieldCount());
     } else {
       outputFlags &= page[offset + layout.statusField];
     }
-    long status = updatedStatus | outputFlags | resetFlags;
+    long updateMillis = fieldResets.computeUpdateMillis(previousStatus, inputRow);
+    long status =
+        updateMillis << StateLayout.FLAG_BIT_COUNT
+            | StateLayout.HAS_STATE
+            | outputFlags
+            | resetFlags;
     page[offset + layout.statusField] = status;
     if (stateRow.wasRestarted()
         || (stateRow.wasCleared() && (rules == PlanRules.VERSION_1 || outputFlags == 0))) {
@@ -193,10 +202,11 @@ final class StateUpdater {
 
   /** Calls the functions on a row with {@code status}, and returns its next two high flags. */
   private long callFunctions(int index, long status) {
-    inputRow.moveTo(index);
     stateRow.moveTo(rowIndexes[index]);
     OverwriteGuard guard = null;
-    if (OverwriteGuard.isRequired(status) && rules.isAtLeast(PlanRules.VERSION_3)) {
+    if (OverwriteGuard.isRequired(status)
+        && rules.isAtLeast(PlanRules.VERSION_3)
+        && (StateLayout.isOutputFinal(status) || !fieldResets.namesAllPrivateFields())) {
       guard = stateRow.startGuard(status, false);
       if (StateLayout.hasOnlyOutput(status)) {
         // A key that was final at its clearState has kept them for the predicate.

@@ -3,9 +3,7 @@ package io.tallystream.engine;
 import static io.tallystream.engine.testkit.JobTester.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
@@ -13,12 +11,11 @@ import io.tallystream.api.job.KeyedState;
 import io.tallystream.api.job.KeyedStream;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Row;
+import io.tallystream.engine.testkit.EarlierReleases;
 import io.tallystream.engine.testkit.JobTester;
-import io.tallystream.protocol.changelog.LookupTables;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -230,38 +227,6 @@ class FinalTotalsTest {
   }
 
   @Test
-  void reopenedAccountAcceptsThePeriodsThatHadNoTotal() {
-    JobTester tester = createReopenedAccount(IntStream.range(0, 20).map(index -> 2 * index));
-    IntStream.range(0, 50).forEach(period -> tester.addRecord("a", period, 5));
-
-    assertThat(tester.runBatch().getRejectReasons()).hasSize(20).containsOnly("key_finalized");
-    assertThat(tester.getLedgerRows()).hasSize(50);
-  }
-
-  @Test
-  void reopenedAccountWithManyFinalKeysAcceptsLaterPeriods() {
-    int finalCount = 30_000;
-    JobTester tester = createReopenedAccount(IntStream.range(0, finalCount));
-    IntStream.range(0, finalCount + 20).forEach(period -> tester.addRecord("a", period, 5));
-
-    assertThat(tester.runBatch().getRejectReasons().size()).isEqualTo(finalCount);
-    assertThat(tester.getLedgerRows().size()).isEqualTo(finalCount + 20);
-  }
-
-  @Test
-  void reopenedPeriodKeepsTheTotalsOfManyAccountsFinal() {
-    int finalCount = 30_000;
-    JobTester tester = createTester(SUMS);
-    IntStream.range(0, finalCount).forEach(index -> tester.addRecord("b" + index, 1, 100));
-    finalizeAndReopenKeys(tester, row -> row.getLong(PERIOD) == 1);
-    IntStream.range(0, finalCount).forEach(index -> tester.addRecord("b" + index, 1, 5));
-
-    assertThat(runRecord(tester, 5).size()).isEqualTo(finalCount);
-    assertThat(tester.getLedgerRows().size()).isEqualTo(finalCount + 1);
-  }
-
-  /** An expected failure; see "Known issues" in README.md. */
-  @Test
   void reopenedPeriodWithManyAccountsAcceptsANewAccount() {
     JobTester tester = createTester(SUMS);
     IntStream.range(0, 3_000).forEach(index -> tester.addRecord("b" + 2 * index, 1, 100));
@@ -269,8 +234,7 @@ class FinalTotalsTest {
 
     List<String> reasons = tester.addRecord("b3001", 1, 5).runBatch().getRejectReasons();
 
-    assertThat(reasons).isSubsetOf("key_finalized");
-    assumeTrue(reasons.isEmpty(), "failed as expected: a new key was rejected as key_finalized");
+    assertThat(reasons).isEmpty();
   }
 
   @Test
@@ -289,43 +253,7 @@ class FinalTotalsTest {
   }
 
   @Test
-  void predicateReceivesOnlyTheKeysOfRecords() {
-    JobTester tester = createTester(SUMS);
-    IntStream.range(0, 60_000).forEach(index -> tester.addRecord("a", 2 * index, 100));
-    BitSet periods = new BitSet();
-    finalizeKeys(
-        tester,
-        row -> {
-          periods.set((int) row.getLong(PERIOD));
-          return true;
-        });
-
-    assertThat(periods.cardinality()).isEqualTo(60_000);
-  }
-
-  @Test
-  void latestPeriodsStayFinalAfterTheTombstonesHaveReachedTheirLimit() {
-    JobTester tester =
-        createTester(
-            SUMS.expireAfter(HOUR)
-                .finalizeWhen(row -> row.getLong(PERIOD) < row.getBatchContext().batch()));
-    String padding = "x".repeat(1000);
-    IntConsumer addPeriod =
-        period -> IntStream.range(0, 20).forEach(id -> tester.addRecord(id + padding, period, 5));
-    for (int period = 1; period <= 200; period++) {
-      addPeriod.accept(period);
-      assertThat(tester.advanceTime(HOUR).runBatch().getRejectReasons()).isEmpty();
-    }
-    assertThat(tester.getKeyCount()).isEqualTo(20);
-    upgradeJob(tester, SUMS.expireAfter(HOUR));
-    IntStream.range(180, 202).forEach(addPeriod);
-
-    assertThat(tester.runBatch().getRejectReasons()).hasSize(400).containsOnly("key_finalized");
-    assertThat(tester.getKeyCount()).isEqualTo(40);
-  }
-
-  @Test
-  void keysBeyondTheTombstoneLimitStayFinalAndRejectNoOpenKey() {
+  void manyReopenedKeysContinueTheirTotals() {
     JobTester tester = createTester(SUMS);
     String padding = "x".repeat(1000);
     for (int day = 1; day <= 2; day++) {
@@ -337,18 +265,17 @@ class FinalTotalsTest {
           SUMS.finalizeWhen(
               row -> !row.getString(ACCOUNT).isEmpty() && row.getLong(PERIOD) <= closedDay));
       IntStream.range(0, 3).forEach(unused -> tester.runBatch());
-      assertThat(tester.getKeyCount()).isZero();
     }
     upgradeJob(tester, SUMS).runBatch();
     IntStream.range(0, 12_000)
         .forEach(index -> tester.addRecord(index / 2 + padding, 1 + index % 2, 5));
 
-    assumeRejectCount(runRecord(tester, 5), 387, 12_000);
-    assertThat(tester.getKeyCount()).isOne();
+    assertThat(runRecord(tester, 5).size()).isZero();
+    assertThat(countTotals(tester, 105)).isEqualTo(12_000);
   }
 
   @Test
-  void keysBeyondTheTombstoneLimitStayFinalWhenOnlySomeAreReopened() {
+  void totalsContinueWhenOnlySomeKeysAreReopened() {
     for (int reopenedPeriod : List.of(1, 2)) {
       JobTester tester = createTester(SUMS);
       String padding = "x".repeat(1000);
@@ -358,26 +285,28 @@ class FinalTotalsTest {
       Predicate<Row> hasAccount = row -> !row.getString(ACCOUNT).isEmpty();
       upgradeJob(tester, SUMS.finalizeWhen(hasAccount));
       IntStream.range(0, 3).forEach(unused -> tester.runBatch());
-      assertThat(tester.getKeyCount()).isZero();
 
       upgradeJob(
           tester, SUMS.finalizeWhen(hasAccount.and(row -> row.getLong(PERIOD) != reopenedPeriod)));
       IntStream.range(0, 6000)
           .forEach(index -> tester.addRecord(index + padding, 1 + index % 2, 5));
 
-      assumeRejectCount(tester.runBatch().getRejectReasons(), 3188, 6000);
+      assertThat(tester.runBatch().getRejectReasons()).hasSize(3000).containsOnly("key_finalized");
+      assertThat(countTotals(tester, 100)).isEqualTo(3000);
+      assertThat(countTotals(tester, 105)).isEqualTo(3000);
     }
   }
 
   @Test
-  void keysBeyondTheTombstoneLimitStayFinalWhenOnlyInnerKeysAreReopened() {
+  void totalsContinueWhenOnlyInnerKeysAreReopened() {
     JobTester tester = createTester(SUMS);
     IntStream.range(0, 60_000).forEach(period -> tester.addRecord("a", period, 100));
     finalizeAndReopenKeys(tester, row -> row.getLong(PERIOD) >= 0);
     upgradeJob(tester, SUMS.finalizeWhen(row -> row.getLong(PERIOD) % 1000 != 500));
     IntStream.range(0, 60).forEach(index -> tester.addRecord("a", 1000 * index + 500, 5));
 
-    assumeRejectCount(tester.runBatch().getRejectReasons(), 16, 60);
+    assertThat(tester.runBatch().getRejectReasons()).isEmpty();
+    assertThat(countTotals(tester, 105)).isEqualTo(60);
   }
 
   @Test
@@ -389,73 +318,19 @@ class FinalTotalsTest {
       IntStream.range(0, 3 * finalCount).filter(number -> number % 3 != 0).forEach(addKey);
 
       assertThat(tester.runBatch().getRejectReasons().size()).isZero();
-      assertThat(tester.getKeyCount()).isEqualTo(2L * finalCount);
+      assertThat(tester.getKeyCount()).isEqualTo(3L * finalCount);
     }
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void scatteredKeysBeyondTheTombstoneLimitStayFinal(boolean usesAccount) {
+  void scatteredReopenedKeysContinueTheirTotals(boolean usesAccount) {
     JobTester tester = createTester(SUMS);
     IntConsumer addKey = reopenScatteredKeys(tester, 30_000, usesAccount);
     IntStream.range(0, 30_000).map(index -> 3 * index).forEach(addKey);
 
-    assumeRejectCount(tester.runBatch().getRejectReasons(), usesAccount ? 11_379 : 19_158, 30_000);
-  }
-
-  @Test
-  void uniqueKeysLeaveRoomForThePeriodTombstoneOfTheSameBatch() {
-    KeyTombstones tombstones = new KeyTombstones(List.of(ACCOUNT, PERIOD));
-    LookupTables lookups = new LookupTables();
-    Columns keys = new Columns(Schema.of(ACCOUNT, PERIOD), 0);
-    for (int index = 0; index < 300; index++) {
-      keys.setString(0, keys.addRows(1), index + "x".repeat(1024));
-      keys.setLong(1, index, index / 200);
-      tombstones.addKey(index < 200 ? 0b01 : 0b10, keys, index);
-    }
-    tombstones.takeChanges(lookups).forEach(lookups::applyChange);
-    KeyTombstones.createEvictions(lookups).forEach(lookups::applyChange);
-
-    BitSet covered = new BitSet();
-    tombstones.findCoveredKeys(lookups, keys, covered::set);
-    assertThat(covered.nextClearBit(200)).isEqualTo(300);
-  }
-
-  @Test
-  void tombstonesOfUniqueKeysAreBounded() {
-    KeyTombstones tombstones = new KeyTombstones(List.of(ACCOUNT));
-    LookupTables lookups = new LookupTables();
-    Columns keys = new Columns(Schema.of(ACCOUNT), 0);
-    for (int index = 0; index < 5000; index++) {
-      keys.setString(0, keys.addRows(1), index + "x".repeat(1024));
-      tombstones.addKey(1, keys, index);
-      if (index % 100 == 99) {
-        tombstones.takeChanges(lookups).forEach(lookups::applyChange);
-        KeyTombstones.createEvictions(lookups).forEach(lookups::applyChange);
-        assertThat(lookups.listVersions().stream().mapToInt(table -> table.getRowCount()).sum())
-            .isLessThanOrEqualTo(129);
-      }
-    }
-
-    BitSet covered = new BitSet();
-    tombstones.findCoveredKeys(lookups, keys, covered::set);
-    assertThat(covered.nextClearBit(0)).isEqualTo(16);
-    assertThat(covered.nextClearBit(4950)).isEqualTo(5000);
-  }
-
-  @Test
-  void tombstonesOfUniqueKeysDoNotEvictThoseOfPeriods() {
-    JobTester tester = createTester(SUMS);
-    String padding = "x".repeat(1000);
-    IntConsumer addPeriod =
-        period -> IntStream.range(0, 2000).forEach(id -> tester.addRecord(id + padding, period, 5));
-    addPeriod.accept(1);
-    finalizeKeys(tester, row -> row.getLong(PERIOD) == 1);
-    addPeriod.accept(2);
-    finalizeAndReopenKeys(tester, row -> !row.getString(ACCOUNT).isEmpty());
-    addPeriod.accept(1);
-
-    assertThat(tester.runBatch().getRejectReasons().size()).isEqualTo(2000);
+    assertThat(tester.runBatch().getRejectReasons().size()).isZero();
+    assertThat(countTotals(tester, 10)).isEqualTo(30_000);
   }
 
   @Test
@@ -469,37 +344,6 @@ class FinalTotalsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> pipeline.allowOverwrite(PRIVATE_VALUE))
         .withMessageContaining("field=private_value");
-  }
-
-  @Test
-  void finalKeyThatHasLeftStaysFinalWhenAnUpgradeNarrowsOrRemovesThePredicate() {
-    for (Pipeline reopened : List.of(SUMS, SUMS.finalizeWhen(row -> row.getLong(PERIOD) <= 0))) {
-      JobTester tester = createTester(SUMS);
-      runRecord(tester, 100);
-      upgradeJob(tester, SUMS.finalizeWhen(row -> row.getLong(PERIOD) <= 1)).runBatch();
-      assertThat(tester.getKeyCount()).isZero();
-
-      upgradeJob(tester, reopened).runBatch();
-
-      assertThat(runRecord(tester.addRecord("a", 2, 7), 5)).containsExactly("key_finalized");
-      assertThat(tester.getLedgerRows())
-          .containsExactlyInAnyOrder(createRow("a", 1, 100), createRow("a", 2, 7));
-    }
-  }
-
-  @Test
-  void finalKeyThatHasLeftStaysFinalWhenTheBatchContextNoLongerMatches() {
-    JobTester tester = createTester(SUMS);
-    runRecord(tester, 100);
-    upgradeJob(
-            tester,
-            SUMS.finalizeWhen(
-                row -> row.getString(ACCOUNT).equals("a") && row.getBatchContext().batch() == 2))
-        .runBatch();
-
-    assertThat(runRecord(tester.addRecord("b", 1, 7), 5)).containsExactly("key_finalized");
-    assertThat(tester.getLedgerRows())
-        .containsExactlyInAnyOrder(createRow("a", 1, 100), createRow("b", 1, 7));
   }
 
   @Test
@@ -558,17 +402,8 @@ class FinalTotalsTest {
     }
   }
 
-  /**
-   * Marks an expected failure for keys without a tombstone; see "Known issues" in README.md. {@code
-   * minCount} is the number of keys that stay final today.
-   */
-  private static void assumeRejectCount(List<String> reasons, int minCount, int expectedCount) {
-    assertThat(reasons.size()).isBetween(minCount, expectedCount);
-    assertThat(reasons).containsOnly("key_finalized");
-    assumeTrue(
-        reasons.size() == expectedCount,
-        "failed as expected: %d of %d final totals restarted"
-            .formatted(expectedCount - reasons.size(), expectedCount));
+  private static long countTotals(JobTester tester, long total) {
+    return tester.getLedgerRows().stream().filter(row -> row.get(2).equals(total)).count();
   }
 
   /** Finalizes and reopens every third key. Returns a function that adds a record for a key. */
@@ -582,13 +417,6 @@ class FinalTotalsTest {
     return addKey;
   }
 
-  private static JobTester createReopenedAccount(IntStream finalPeriods) {
-    JobTester tester = createTester(SUMS);
-    finalPeriods.forEach(period -> tester.addRecord("a", period, 100));
-    finalizeAndReopenKeys(tester, row -> row.getString(ACCOUNT).equals("a"));
-    return tester;
-  }
-
   private static void finalizeAndReopenKeys(JobTester tester, Predicate<Row> predicate) {
     finalizeKeys(tester, predicate);
     upgradeJob(tester, SUMS).runBatch();
@@ -598,7 +426,6 @@ class FinalTotalsTest {
     tester.runBatch();
     upgradeJob(tester, SUMS.finalizeWhen(predicate));
     IntStream.range(0, 20).forEach(unused -> tester.runBatch());
-    assertThat(tester.getKeyCount()).isZero();
   }
 
   private static void copyPrivateTotal(Row row, KeyedState state) {
@@ -610,7 +437,7 @@ class FinalTotalsTest {
   }
 
   private static JobTester createTester(Pipeline pipeline) {
-    return new JobTester(parameters -> pipeline, Instant.parse("2027-01-08T00:00:00Z"));
+    return EarlierReleases.resumeJob(pipeline, Instant.parse("2027-01-08T00:00:00Z"));
   }
 
   private static JobTester upgradeJob(JobTester tester, Pipeline pipeline) {

@@ -259,13 +259,13 @@ class PipelineTest {
     tester.upgradeJob(
         parameters -> sumByName(INPUT).finalizeWhen(row -> row.getString(NAME).equals("closed")),
         Map.of());
-    assertThat(tester.runBatch().finalRows()).containsExactly(createRow("closed", 100));
+    assertThat(tester.runBatch().finalRows()).isEmpty();
 
     BatchResult late = tester.addRecord("closed", START, 5).addRecord("open", START, 2).runBatch();
     assertThat(late.getRejectReasons()).containsExactly("key_finalized");
     assertThat(tester.getLedgerRows())
         .containsExactlyInAnyOrder(createRow("closed", 100), createRow("open", 3));
-    assertThat(tester.getKeyCount()).isEqualTo(1);
+    assertThat(tester.getKeyCount()).isEqualTo(2);
   }
 
   @Test

@@ -240,8 +240,7 @@ class RecordOutcomeTest {
                     state.setLong(RATE, length).addLong(AMOUNT, row.getLong(AMOUNT));
                   }
                 })
-            .allowOverwrite(RATE)
-            .expireAfter(HOUR);
+            .expireAfter(HOUR, streak);
     for (boolean sweeps : List.of(false, true)) {
       JobTester tester = createTester(pipeline);
       tester.addRecord(1, NOW, 100).addRecord(2, NOW, 0).runBatch();

@@ -2,7 +2,7 @@ package io.tallystream.api.job;
 
 /** The output fields and private fields of one key. Key fields are readable. */
 public interface KeyedState extends MutableRow {
-  /** Returns whether the key has no state: it was never seen, has expired or was cleared. */
+  /** Returns whether the key was never seen, has expired or was cleared. */
   boolean isNew();
 
   /**

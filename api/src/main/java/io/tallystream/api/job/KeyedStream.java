@@ -71,7 +71,9 @@ public final class KeyedStream {
         false,
         Optional.empty(),
         false,
-        List.of());
+        List.of(),
+        Optional.empty(),
+        Optional.empty());
   }
 
   private void checkInputField(Aggregate.Operation operation, Field field) {

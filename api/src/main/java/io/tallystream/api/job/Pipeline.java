@@ -1,6 +1,7 @@
 package io.tallystream.api.job;
 
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import java.time.Duration;
@@ -17,6 +18,8 @@ import java.util.stream.Stream;
  * @param restartsOutput whether expiry also drops output fields
  * @param restartsFinalKeys whether a key that {@code finalPredicate} matches accepts later rows
  * @param overwritableFields the output fields that {@link #allowOverwrite} has declared
+ * @param fieldExpiry an expiry that names its fields; it excludes {@code timeToLive}
+ * @param keyBound empty until {@link #closeBy} finds a bound in the job's options
  */
 public record Pipeline(
     RecordStream source,
@@ -29,7 +32,9 @@ public record Pipeline(
     boolean restartsOutput,
     Optional<Predicate<Row>> finalPredicate,
     boolean restartsFinalKeys,
-    List<Field> overwritableFields) {
+    List<Field> overwritableFields,
+    Optional<FieldExpiry> fieldExpiry,
+    Optional<KeyBound> keyBound) {
   private static final Duration MAX_TIME_TO_LIVE = Duration.ofDays(36_500);
 
   /** Starts a pipeline whose input records have the fields of {@code inputSchema} and an id. */
@@ -38,14 +43,46 @@ public record Pipeline(
   }
 
   /**
-   * Drops the private fields of a {@link KeyedStream#process} key that received no row for {@code
-   * duration}, and the key itself if it has no output. Output fields and aggregates stay, so a
-   * later record continues the key's totals. A record that would compute an output anew from the
-   * dropped fields is rejected; see {@link #allowOverwrite}.
+   * Resets the named output or private fields of a key that received no row for {@code duration} of
+   * plan time. The key's next row finds them 0 or empty, and {@link KeyedState#isNew} true. All
+   * other fields keep their values. A key is evicted only if this leaves it without output and
+   * without any value.
+   *
+   * <p>Plan time stops while the cluster refuses any sender, so a key can expire late. Name no
+   * field that a total depends on, such as the last value of a cumulative counter.
+   */
+  public Pipeline expireAfter(Duration duration, Field field, Field... otherFields) {
+    return withFieldExpiry(duration, Optional.empty(), field, otherFields);
+  }
+
+  /**
+   * Makes {@link KeyedState#isNew} true for a {@link KeyedStream#process} key that received no row
+   * for {@code duration}, and evicts it if it has no output.
+   *
+   * <p>A new cluster or an upgrade refuses this call in a job with private fields: use {@link
+   * #expireAfter(Duration, Field, Field...)}. In such a job that is already running, it resets
+   * every private field; see {@link #allowOverwrite}.
    */
   public Pipeline expireAfter(Duration duration) {
     return withRetention(
-        Optional.of(checkTimeToLive(duration)), false, finalPredicate, restartsFinalKeys);
+        Optional.of(checkTimeToLive(duration)),
+        false,
+        Optional.empty(),
+        finalPredicate,
+        restartsFinalKeys);
+  }
+
+  /**
+   * Resets the named fields, and makes {@link KeyedState#isNew} true, before a row whose {@code
+   * timeField} is at least {@code duration} after the latest one of its key.
+   *
+   * <p>The result depends only on the order of the key's rows, and not on when they arrive. This
+   * evicts no key, because a delayed row may still continue it; see {@link #closeBy}.
+   */
+  public Pipeline expireAfterEventTime(
+      Field timeField, Duration duration, Field field, Field... otherFields) {
+    RecordStream.checkType(source.resolveField(timeField), FieldType.TIMESTAMP);
+    return withFieldExpiry(duration, Optional.of(timeField), field, otherFields);
   }
 
   /**
@@ -55,7 +92,11 @@ public record Pipeline(
    */
   public Pipeline restartAfter(Duration duration) {
     return withRetention(
-        Optional.of(checkTimeToLive(duration)), true, finalPredicate, restartsFinalKeys);
+        Optional.of(checkTimeToLive(duration)),
+        true,
+        Optional.empty(),
+        finalPredicate,
+        restartsFinalKeys);
   }
 
   /**
@@ -63,13 +104,27 @@ public record Pipeline(
    * {@code key_finalized}. The predicate is tested after each batch that changes the key, and on
    * all keys after the job's code or parameters change.
    *
-   * <p>Such a key leaves the workers if the predicate matches it by its key fields alone, or if it
-   * has no output. Any other key stays, because only its state shows that it is final. A key that
-   * has left with an output stays final, even if a later predicate does not match it. A partition
-   * remembers only about 128 KiB of values for that, so read only key fields with few values.
+   * <p>A final key with output stays in the workers' memory, so its totals continue if a later
+   * predicate reopens it. Only {@link #closeBy} evicts it. A final key without output is evicted.
    */
   public Pipeline finalizeWhen(Predicate<Row> predicate) {
-    return withRetention(timeToLive, restartsOutput, Optional.of(predicate), false);
+    return withRetention(timeToLive, restartsOutput, fieldExpiry, Optional.of(predicate), false);
+  }
+
+  /**
+   * Closes the keys whose {@code keyField} is at most the job option {@value
+   * KeyBound#CLOSED_THROUGH}, if that is set. A closed key is evicted from the workers, its output
+   * row stays in the ledger, and its later records are rejected as {@code key_finalized}. No
+   * upgrade can lower or remove the bound.
+   */
+  public Pipeline closeBy(Field keyField, JobParameters parameters) {
+    int fieldIndex = new Schema(keyFields).findFieldIndex(keyField.name());
+    if (fieldIndex < 0) {
+      throw new IllegalArgumentException(
+          "field=%s of closeBy must be a key field".formatted(keyField.name()));
+    }
+    return withDeclarations(
+        overwritableFields, KeyBound.parseBound(keyFields.get(fieldIndex), parameters));
   }
 
   /**
@@ -78,15 +133,15 @@ public record Pipeline(
    * batch writes.
    */
   public Pipeline restartWhen(Predicate<Row> predicate) {
-    return withRetention(timeToLive, restartsOutput, Optional.of(predicate), true);
+    return withRetention(timeToLive, restartsOutput, fieldExpiry, Optional.of(predicate), true);
   }
 
   /**
    * Declares output fields that hold a latest value, such as a session's length, and not a total.
    *
-   * <p>After {@link #expireAfter} or {@link KeyedState#clearState} has dropped a key's private
-   * fields, a function that reads them or {@link KeyedState#isNew} may only add to any other
-   * integer or string output. If it replaces one, its record is rejected as {@code
+   * <p>After {@link #expireAfter(Duration)} or {@link KeyedState#clearState} has dropped a key's
+   * private fields, a function that reads them or {@link KeyedState#isNew} may only add to any
+   * other integer or string output. If it replaces one, its record is rejected as {@code
    * total_would_restart}, unless a repetition of the call with {@code isNew} false reads no dropped
    * field and sets the same value.
    */
@@ -99,18 +154,8 @@ public record Pipeline(
                 .formatted(field.name()));
       }
     }
-    return new Pipeline(
-        source,
-        keyFields,
-        partitionFieldCount,
-        aggregates,
-        window,
-        explicitOutput,
-        timeToLive,
-        restartsOutput,
-        finalPredicate,
-        restartsFinalKeys,
-        Stream.concat(overwritableFields.stream(), Stream.of(outputFields)).toList());
+    return withDeclarations(
+        Stream.concat(overwritableFields.stream(), Stream.of(outputFields)).toList(), keyBound);
   }
 
   public JobSchemas getSchemas() {
@@ -124,13 +169,15 @@ public record Pipeline(
 
   /** Returns the output fields followed by the private fields. */
   public Schema getStateSchema() {
-    Schema stateSchema = getSchemas().outputSchema();
-    for (Aggregate aggregate : aggregates) {
-      if (aggregate instanceof Aggregate.UserDefined userDefined) {
-        stateSchema = stateSchema.appendFields(userDefined.privateFields());
-      }
-    }
-    return stateSchema;
+    return getSchemas().outputSchema().appendFields(getPrivateFields());
+  }
+
+  /** Returns the state fields that are not part of the output. */
+  public List<Field> getPrivateFields() {
+    return aggregates.stream()
+        .filter(Aggregate.UserDefined.class::isInstance)
+        .flatMap(aggregate -> ((Aggregate.UserDefined) aggregate).privateFields().stream())
+        .toList();
   }
 
   /** Returns the joined tables, each once, in pipeline order. */
@@ -149,9 +196,34 @@ public record Pipeline(
     return duration;
   }
 
+  private Pipeline withFieldExpiry(
+      Duration duration, Optional<Field> eventTimeField, Field field, Field... otherFields) {
+    List<Field> fields =
+        Stream.concat(Stream.of(field), Stream.of(otherFields)).distinct().toList();
+    List<String> validNames =
+        Stream.concat(
+                aggregates.stream()
+                    .filter(Aggregate.UserDefined.class::isInstance)
+                    .flatMap(aggregate -> aggregate.getOutputFields().stream()),
+                getPrivateFields().stream())
+            .map(Field::name)
+            .toList();
+    for (Field named : fields) {
+      if (!validNames.contains(named.name())) {
+        throw new IllegalArgumentException(
+            "the expiring field=%s must be one of the keyed function's fields %s"
+                .formatted(named.name(), validNames));
+      }
+    }
+    FieldExpiry expiry = new FieldExpiry(checkTimeToLive(duration), eventTimeField, fields);
+    return withRetention(
+        Optional.empty(), false, Optional.of(expiry), finalPredicate, restartsFinalKeys);
+  }
+
   private Pipeline withRetention(
       Optional<Duration> duration,
       boolean restarts,
+      Optional<FieldExpiry> expiry,
       Optional<Predicate<Row>> predicate,
       boolean restartsKeys) {
     return new Pipeline(
@@ -165,6 +237,25 @@ public record Pipeline(
         restarts,
         predicate,
         restartsKeys,
-        overwritableFields);
+        overwritableFields,
+        expiry,
+        keyBound);
+  }
+
+  private Pipeline withDeclarations(List<Field> overwritable, Optional<KeyBound> bound) {
+    return new Pipeline(
+        source,
+        keyFields,
+        partitionFieldCount,
+        aggregates,
+        window,
+        explicitOutput,
+        timeToLive,
+        restartsOutput,
+        finalPredicate,
+        restartsFinalKeys,
+        overwritable,
+        fieldExpiry,
+        bound);
   }
 }

@@ -46,6 +46,12 @@ public final class OperatorChain {
             pipeline.source().getTransforms().size() - transforms.size() + 1,
             rows ->
                 pipeline.window().map(window -> new BuiltInOperators.AssignWindows(rows, window)));
+    pipeline
+        .keyBound()
+        .ifPresent(
+            bound ->
+                chain.steps.add(
+                    new Step(new ClosedKeyGuard(chain.output, bound), Optional.empty())));
     if (pipeline.finalPredicate().isPresent() && !pipeline.restartsFinalKeys()) {
       chain.steps.add(new Step(new FinalKeyGuard(chain.output, pipeline), Optional.empty()));
     }

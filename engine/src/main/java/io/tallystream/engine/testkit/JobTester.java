@@ -77,8 +77,15 @@ public final class JobTester {
     this(job, startTime, Map.of());
   }
 
+  /** Throws {@link IllegalArgumentException} if the job's expiry does not name its fields. */
   public JobTester(Job job, Instant startTime, Map<String, String> parameterValues) {
-    parameters = new JobParameters(parameterValues);
+    this(job, startTime, new JobParameters(parameterValues));
+    JobVersions.checkResetsAreNamed(versions.get(0));
+  }
+
+  /** Runs a job that an earlier release has accepted. */
+  JobTester(Job job, Instant startTime, JobParameters parameters) {
+    this.parameters = parameters;
     Pipeline pipeline = job.definePipeline(parameters);
     versions.add(pipeline);
     schemas = pipeline.getSchemas();
@@ -137,7 +144,11 @@ public final class JobTester {
     JobParameters nextParameters = parameters.withChanges(parameterChanges);
     Pipeline pipeline = job.definePipeline(nextParameters);
     job.checkParameterChange(parameters, nextParameters);
-    JobVersions.checkCompatible(versions.get(versions.size() - 1), pipeline);
+    Pipeline current = versions.get(versions.size() - 1);
+    JobVersions.checkCompatible(current, pipeline);
+    if (!JobVersions.resetsUnnamedFields(current)) {
+      JobVersions.checkResetsAreNamed(pipeline);
+    }
     parameters = nextParameters;
     nextHeader.setJobVersion(JobVersion.newBuilder().setNumber(versions.size()));
     versions.add(pipeline);
@@ -185,6 +196,11 @@ public final class JobTester {
   /** Returns the number of keys that the workers would hold. */
   public long getKeyCount() {
     return runner.getStates().stream().mapToLong(PartitionState::getKeyCount).sum();
+  }
+
+  /** Makes the following batches follow the rules of {@code planVersion}. */
+  void setPlanVersion(int planVersion) {
+    nextHeader.setPlanVersion(planVersion);
   }
 
   /** A test whose plan time is before the least event time has no lower limit. */

@@ -7,6 +7,7 @@ import static io.tallystream.metering.UsageRecord.SUBSCRIBER_ID;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.KeyBound;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.RecordStream;
@@ -28,7 +29,7 @@ public final class PeriodTotalsJob implements Job {
   public static final String NAME = "period-totals";
 
   /** The parameter that closes every period that starts on or before its date. */
-  public static final String CLOSED_THROUGH = "closed_through";
+  public static final String CLOSED_THROUGH = KeyBound.CLOSED_THROUGH;
 
   /** The parameter that names the zone in which days start, such as {@code Europe/Berlin}. */
   public static final String TIME_ZONE = TimeOptions.TIME_ZONE;

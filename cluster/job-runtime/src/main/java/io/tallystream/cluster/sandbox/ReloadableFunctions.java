@@ -66,7 +66,9 @@ final class ReloadableFunctions {
             .finalPredicate()
             .map(unused -> row -> getPipeline().finalPredicate().orElseThrow().test(row)),
         getPipeline().restartsFinalKeys(),
-        getPipeline().overwritableFields());
+        getPipeline().overwritableFields(),
+        getPipeline().fieldExpiry(),
+        getPipeline().keyBound());
   }
 
   private RecordStream appendStep(RecordStream stream, int index) {

@@ -23,12 +23,14 @@ final class AttemptsAgree implements Invariant {
   private final JobSchemas schemas;
   private final int partitionCount;
   private final ChangelogModel changelog;
+  private final EvictedKeysNeverRestart evictions;
   private final Map<Long, Map<Integer, PartitionOutput>> outputsByPlanHash = new HashMap<>();
 
   AttemptsAgree(BatchHistory history, JobSchemas schemas, int partitionCount) {
     this.history = history;
     this.schemas = schemas;
     changelog = new ChangelogModel(schemas.outputSchema());
+    evictions = new EvictedKeysNeverRestart(schemas.keyFieldCount());
     this.partitionCount = partitionCount;
   }
 
@@ -65,12 +67,15 @@ final class AttemptsAgree implements Invariant {
               .formatted(batch, outputs.size()));
     }
     List<List<Object>> rows = new ArrayList<>();
+    List<List<Object>> evictedRows = new ArrayList<>();
     List<List<Object>> rejects = new ArrayList<>();
     for (PartitionOutput output : outputs.values()) {
       rows.addAll(listChangedRows(output));
-      rows.addAll(Rows.decodeRows(schemas.outputSchema(), output.getFinalRows()));
+      evictedRows.addAll(Rows.decodeRows(schemas.outputSchema(), output.getFinalRows()));
       rejects.addAll(Rows.decodeRows(schemas.getRejectSchema(), output.getRejects()));
     }
+    rows.addAll(evictedRows);
+    evictions.checkOutput(batch, rows, evictedRows);
     ExpectedOutput expected = history.getExpectedOutput(batch);
     Rows.findDifference(rows, expected.listChangedRows())
         .or(() -> Rows.findDifference(rejects, expected.getRejects()))

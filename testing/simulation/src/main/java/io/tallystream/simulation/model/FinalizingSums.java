@@ -1,6 +1,5 @@
 package io.tallystream.simulation.model;
 
-import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.simulation.workload.SentRecord;
 import java.util.HashMap;
@@ -42,15 +41,7 @@ final class FinalizingSums {
   }
 
   private KeySweep findSweep(List<Object> key) {
-    Columns row = new Columns(schemas.getKeySchema(), 1);
-    int rowIndex = row.addRows(1);
-    for (int fieldIndex = 0; fieldIndex < key.size(); fieldIndex++) {
-      if (key.get(fieldIndex) instanceof String text) {
-        row.setString(fieldIndex, rowIndex, text);
-      } else {
-        row.setLong(fieldIndex, rowIndex, (long) key.get(fieldIndex));
-      }
-    }
-    return sweepsByPartition.get(schemas.getPartition(row, rowIndex, sweepsByPartition.size()));
+
+    return sweepsByPartition.get(Rows.findPartition(schemas, key, sweepsByPartition.size()));
   }
 }

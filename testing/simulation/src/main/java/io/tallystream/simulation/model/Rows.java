@@ -2,6 +2,7 @@ package io.tallystream.simulation.model;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.EncodedRows;
@@ -59,5 +60,18 @@ public final class Rows {
         .map(Map.Entry::getKey)
         .limit(MAX_REPORTED_ROW_COUNT)
         .toList();
+  }
+
+  static int findPartition(JobSchemas schemas, List<Object> key, int partitionCount) {
+    Columns row = new Columns(schemas.getKeySchema(), 1);
+    int rowIndex = row.addRows(1);
+    for (int fieldIndex = 0; fieldIndex < key.size(); fieldIndex++) {
+      if (key.get(fieldIndex) instanceof String text) {
+        row.setString(fieldIndex, rowIndex, text);
+      } else {
+        row.setLong(fieldIndex, rowIndex, (long) key.get(fieldIndex));
+      }
+    }
+    return schemas.getPartition(row, rowIndex, partitionCount);
   }
 }

@@ -99,10 +99,11 @@ public final class DeterminismScanner {
    */
   public static void checkJob(LoadedJob loaded) {
     loaded.checkTimeOptions();
+    loaded.checkResetsAreNamed();
+    loaded.checkBoundHasPassed();
     DeterminismScanner scanner = scanJob(loaded, FORBIDDEN_NEW_CALL);
     HashOrderAnalysis.checkClasses(scanner.scannedClasses, scanner.loader);
     SharedStateAnalysis.checkClasses(scanner.scannedClasses, scanner.loader);
-    ThreadCounterAnalysis.checkClasses(scanner.scannedClasses);
     CalendarAnalysis.checkClasses(scanner.scannedClasses);
     checkDomainLoadable(loaded.job().getClass());
   }

@@ -114,6 +114,10 @@ public final class CommandValidator {
     LoadedJob next = loader.loadVersion(version, jar);
     if (upgrade.getJar().isEmpty() && next.name().equals(current.name())) {
       next.checkTimeOptions();
+      next.checkBoundHasPassed();
+      if (!JobVersions.resetsUnnamedFields(current.pipeline())) {
+        next.checkResetsAreNamed();
+      }
       DeterminismScanner.checkInstalledJob(next);
     } else {
       DeterminismScanner.checkJob(next);

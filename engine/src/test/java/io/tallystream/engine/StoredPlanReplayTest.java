@@ -20,8 +20,11 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** Batches of plan version 2 keep the output hashes and the state that their release computed. */
-class Version2ReplayTest {
+/**
+ * Batches of plan versions 2 and 3 keep the output hashes and the state that their release
+ * computed.
+ */
+class StoredPlanReplayTest {
   private static final int PARTITION_COUNT = 3;
   private static final Field KEY = Field.ofInteger("key");
   private static final Field TIME = Field.ofTimestamp("time");
@@ -46,6 +49,7 @@ class Version2ReplayTest {
   void keepsPrivateTotalsThatRestartAndFinalKeysThatExpire() {
     assertThat(
             computeHash(
+                2,
                 PRIVATE_TOTALS.expireAfter(Duration.ofSeconds(4)),
                 PRIVATE_TOTALS.restartAfter(Duration.ofSeconds(7))))
         .isEqualTo(1933119987545035758L);
@@ -55,7 +59,7 @@ class Version2ReplayTest {
   void keepsFinalKeysThatLeaveNoTombstone() {
     Pipeline counts = INPUT.keyBy(KEY).aggregate(Aggregate.count("count"));
 
-    assertThat(computeHash(counts, counts.finalizeWhen(row -> row.getLong(KEY) % 2 == 0)))
+    assertThat(computeHash(2, counts, counts.finalizeWhen(row -> row.getLong(KEY) % 2 == 0)))
         .isEqualTo(-6575489495338689945L);
   }
 
@@ -76,7 +80,7 @@ class Version2ReplayTest {
             .keyBy(KEY)
             .aggregate(new Window(TIME, 3_500, 1_000, 0), Aggregate.count("count"));
 
-    assertThat(computeHash(pipeline, pipeline)).isEqualTo(-2231232620057957859L);
+    assertThat(computeHash(2, pipeline, pipeline)).isEqualTo(-2231232620057957859L);
   }
 
   @Test
@@ -88,10 +92,26 @@ class Version2ReplayTest {
             .keyBy(KEY)
             .aggregate(Aggregate.count("count"));
 
-    assertThat(computeHash(pipeline, pipeline)).isEqualTo(629151655103638738L);
+    assertThat(computeHash(2, pipeline, pipeline)).isEqualTo(629151655103638738L);
   }
 
-  private static long computeHash(Pipeline initial, Pipeline upgraded) {
+  @Test
+  void keepsTheGuardAndTheTombstonesOfVersion3() {
+    Pipeline counts = INPUT.keyBy(KEY).aggregate(Aggregate.count("count"));
+    Pipeline finalCounts = counts.finalizeWhen(row -> row.getLong(KEY) % 2 == 0);
+
+    assertThat(
+            List.of(
+                computeHash(
+                    3,
+                    PRIVATE_TOTALS.expireAfter(Duration.ofSeconds(4)),
+                    PRIVATE_TOTALS.restartAfter(Duration.ofSeconds(7))),
+                computeHash(3, counts, finalCounts),
+                computeHash(3, finalCounts, counts)))
+        .containsExactly(5788188488470536357L, -920268435072724740L, 7370747313513250557L);
+  }
+
+  private static long computeHash(int planVersion, Pipeline initial, Pipeline upgraded) {
     LocalRunner runner =
         new LocalRunner(
             JobCompiler.compileVersions(initial, (version, jar) -> upgraded, PARTITION_COUNT),
@@ -108,7 +128,7 @@ class Version2ReplayTest {
       runner.runBatch(
           BatchHeader.newBuilder()
               .setBatch(batch)
-              .setPlanVersion(2)
+              .setPlanVersion(planVersion)
               .setJobVersion(JobVersion.newBuilder().setNumber(batch / 6))
               .setRangeCount(1)
               .setCutTimeMillis(timeMillis)
