@@ -221,7 +221,7 @@ public final class LedgerNode {
       case AUDIT_REPAIR ->
           findSession(message.getAuditRepair().getItem().getShardIndex())
               .ifPresent(session -> session.handleRepair(sender, message.getAuditRepair()));
-      case QUERY_RESPONSE, ARCHIVE_RESPONSE, ARCHIVE_REQUEST, BODY_NOT_SET -> {}
+      case QUERY_RESPONSE, AUDIT_REPLICA_RESPONSE, AUDIT_REPLICA_REQUEST, BODY_NOT_SET -> {}
     }
   }
 

@@ -7,8 +7,8 @@ import io.tallystream.runtime.NodeEnvironment;
 import java.util.List;
 
 /**
- * The tuning parameters of ledger shards and their archives. The shards that a node holds divide
- * the size of its history, manifests, rejects and write queue.
+ * The tuning parameters of ledger shards and their audit replicas. The shards that a node holds
+ * divide the size of its history, manifests, rejects and write queue.
  */
 public final class LedgerSettings {
   public static final Setting HISTORY_BYTES =

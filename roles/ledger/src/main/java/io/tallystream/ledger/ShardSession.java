@@ -3,7 +3,7 @@ package io.tallystream.ledger;
 import io.tallystream.api.sink.Retention;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
-import io.tallystream.ledger.audit.ArchiveReplicator;
+import io.tallystream.ledger.audit.AuditReplicator;
 import io.tallystream.ledger.audit.AuditScrubber;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.audit.AuditTrail;
@@ -63,7 +63,7 @@ final class ShardSession {
   private final StorageTasks tasks;
   private final StorageTasks.Lane compactionTasks;
   private final OldestReadableVersion floor;
-  private final ArchiveReplicator archive;
+  private final AuditReplicator auditReplica;
   private final WriteQueue writes;
   private final QueryExecutor queries;
   private final SinkAuditRestorer auditRestorer;
@@ -104,13 +104,13 @@ final class ShardSession {
     floor = new OldestReadableVersion(cluster.getSetting(LedgerSettings.READ_FLOOR_MILLIS));
     floor.recordPublishedBatch(
         storage.initialView().status().getPublishedBatch(), eventLoop.getMonotonicMillis());
-    archive =
-        new ArchiveReplicator(
+    auditReplica =
+        new AuditReplicator(
             environment,
             cluster,
             node.node(),
             node.messenger(),
-            new ArchiveReplicator.LocalCopy(
+            new AuditReplicator.LocalCopy(
                 context.spec().shardIndex(),
                 storage.auditTrail(),
                 storage.auditStore(),
@@ -138,7 +138,7 @@ final class ShardSession {
                 auditTasks),
             floor,
             ContractMetrics.registerMetrics(environment.getMetrics()));
-    follower = new CopyFollower(environment, writes, node.router(), archive::getLocalBatch);
+    follower = new CopyFollower(environment, writes, node.router(), auditReplica::getLocalBatch);
     states = new StateServer(sink, tasks.createLane(environment.getComputeExecutor()));
     eventLoop.execute(this::runTick);
     eventLoop.execute(this::scrubAuditStore);
@@ -168,8 +168,8 @@ final class ShardSession {
   }
 
   HistoryMark getStoredMark() {
-    return archive.getLocalMark().toBuilder()
-        .setBatch(Math.max(archive.getLocalBatch(), getPublishedBatch()))
+    return auditReplica.getLocalMark().toBuilder()
+        .setBatch(Math.max(auditReplica.getLocalBatch(), getPublishedBatch()))
         .build();
   }
 
@@ -186,9 +186,9 @@ final class ShardSession {
     writes.submitRequest(sender, envelope);
     Fence fence = envelope.getFence();
     if (fence.getStartNonce() == writes.getView().status().getStartNonce() && !fence.getForked()) {
-      archive.confirmHistory();
+      auditReplica.confirmHistory();
     }
-    archive.truncateCopies(envelope.getFence().getAuditTruncationsList());
+    auditReplica.truncateCopies(envelope.getFence().getAuditTruncationsList());
   }
 
   void executeQuery(ShardQuery query, Consumer<ShardResult> onResult) {
@@ -232,10 +232,10 @@ final class ShardSession {
     status
         .setUptimeMillis(context.node().getUptimeMillis())
         .setScanning(floor.hasLongScan(eventLoop.getMonotonicMillis()))
-        .setArchivedBatch(archive.getArchivedBatch())
-        .addAllAuditCopies(archive.listCopies())
-        .setFullyArchivedBatch(archive.getFullyArchivedBatch());
-    archive.findLongestCopyBatch().ifPresent(status::setLongestArchiveBatch);
+        .setReplicatedAuditBatch(auditReplica.getReplicatedAuditBatch())
+        .addAllAuditCopies(auditReplica.listCopies())
+        .setFullyReplicatedAuditBatch(auditReplica.getFullyReplicatedAuditBatch());
+    auditReplica.findLongestCopyBatch().ifPresent(status::setLongestAuditReplicaBatch);
     rejects.addToStatus(status);
     long siteCount = auditTrail.getSiteCount();
     long siteBytes = siteCount * HEAP_BYTES_PER_SITE * context.node().getMaxStoredShardCount();
@@ -254,19 +254,19 @@ final class ShardSession {
     if (!writes.getView().status().getCopy()) {
       onPublished.accept(getPublishedBatch());
     }
-    advanceArchive();
+    advanceAuditReplica();
   }
 
-  private void advanceArchive() {
+  private void advanceAuditReplica() {
     ShardStatus status = writes.getView().status();
-    archive.setRole(status.getFenced(), status.getCopy());
+    auditReplica.setRole(status.getFenced(), status.getCopy());
     auditStore.setFloorBatch(floor.getFloorBatch(eventLoop.getMonotonicMillis()));
-    archive.advanceCopies(getPublishedBatch());
+    auditReplica.advanceCopies(getPublishedBatch());
   }
 
   private void runTick() {
     if (!hasEnded()) {
-      advanceArchive();
+      advanceAuditReplica();
       writes.reportMissingLeader();
       if (queries.isStalled()) {
         writes.requestDiskProbe();
@@ -290,11 +290,11 @@ final class ShardSession {
 
   private void compactSink() {
     compacting = true;
-    long archivedBatch = archive.getArchivedBatch();
+    long replicatedAuditBatch = auditReplica.getReplicatedAuditBatch();
     Retention pinned =
-        floor.getRetention(eventLoop.getMonotonicMillis(), archivedBatch, historyBytes);
+        floor.getRetention(eventLoop.getMonotonicMillis(), replicatedAuditBatch, historyBytes);
     Retention unpinned =
-        new Retention(pinned.floorBatch(), pinned.floorBatch(), archivedBatch, historyBytes);
+        new Retention(pinned.floorBatch(), pinned.floorBatch(), replicatedAuditBatch, historyBytes);
     compactionTasks.submitTask(
         () ->
             sink.compactStorage(

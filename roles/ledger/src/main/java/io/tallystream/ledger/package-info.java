@@ -1,4 +1,4 @@
-/** The entry points of a ledger shard and of its archive on the coordinators. */
+/** The entry points of a ledger shard and of its audit replica on the coordinators. */
 @NullMarked
 package io.tallystream.ledger;
 

@@ -71,7 +71,7 @@ class AuditReportTest {
     LedgerFixture ledger =
         new LedgerFixture(2, 2, Map.of(LedgerSettings.AUDIT_BYTES.name(), 2000L));
     ledger.publishThrough(BATCH_COUNT);
-    ledger.awaitStatus(1, status -> status.getFullyArchivedBatch() == BATCH_COUNT);
+    ledger.awaitStatus(1, status -> status.getFullyReplicatedAuditBatch() == BATCH_COUNT);
     ledger.getHost("ledger-1").killProcess();
     ledger.getHost("ledger-1").getDisk().wipeDisk();
     ledger.getHost("ledger-1").restartProcess();
@@ -227,9 +227,9 @@ class AuditReportTest {
     assertThat(small.getMetric("ledger-0", "audit_heap_limit_batches")).isZero();
 
     small.publishThrough(60);
-    small.awaitStatus(0, status -> status.getFullyArchivedBatch() == 60);
+    small.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 60);
     small.publishThrough(61);
-    small.awaitStatus(0, status -> status.getFullyArchivedBatch() == 61);
+    small.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 61);
 
     assertThat(small.getMetric("ledger-0", "audit_heap_limit_batches")).isEqualTo(20);
   }

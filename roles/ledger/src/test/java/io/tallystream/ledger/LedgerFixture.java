@@ -49,7 +49,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Shards and archives in the simulator, with a scripted leader and worker in place of real ones.
+ * Shards and audit replicas in the simulator, with a scripted leader and worker in place of real
+ * ones.
  */
 final class LedgerFixture {
   static final long TIMEOUT_MILLIS = 120_000;
@@ -238,7 +239,7 @@ final class LedgerFixture {
     }
   }
 
-  /** Leaves time between the batches for counting and archiving. */
+  /** Leaves time between the batches for counting and audit replication. */
   void publishSlowly(long lastBatch) {
     for (long batch = loggedBatch + 1; batch <= lastBatch; batch++) {
       publishThrough(batch);
@@ -401,7 +402,7 @@ final class LedgerFixture {
                 shards.put(
                     name, LedgerNode.start(environment, spec, name, messenger, JobModel.SCHEMAS));
             case COORDINATOR -> {
-              ArchiveHost.start(environment, spec, name, messenger);
+              AuditReplicaHost.start(environment, spec, name, messenger);
               messenger.setHandler(
                   Envelope.BodyCase.LEDGER_VIEW,
                   (sender, envelope) ->

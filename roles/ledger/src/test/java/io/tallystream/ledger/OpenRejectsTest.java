@@ -46,7 +46,7 @@ class OpenRejectsTest {
     ledger.job.addDismissal(34, ALL.toBuilder().setReason("too").build());
     wipeNode(ledger, "coordinator-1");
     ledger.publishSlowly(70);
-    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 70);
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 70);
     wipeNode(ledger, "coordinator-0");
     wipeNode(ledger, "coordinator-2");
     wipeNode(ledger, "ledger-0");
@@ -172,7 +172,7 @@ class OpenRejectsTest {
     ledger.getHost("coordinator-2").killProcess();
     ledger.publishSlowly(70);
     ledger.getHost("coordinator-2").restartProcess();
-    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 70);
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 70);
 
     List.of("coordinator-0", "coordinator-1", "ledger-0").forEach(name -> wipeNode(ledger, name));
     ledger.simulator.runFor(20_000);
@@ -255,7 +255,7 @@ class OpenRejectsTest {
     ledger.publishThrough(lastCopiedBatch + 2);
     ledger.getHost("coordinator-2").restartProcess();
     ledger.publishSlowly(40);
-    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 40);
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 40);
 
     otherNodes.forEach(name -> wipeNode(ledger, name));
     ledger.simulator.runFor(20_000);

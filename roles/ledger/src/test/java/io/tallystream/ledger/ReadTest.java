@@ -162,7 +162,7 @@ class ReadTest {
         .isEqualTo(ReadFailure.Kind.GONE);
     ledger.checkLedger(385, 400);
     ledger.getHost("coordinator-2").restartProcess();
-    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 400);
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 400);
   }
 
   @Test

@@ -47,15 +47,15 @@ class RecoveryTest {
   void reseedRestoresFinalRowsManifestsAndRejectsAcrossARestart(@ForAll long seed) {
     LedgerFixture ledger = new LedgerFixture(seed, 1, Map.of());
     ledger.publishThrough(14);
-    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 14);
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 14);
     // The copy that the shard will restore from has itself been rebuilt after a disk loss.
     replaceDisk(ledger.getHost("coordinator-0"));
     ledger.simulator.runFor(5000);
-    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 14);
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 14);
     ledger.getHost("coordinator-1").killProcess();
     ledger.getHost("coordinator-2").killProcess();
-    MessageFaults.Interceptor dropsArchive = message -> message.envelope().hasLedger();
-    ledger.messageFaults.addInterceptor(dropsArchive);
+    MessageFaults.Interceptor dropsAuditReplica = message -> message.envelope().hasLedger();
+    ledger.messageFaults.addInterceptor(dropsAuditReplica);
     SimulatedHost shard = ledger.getHost("ledger-0");
     replaceDisk(shard);
 
@@ -78,9 +78,9 @@ class RecoveryTest {
       }
     }
     assertThat(ledger.sendPublish(0, ledger.job.getManifest(12)).getReseeding())
-        .as("before the archive answers")
+        .as("before the audit replica answers")
         .isTrue();
-    ledger.messageFaults.removeInterceptor(dropsArchive);
+    ledger.messageFaults.removeInterceptor(dropsAuditReplica);
     ledger.simulator.runFor(20_000);
     assertThat(ledger.sendPublish(0, ledger.job.getManifest(11)).getReseeding())
         .as("before the last seed")
@@ -100,7 +100,7 @@ class RecoveryTest {
   void rowsThatOneShardLostAreGoneBeforeTheFirstPage() {
     LedgerFixture ledger = new LedgerFixture(1, 2, Map.of());
     ledger.publishThrough(6);
-    ledger.awaitStatus(1, status -> status.getFullyArchivedBatch() == 6);
+    ledger.awaitStatus(1, status -> status.getFullyReplicatedAuditBatch() == 6);
     replaceDisk(ledger.getHost("ledger-1"));
     ledger.sendDiscard(1, ledger.fenceShard(1).getGeneration(), true);
     ledger.seedPartition(1, 6);
@@ -126,17 +126,17 @@ class RecoveryTest {
   }
 
   @Test
-  void archivedBatchNeedsAMajorityOfCoordinators() {
+  void replicatedAuditBatchNeedsAMajorityOfCoordinators() {
     LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
     ledger.getHost("coordinator-1").killProcess();
     ledger.publishThrough(3);
     ledger.simulator.runFor(2000);
-    assertThat(ledger.fenceShard(0).getArchivedBatch()).isEqualTo(3);
-    assertThat(ledger.fenceShard(0).getFullyArchivedBatch()).isZero();
+    assertThat(ledger.fenceShard(0).getReplicatedAuditBatch()).isEqualTo(3);
+    assertThat(ledger.fenceShard(0).getFullyReplicatedAuditBatch()).isZero();
     ledger.getHost("coordinator-2").killProcess();
     ledger.publishThrough(5);
     ledger.simulator.runFor(5000);
-    assertThat(ledger.fenceShard(0).getArchivedBatch()).isEqualTo(3);
+    assertThat(ledger.fenceShard(0).getReplicatedAuditBatch()).isEqualTo(3);
   }
 
   @Property(tries = 40, seed = "2", shrinking = ShrinkingMode.OFF)
@@ -247,7 +247,7 @@ class RecoveryTest {
     shard.restartProcess();
     ledger.simulator.runFor(10_000);
     assertThat(ledger.getMetric("ledger-0", "ledger_audit_missing_batch")).isEqualTo(1);
-    assertThat(ledger.fenceShard(0).getArchivedBatch()).isZero();
+    assertThat(ledger.fenceShard(0).getReplicatedAuditBatch()).isZero();
   }
 
   private static void replaceDisk(SimulatedHost host) {

@@ -19,7 +19,7 @@ class ScrubTest {
   void repairsFinalRowsThatAreDamagedInEveryCopy(boolean restart) {
     LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
     ledger.publishThrough(60);
-    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 60);
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 60);
     for (String holder : HOLDERS) {
       for (int count = 0; count < 5; count++) {
         ledger.getHost(holder).getDisk().flipRandomBit(name -> name.contains("final-rows"));
@@ -38,21 +38,21 @@ class ScrubTest {
     HOLDERS.forEach(holder -> ledger.getHost(holder).killProcess());
     HOLDERS.forEach(holder -> ledger.getHost(holder).restartProcess());
     ledger.simulator.runFor(20_000);
-    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 60);
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 60);
     for (String holder : HOLDERS) {
       assertThat(ledger.getMetric(holder, "ledger_audit_damage_total")).as(holder).isZero();
     }
     ledger.checkLedger(1, 60);
   }
 
-  /** The rebuild reads every archive before the next pass of its scrubber does. */
+  /** The rebuild reads every audit replica before the next pass of its scrubber does. */
   @ParameterizedTest
   @ValueSource(strings = {"final-rows", "rejects"})
-  void rebuildsShardFromArchivesThatAreEachDamaged(String fileKind) {
+  void rebuildsShardFromAuditReplicasThatAreEachDamaged(String fileKind) {
     LedgerFixture ledger = publishAndScrub();
     for (String holder : HOLDERS.subList(1, HOLDERS.size())) {
       for (int count = 0; count < 3; count++) {
-        // Each archive is damaged in another part, so that every record keeps a copy.
+        // Each audit replica is damaged in another part, so that every record keeps a copy.
         ledger
             .getHost(holder)
             .getDisk()
@@ -64,11 +64,11 @@ class ScrubTest {
     ledger.getHost("ledger-0").getDisk().wipeDisk();
     ledger.getHost("ledger-0").restartProcess();
     ledger.publishThrough(61);
-    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 61);
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 61);
     ledger.checkLedger(1, 61);
     assertThat(HOLDERS)
         .anyMatch(holder -> ledger.getMetric(holder, "ledger_audit_damage_total") > 0)
-        .allMatch(holder -> ledger.getMetric(holder, "archive_failures_total") == 0);
+        .allMatch(holder -> ledger.getMetric(holder, "audit_replica_failures_total") == 0);
   }
 
   @Test
@@ -107,7 +107,7 @@ class ScrubTest {
     }
 
     ledger.publishThrough(61);
-    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 61);
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 61);
 
     ledger.checkLedger(1, 61);
     assertThat(ledger.getMetric("ledger-0", "ledger_audit_damage_total") == 0)
@@ -116,7 +116,7 @@ class ScrubTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {0.05, 0.25, 0.5, 0.75})
-  void erasesNoArchiveWhileReadsFailIntermittently(double failureProbability) {
+  void erasesNoAuditReplicaWhileReadsFailIntermittently(double failureProbability) {
     LedgerFixture ledger = publishAndScrub();
     ledger.getHost("ledger-0").killProcess();
     ledger.getHost("ledger-0").getDisk().wipeDisk();
@@ -136,11 +136,11 @@ class ScrubTest {
     ledger.simulator.runFor(5_000);
     assertThat(HOLDERS.subList(1, HOLDERS.size()))
         .allMatch(name -> ledger.getMetric(name, "ledger_audit_damage_total") == 0);
-    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 60);
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 60);
   }
 
   @Test
-  void recordsAgainADamagedBatchThatNoArchiveHas() {
+  void recordsAgainADamagedBatchThatNoAuditReplicaHas() {
     LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
     List<String> absent = HOLDERS.subList(1, HOLDERS.size());
     absent.forEach(holder -> ledger.getHost(holder).getDisk().setFailureProbabilities(1, 1));
@@ -150,7 +150,7 @@ class ScrubTest {
       ledger.getHost("ledger-0").getDisk().flipRandomBit(name -> name.contains("rejects"));
     }
     absent.forEach(holder -> ledger.getHost(holder).getDisk().setFailureProbabilities(0, 0));
-    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 20);
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 20);
     assertThat(ledger.getMetric("ledger-0", "ledger_audit_damage_total")).isPositive();
     ledger.checkLedger(1, 20);
   }
@@ -158,7 +158,7 @@ class ScrubTest {
   private static LedgerFixture publishAndScrub() {
     LedgerFixture ledger = new LedgerFixture(1, 1, Map.of());
     ledger.publishThrough(60);
-    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 60);
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 60);
     ledger.simulator.runFor(5_000);
     return ledger;
   }

@@ -72,11 +72,11 @@ class SmallDiskTest {
     HOLDERS.forEach(holder -> ledger.getHost(holder).getDisk().setCapacityBytes(CAPACITY_BYTES));
 
     ledger.publishThrough(400);
-    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 400);
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 400);
 
     assertThat(ledger.getMetric("ledger-0", "ledger_storage_failures_total")).isZero();
     for (String holder : HOLDERS) {
-      assertThat(ledger.getMetric(holder, "archive_failures_total")).as(holder).isZero();
+      assertThat(ledger.getMetric(holder, "audit_replica_failures_total")).as(holder).isZero();
     }
   }
 
@@ -90,7 +90,7 @@ class SmallDiskTest {
     }
     ledger.simulator.runFor(1_000);
     ledger.publishThrough(60);
-    ledger.awaitStatus(0, status -> status.getFullyArchivedBatch() == 60);
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 60);
 
     ledger.getHost("ledger-0").killProcess();
     ledger.getHost("ledger-0").getDisk().deleteFiles(name -> name.startsWith("audit-"));

@@ -111,7 +111,7 @@ class ForkResolutionTest {
   }
 
   @SeededTest
-  void truncatesArchivesThatAreAheadOfTheLog(long seed) {
+  void truncatesAuditReplicasThatAreAheadOfTheLog(long seed) {
     startCluster(seed, 3_600_000);
     produceRecords();
     ActiveFault outage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
@@ -396,7 +396,8 @@ class ForkResolutionTest {
   }
 
   private void assertBilled(long expectedCount) {
-    // The rebuild takes final rows and rejects from the archives, which must hold this history.
+    // The rebuild takes final rows and rejects from the audit replicas, which must hold this
+    // history.
     ActiveFault outage = faults.killNodes(cluster.listNodes(Role.LEDGER));
     cluster.listNodes(Role.LEDGER).forEach(node -> node.getHost().getDisk().wipeDisk());
     outage.endFault();

@@ -179,7 +179,8 @@ class LedgerFailoverTest extends ScenarioTestBase {
     startProtectedCluster(seed, 3);
     ActiveFault lag =
         faults.withholdMessages(
-            message -> isCopyQuery(message) || message.envelope().getLedger().hasArchiveRequest());
+            message ->
+                isCopyQuery(message) || message.envelope().getLedger().hasAuditReplicaRequest());
     run.waitForBatches(2);
     long batch = run.getPublishedBatch();
     String details = readBatchDetails(batch);

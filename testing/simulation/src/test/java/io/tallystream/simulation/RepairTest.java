@@ -249,7 +249,8 @@ class RepairTest extends ScenarioTestBase {
     startCluster(seed);
     run.waitUntil("a first release", () -> run.getHistory().getReleasedBatch() > 0);
     ActiveFault outage = faults.killNodes(List.of(getLeader()));
-    // Longer than the timeout after which a shard considers the coordinator's archive unreachable.
+    // Longer than the timeout after which a shard considers the coordinator's audit replica
+    // unreachable.
     simulator.runFor(5_000);
     long publishedBatch = run.getPublishedBatch();
     run.waitUntil("a later release", () -> run.getHistory().getReleasedBatch() > publishedBatch);

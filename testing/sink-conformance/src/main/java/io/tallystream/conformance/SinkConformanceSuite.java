@@ -254,7 +254,7 @@ public abstract class SinkConformanceSuite {
   }
 
   @Test
-  public void keepsPinnedVersionsAndUnarchivedHistory() throws IOException {
+  public void keepsPinnedVersionsAndHistoryWithoutAuditReplica() throws IOException {
     try (SinkDriver driver = openDriver(WIDE_SPEC)) {
       driver.publishBatches(12);
       driver.compactStorage(new Retention(10, 6, 3, 1 << 30));

@@ -19,7 +19,7 @@ import io.tallystream.cluster.sandbox.ProcessSandbox;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.engine.CompiledJob;
-import io.tallystream.ledger.ArchiveHost;
+import io.tallystream.ledger.AuditReplicaHost;
 import io.tallystream.ledger.LedgerNode;
 import io.tallystream.ledger.http.LedgerHttpApi;
 import io.tallystream.postgresql.Database;
@@ -53,7 +53,7 @@ final class RoleAssembly {
             context.config().spec(),
             context.node().name(),
             context.messenger());
-    ArchiveHost.start(
+    AuditReplicaHost.start(
         context.environment(), context.config().spec(), context.node().name(), context.messenger());
     CoordinatorMonitor.start(context, coordinator);
     DashboardAssets.addRoutes(context.routes());

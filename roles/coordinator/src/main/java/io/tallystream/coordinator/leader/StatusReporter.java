@@ -56,7 +56,7 @@ record StatusReporter(
                 .filter(alarm -> !isCoordinator(alarm.subject()))
                 .noneMatch(alarm -> alarm.code().equals(ConfigurationPolicy.EDIT_REFUSED.code()))
             && state.isLedgerCaughtUp(context.getMonotonicMillis())
-            && isFullyArchived()
+            && isAuditFullyReplicated()
             && !new ReleasePolicy(state, metadata, context.getMonotonicMillis()).isReleaseOverdue()
             && state.shards.hasAllCopies()
             && context.getLogStatus().laggingMembers().isEmpty()
@@ -186,12 +186,15 @@ record StatusReporter(
         List.copyOf(context.metadata.getExcludedRecords().getPending().getRanges()));
   }
 
-  /** Returns whether every coordinator has archived the batches that cannot be recomputed. */
-  private boolean isFullyArchived() {
+  /**
+   * Returns whether every coordinator has the audit trail of the batches that cannot be recomputed.
+   */
+  private boolean isAuditFullyReplicated() {
     return state.shards.getShards().stream()
         .allMatch(
             shard ->
-                shard.getStatus().getFullyArchivedBatch() >= context.metadata.getReleasedBatch());
+                shard.getStatus().getFullyReplicatedAuditBatch()
+                    >= context.metadata.getReleasedBatch());
   }
 
   /** A coordinator's edit places no copy, and waits for the rest of a rolling restart. */

@@ -122,7 +122,7 @@ final class FakeLedger {
   private ShardStatus.Builder createStatus(ShardStatus.Builder stored) {
     ShardStatus.Builder status = stored.setStatusNumber(stored.getStatusNumber() + 1).clone();
     long nextBatch = status.getPublishedBatch() + 1;
-    status.setArchivedBatch(nextBatch - 1).setFullyArchivedBatch(nextBatch - 1);
+    status.setReplicatedAuditBatch(nextBatch - 1).setFullyReplicatedAuditBatch(nextBatch - 1);
     streamPartitions(status.getShardIndex())
         .forEach(partition -> status.addCommittedBatches(committedBatches[partition]));
     if (!status.getReseeding()

@@ -189,7 +189,7 @@ public final class TestCluster {
         shard ->
             shard
                 .setPublishedBatch(lastBatch)
-                .setArchivedBatch(lastBatch)
+                .setReplicatedAuditBatch(lastBatch)
                 .clearCommittedBatches()
                 .addAllCommittedBatches(
                     Collections.nCopies(state.cluster.partitionCount(), lastBatch)));

@@ -75,10 +75,11 @@ final class AuditIndex {
   }
 
   /**
-   * Returns what {@link #getCarriedBatch} may advance to once {@code archivedBatch} is archived.
+   * Returns what {@link #getCarriedBatch} may advance to once {@code replicatedAuditBatch} is
+   * replicated.
    */
-  long findCarriedBatch(long archivedBatch) {
-    Long batch = replacedBatches.floorKey(archivedBatch);
+  long findCarriedBatch(long replicatedAuditBatch) {
+    Long batch = replacedBatches.floorKey(replicatedAuditBatch);
     return batch == null ? carriedBatch : batch;
   }
 

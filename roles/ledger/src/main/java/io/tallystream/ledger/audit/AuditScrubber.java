@@ -117,7 +117,7 @@ public final class AuditScrubber {
       if (lackingHolders != null
           && lackingHolders.add(sender)
           && coversOtherHolders.test(lackingHolders)) {
-        // Its batch is not archived yet, or the other copies have cut it into other items.
+        // Its batch is not replicated yet, or the other copies have cut it into other items.
         throw store.eraseIndex(
             new CorruptDataException(
                 "no other copy has the damaged item of batch=%d".formatted(item.getBatch())));

@@ -106,11 +106,12 @@ public final class AuditStore implements Closeable {
   }
 
   /**
-   * Keeps every batch after {@code archivedBatch} whatever its size. A copy that skips expired
-   * batches cannot continue until it has the whole next checkpoint, which only this store may have.
+   * Keeps every batch after {@code replicatedAuditBatch} whatever its size. A copy that skips
+   * expired batches cannot continue until it has the whole next checkpoint, which only this store
+   * may have.
    */
-  void limitExpiry(long archivedBatch) {
-    maxFirstBatch = archivedBatch;
+  void limitExpiry(long replicatedAuditBatch) {
+    maxFirstBatch = replicatedAuditBatch;
   }
 
   /** Keeps the reports as of {@code batch} and every later batch readable, whatever their size. */
@@ -408,7 +409,7 @@ public final class AuditStore implements Closeable {
 
   /**
    * Appends the item that ends the carried rejects of {@code batch}. Those in {@code replaced} are
-   * deleted once {@code batch} is archived, so that no copy can be restored without either.
+   * deleted once {@code batch} is replicated, so that no copy can be restored without either.
    */
   synchronized void replaceRejects(long batch, AuditBatchRange replaced) {
     pendingItems.add(

@@ -73,7 +73,7 @@ public final class AuditTrail {
       return store.getPosition();
     }
     if (sink.readOutput(storedBatch + 1, List.of(), Sink.Output.ROWS).isEmpty()) {
-      return store.getPosition(); // Only the archive has the next batch.
+      return store.getPosition(); // Only the auditReplica has the next batch.
     }
     try {
       seekWriterState();
@@ -143,8 +143,8 @@ public final class AuditTrail {
   }
 
   /** Sets the least space that a coordinator has for rejects. Any thread may call this. */
-  void setArchiveSpaceBytes(long byteCount) {
-    rejects.setArchiveSpaceBytes(byteCount);
+  void setAuditReplicaSpaceBytes(long byteCount) {
+    rejects.setAuditReplicaSpaceBytes(byteCount);
   }
 
   /** Names the sink's published plan, which answers must agree with. Any thread may call this. */
@@ -282,7 +282,9 @@ public final class AuditTrail {
         store, spec.schemas().getRejectSchema(), state, rejects.getRepeats(), query, pageBytes);
   }
 
-  /** Returns the state as of the store's last batch, which pages of the archive also advance. */
+  /**
+   * Returns the state as of the store's last batch, which pages of the audit replica also advance.
+   */
   private AuditState seekWriterState() throws IOException {
     long storedBatch = store.getPosition().getBatch();
     if (writerState.getBatch() != storedBatch) {

@@ -25,7 +25,7 @@ final class RejectKeeper {
   private static final int MAX_CARRIED_BATCH_COUNT = 1024;
 
   /** Rejects may reach 2.5 budgets, and a coordinator's metadata log needs the remaining space. */
-  private static final int ARCHIVE_SPACE_DIVISOR = 4;
+  private static final int AUDIT_REPLICA_SPACE_DIVISOR = 4;
 
   private final AuditStore store;
   private final JobSchemas schemas;
@@ -43,7 +43,7 @@ final class RejectKeeper {
   /** The configured budget, or less if a disk has no room for it. */
   private long budgetBytes;
 
-  private volatile long archiveSpaceBytes = Long.MAX_VALUE;
+  private volatile long auditReplicaSpaceBytes = Long.MAX_VALUE;
 
   /** Whether carrying has changed the open rejects' shares of the stored bytes. */
   private boolean resized;
@@ -56,8 +56,8 @@ final class RejectKeeper {
     budgetBytes = options.rejectBytes();
   }
 
-  void setArchiveSpaceBytes(long byteCount) {
-    archiveSpaceBytes = byteCount;
+  void setAuditReplicaSpaceBytes(long byteCount) {
+    auditReplicaSpaceBytes = byteCount;
   }
 
   /** Call it when the store has changed other than by recording. */
@@ -120,7 +120,7 @@ final class RejectKeeper {
                 1,
                 Math.min(
                         store.computeRejectSpaceBytes(options.storeCount()) / 2,
-                        archiveSpaceBytes / ARCHIVE_SPACE_DIVISOR)
+                        auditReplicaSpaceBytes / AUDIT_REPLICA_SPACE_DIVISOR)
                     / STEP_BYTES)
             * STEP_BYTES;
     budgetBytes = Math.min(options.rejectBytes(), diskBudgetBytes);

@@ -499,7 +499,7 @@ public final class ContractEnforcer {
   }
 
   private boolean canPublish(long batch) {
-    // A reseed ends only once the audit trail, with the final rows, is back from the archive.
+    // A reseed ends only once the audit trail, with the final rows, is back from the audit replica.
     boolean inOrder =
         reseeding ? audit.getPosition().getBatch() >= batch : batch == publishedBatch + 1;
     return inOrder

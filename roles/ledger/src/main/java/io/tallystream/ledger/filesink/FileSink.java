@@ -80,7 +80,7 @@ public final class FileSink implements StateSink {
   private final VersionReader reader;
   private final OmittedRowReader omittedRows;
   private final int minOmittedRowCount;
-  private volatile long archivedBatch;
+  private volatile long replicatedAuditBatch;
 
   /** The published batch when changed rows were last read, or -1. */
   private volatile long followedBatch = -1;
@@ -389,7 +389,7 @@ public final class FileSink implements StateSink {
 
   @Override
   public boolean compactStorage(Retention retention) throws IOException {
-    archivedBatch = retention.archivedBatch();
+    replicatedAuditBatch = retention.archivedBatch();
     try {
       return compactor.runStep(retention);
     } catch (CorruptDataException failure) {
@@ -436,8 +436,8 @@ public final class FileSink implements StateSink {
     try {
       return entry == null ? Optional.empty() : Optional.of(reader.readEntry(entry));
     } catch (CorruptDataException failure) {
-      // Only the audit trail depends on the history, and only until it has archived the batch.
-      if (batch > archivedBatch && Objects.equals(entry, findHistoryEntry(batch))) {
+      // Only the audit trail depends on the history, and only until it has replicated the batch.
+      if (batch > replicatedAuditBatch && Objects.equals(entry, findHistoryEntry(batch))) {
         throw files.eraseIndex(failure);
       }
       return Optional.empty();

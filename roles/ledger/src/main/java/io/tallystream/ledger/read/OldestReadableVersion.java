@@ -44,7 +44,7 @@ public final class OldestReadableVersion {
     return Math.max(0, settledBatch - 1);
   }
 
-  public Retention getRetention(long nowMillis, long archivedBatch, long historyBytes) {
+  public Retention getRetention(long nowMillis, long replicatedAuditBatch, long historyBytes) {
     expiryMillisByPinnedBatch.values().removeIf(expiryMillis -> expiryMillis <= nowMillis);
     long floorBatch = getFloorBatch(nowMillis);
     long pinnedBatch =
@@ -52,8 +52,8 @@ public final class OldestReadableVersion {
     expiryMillisByCopiedBatch.values().removeIf(expiryMillis -> expiryMillis <= nowMillis);
     long deletableBatch =
         expiryMillisByCopiedBatch.isEmpty()
-            ? archivedBatch
-            : Math.min(archivedBatch, Math.max(0, expiryMillisByCopiedBatch.firstKey() - 1));
+            ? replicatedAuditBatch
+            : Math.min(replicatedAuditBatch, Math.max(0, expiryMillisByCopiedBatch.firstKey() - 1));
     return new Retention(
         floorBatch, Math.min(floorBatch, pinnedBatch), deletableBatch, historyBytes);
   }

@@ -2,7 +2,7 @@ package io.tallystream.simulation.cluster;
 
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.http.HttpRoutes;
-import io.tallystream.ledger.ArchiveHost;
+import io.tallystream.ledger.AuditReplicaHost;
 import io.tallystream.ledger.LedgerNode;
 import io.tallystream.ledger.http.LedgerHttpApi;
 import io.tallystream.protocol.Messenger;
@@ -252,7 +252,7 @@ public final class SimulatedNode {
               .addRoutes(routes);
       case COORDINATOR -> {
         coordinator = Coordinator.start(environment, clusterSpec, name, messenger);
-        ArchiveHost.start(environment, clusterSpec, name, messenger);
+        AuditReplicaHost.start(environment, clusterSpec, name, messenger);
       }
       case LEDGER -> {
         new MembershipTracker(environment, clusterSpec, name, messenger).start();

@@ -138,7 +138,7 @@ public final class FaultInjector {
         || envelope.getRaft().hasSnapshotChunk()
         || envelope.getWorkerPoll().hasMembership()
         || envelope.getStorage().getFetchRequest().hasBlocks()
-        || envelope.getLedger().getArchiveRequest().hasFetchPosition();
+        || envelope.getLedger().getAuditReplicaRequest().hasFetchPosition();
   }
 
   private void startRegularFault(SimulatedNode target) {

@@ -105,16 +105,16 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
   }
 
   private void finishReseed(ShardView shard, List<Command> commands) {
-    // Seeds come from checkpoints up to this batch, and the archive reaches at least as far.
+    // Seeds come from checkpoints up to this batch, and the audit replica reaches at least as far.
     long batch = metadata.getPlans().getLatestReleasedCheckpointBatch();
     ShardStatus status = shard.getStatus();
-    if (status.hasLongestArchiveBatch() && status.getLongestArchiveBatch() < batch) {
+    if (status.hasLongestAuditReplicaBatch() && status.getLongestAuditReplicaBatch() < batch) {
       commands.add(
           new RaiseAlarm(
               AUDIT_TRAIL_MISSING,
               shard.name,
               "%s cannot be rebuilt: the audit trail of batches %d to %d is missing on it and on every coordinator."
-                  .formatted(shard.name, status.getLongestArchiveBatch() + 1, batch)));
+                  .formatted(shard.name, status.getLongestAuditReplicaBatch() + 1, batch)));
     }
     if ((batch == 0 || metadata.hasPlan(batch))
         && status.getCommittedBatchesList().stream().allMatch(committed -> committed >= batch)) {

@@ -56,15 +56,15 @@ public record ReleasePolicy(ClusterState state, Metadata metadata, long nowMilli
   }
 
   private Optional<Release> findRelease(int copyCount) {
-    long archivedBatch =
+    long replicatedAuditBatch =
         state.shards.getShards().stream()
-            .mapToLong(shard -> shard.getStatus().getArchivedBatch())
+            .mapToLong(shard -> shard.getStatus().getReplicatedAuditBatch())
             .min()
             .orElseThrow();
     long maxBatch =
         Math.min(
             Math.min(state.publication.getPublishedBatch(), state.shards.getCopiedBatch()),
-            archivedBatch);
+            replicatedAuditBatch);
     Release.Builder release = Release.newBuilder();
     boolean advanced = false;
     for (int partition = 0; partition < state.cluster.partitionCount(); partition++) {
@@ -93,6 +93,7 @@ public record ReleasePolicy(ClusterState state, Metadata metadata, long nowMilli
             .formatted(partition, metadata.getReleasedBatch(), copyCount);
       }
     }
-    return "the ledger has not archived batch %d".formatted(metadata.getReleasedBatch() + 1);
+    return "the ledger has not replicated the audit trail of batch %d"
+        .formatted(metadata.getReleasedBatch() + 1);
   }
 }

@@ -109,7 +109,7 @@ class PublicationPolicyTest {
                         shard
                             .setReseeding(true)
                             .setCommittedBatches(0, -1)
-                            .setLongestArchiveBatch(1)),
+                            .setLongestAuditReplicaBatch(1)),
             "raise audit_trail_missing"));
   }
 

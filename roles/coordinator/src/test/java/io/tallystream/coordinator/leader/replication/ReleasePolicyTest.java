@@ -42,11 +42,11 @@ class ReleasePolicyTest {
             cluster -> cluster.storeCheckpoint(1, 5, 0).disconnectWorker(1).disconnectWorker(2),
             "clear release_stalled"),
         table.createRow(
-            "checkpoint past the archive",
+            "checkpoint past the audit replica",
             cluster ->
                 cluster
                     .storeCheckpoint(1, 5, 0, 1, 2)
-                    .reportShard(shard -> shard.setArchivedBatch(4)),
+                    .reportShard(shard -> shard.setReplicatedAuditBatch(4)),
             "clear release_stalled"),
         table.createRow(
             "one partition advances",

@@ -6,11 +6,11 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
-import io.tallystream.protocol.proto.ArchiveRequest;
-import io.tallystream.protocol.proto.ArchiveResponse;
 import io.tallystream.protocol.proto.AuditCopy;
 import io.tallystream.protocol.proto.AuditPage;
 import io.tallystream.protocol.proto.AuditPosition;
+import io.tallystream.protocol.proto.AuditReplicaRequest;
+import io.tallystream.protocol.proto.AuditReplicaResponse;
 import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.HistoryMark;
@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
  * batches, sends pages to each coordinator that is behind, and fetches pages from one that is
  * ahead.
  */
-public final class ArchiveReplicator {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveReplicator.class);
+public final class AuditReplicator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AuditReplicator.class);
 
   /** The shard's own copy, and the thread that uses it. */
   public record LocalCopy(
@@ -87,12 +87,12 @@ public final class ArchiveReplicator {
   private boolean fenced;
   private boolean hotCopy;
 
-  /** Until then, a promoted copy learns which batches the former holder has archived. */
+  /** Until then, a promoted copy learns which batches the former holder has replicated. */
   private long firstRecordingMillis = Long.MIN_VALUE;
 
   private @Nullable Host fetchHost;
 
-  public ArchiveReplicator(
+  public AuditReplicator(
       NodeEnvironment environment,
       ClusterSpec cluster,
       NodeSpec shard,
@@ -120,13 +120,13 @@ public final class ArchiveReplicator {
             .getMetrics()
             .getMetric(
                 "ledger_restored_pages_total",
-                "Audit pages that the shard fetched from its archive.");
+                "Audit pages that the shard fetched from its audit replica.");
   }
 
   /**
    * Returns the last batch that a majority of the coordinators hold, one of them in another domain.
    */
-  public long getArchivedBatch() {
+  public long getReplicatedAuditBatch() {
     long[] batches = hosts.stream().mapToLong(host -> host.position.getBatch()).sorted().toArray();
     long majorityBatch = batches[(batches.length - 1) / 2];
     return Math.min(
@@ -148,7 +148,7 @@ public final class ArchiveReplicator {
   }
 
   /** Returns the last batch that every coordinator holds; 0 while one of them does not answer. */
-  public long getFullyArchivedBatch() {
+  public long getFullyReplicatedAuditBatch() {
     return hosts.stream()
         .mapToLong(host -> host.responsive ? host.position.getBatch() : 0)
         .min()
@@ -205,7 +205,9 @@ public final class ArchiveReplicator {
       host.position = AuditPosition.getDefaultInstance();
       host.responsive = false;
       sendRequest(
-          host, startRequest(host), ArchiveRequest.newBuilder().addAllTruncations(truncations));
+          host,
+          startRequest(host),
+          AuditReplicaRequest.newBuilder().addAllTruncations(truncations));
     }
     int localIndex = marks.indexOf(localPosition.getMark());
     if (affectedHosts.isEmpty() && localIndex >= 0) {
@@ -226,7 +228,7 @@ public final class ArchiveReplicator {
   /** Starts whatever work is due. It is called periodically and after every publish. */
   public void advanceCopies(long currentPublishedBatch) {
     publishedBatch = currentPublishedBatch;
-    local.store().limitExpiry(getArchivedBatch());
+    local.store().limitExpiry(getReplicatedAuditBatch());
     // Recording drops the pages of a partly fetched batch, and fails if the sink's copy is damaged.
     boolean fetching = hosts.stream().anyMatch(this::canFetchFrom);
     boolean mayRecord =
@@ -249,7 +251,7 @@ public final class ArchiveReplicator {
     }
   }
 
-  private void handleResponse(Host host, ArchiveResponse response) {
+  private void handleResponse(Host host, AuditReplicaResponse response) {
     host.rolledBack |= response.getPosition().getBatch() < host.position.getBatch();
     host.position = response.getPosition();
     host.firstBatch = response.getFirstBatch();
@@ -257,7 +259,7 @@ public final class ArchiveReplicator {
     host.responsive = true;
     local
         .trail()
-        .setArchiveSpaceBytes(
+        .setAuditReplicaSpaceBytes(
             hosts.stream()
                 .filter(other -> other.responsive)
                 .mapToLong(other -> other.rejectSpaceBytes)
@@ -290,7 +292,7 @@ public final class ArchiveReplicator {
                   result.ifPresentOrElse(
                       page ->
                           sendRequest(
-                              host, requestNumber, ArchiveRequest.newBuilder().setPage(page)),
+                              host, requestNumber, AuditReplicaRequest.newBuilder().setPage(page)),
                       () -> handleFailure(host, requestNumber)));
     } else if (fenced
         && isBestSource(host)
@@ -298,9 +300,11 @@ public final class ArchiveReplicator {
       // A batch of several pages must come from one host.
       fetchHost = host;
       sendRequest(
-          host, startRequest(host), ArchiveRequest.newBuilder().setFetchPosition(localPosition));
+          host,
+          startRequest(host),
+          AuditReplicaRequest.newBuilder().setFetchPosition(localPosition));
     } else if (eventLoop.getMonotonicMillis() - host.requestMillis >= Timeouts.RETRY_MILLIS) {
-      sendRequest(host, startRequest(host), ArchiveRequest.newBuilder());
+      sendRequest(host, startRequest(host), AuditReplicaRequest.newBuilder());
     }
   }
 
@@ -346,9 +350,10 @@ public final class ArchiveReplicator {
     return ++host.requestNumber;
   }
 
-  private void sendRequest(Host host, long requestNumber, ArchiveRequest.Builder request) {
+  private void sendRequest(Host host, long requestNumber, AuditReplicaRequest.Builder request) {
     LedgerMessage.Builder message =
-        LedgerMessage.newBuilder().setArchiveRequest(request.setShardIndex(local.shardIndex()));
+        LedgerMessage.newBuilder()
+            .setAuditReplicaRequest(request.setShardIndex(local.shardIndex()));
     messenger
         .getRequests()
         .sendRequest(
@@ -356,7 +361,7 @@ public final class ArchiveReplicator {
             Envelope.newBuilder().setLedger(message),
             response -> {
               if (host.requestNumber == requestNumber) {
-                handleResponse(host, response.getLedger().getArchiveResponse());
+                handleResponse(host, response.getLedger().getAuditReplicaResponse());
               }
             },
             () -> handleFailure(host, requestNumber));

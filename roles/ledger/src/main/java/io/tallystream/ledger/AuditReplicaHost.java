@@ -7,9 +7,9 @@ import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.proto.ArchiveRequest;
-import io.tallystream.protocol.proto.ArchiveResponse;
 import io.tallystream.protocol.proto.AuditRepair;
+import io.tallystream.protocol.proto.AuditReplicaRequest;
+import io.tallystream.protocol.proto.AuditReplicaResponse;
 import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LedgerMessage;
@@ -29,10 +29,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Holds, in a coordinator's process, a copy of every shard's audit trail. The shards drive it. */
-public final class ArchiveHost {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveHost.class);
+public final class AuditReplicaHost {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AuditReplicaHost.class);
 
-  private static final class Archive {
+  private static final class AuditReplica {
     final int shardIndex;
 
     /** The ledger nodes with a running request. */
@@ -41,7 +41,7 @@ public final class ArchiveHost {
     /** Used on the executor only. Null before the first request and after a failure. */
     @Nullable AuditStore store;
 
-    Archive(int shardIndex) {
+    AuditReplica(int shardIndex) {
       this.shardIndex = shardIndex;
     }
   }
@@ -55,48 +55,48 @@ public final class ArchiveHost {
   private final ClusterSpec cluster;
   private final Messenger messenger;
   private final TaskExecutor executor;
-  private final Map<Integer, Archive> archivesByShard = new TreeMap<>();
+  private final Map<Integer, AuditReplica> auditReplicasByShard = new TreeMap<>();
 
-  private ArchiveHost(
+  private AuditReplicaHost(
       NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
     this.environment = environment;
     this.cluster = cluster;
     this.messenger = messenger;
     repairs = new RepairSender(cluster, nodeName, messenger);
-    executor = environment.createSerialExecutor(nodeName + "-archive");
+    executor = environment.createSerialExecutor(nodeName + "-audit-replica");
     for (int index = 0; index < cluster.getShardCount(); index++) {
-      archivesByShard.put(index, new Archive(index));
+      auditReplicasByShard.put(index, new AuditReplica(index));
     }
   }
 
   /** Starts the host. Call it on the main event loop. */
-  public static ArchiveHost start(
+  public static AuditReplicaHost start(
       NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
-    ArchiveHost host = new ArchiveHost(environment, cluster, nodeName, messenger);
+    AuditReplicaHost host = new AuditReplicaHost(environment, cluster, nodeName, messenger);
     messenger.setHandler(
         Envelope.BodyCase.LEDGER, (sender, envelope) -> host.handleMessage(sender, envelope));
-    host.archivesByShard.values().forEach(host::scrubArchive);
+    host.auditReplicasByShard.values().forEach(host::scrubAuditReplica);
     return host;
   }
 
-  private void scrubArchive(Archive archive) {
+  private void scrubAuditReplica(AuditReplica auditReplica) {
     submitScrubberCall(
-        archive,
+        auditReplica,
         AuditScrubber::verifyItems,
         List.<AuditRepair>of(),
         requests -> {
           repairs.sendRequests(requests);
           environment
               .getEventLoop()
-              .schedule(AuditScrubber.STEP_MILLIS, () -> scrubArchive(archive));
+              .schedule(AuditScrubber.STEP_MILLIS, () -> scrubAuditReplica(auditReplica));
         });
   }
 
   private void handleRepair(String sender, AuditRepair repair) {
-    for (Archive archive : archivesByShard.values()) {
-      if (archive.shardIndex == repair.getItem().getShardIndex()) {
+    for (AuditReplica auditReplica : auditReplicasByShard.values()) {
+      if (auditReplica.shardIndex == repair.getItem().getShardIndex()) {
         submitScrubberCall(
-            archive,
+            auditReplica,
             scrubber -> scrubber.handleRepair(sender, repair, repairs::coversOtherHolders),
             Optional.<AuditRepair>empty(),
             answer -> answer.ifPresent(value -> repairs.sendRepair(sender, value)));
@@ -104,17 +104,17 @@ public final class ArchiveHost {
     }
   }
 
-  /** Delivers {@code fallback} if the archive is not open, or fails. */
+  /** Delivers {@code fallback} if the audit replica is not open, or fails. */
   private <T> void submitScrubberCall(
-      Archive archive, ScrubberCall<T> call, T fallback, Consumer<T> onResult) {
+      AuditReplica auditReplica, ScrubberCall<T> call, T fallback, Consumer<T> onResult) {
     executor.submitTask(
         () -> {
           try {
-            return archive.store == null
+            return auditReplica.store == null
                 ? fallback
-                : call.callScrubber(archive.store.getScrubber());
+                : call.callScrubber(auditReplica.store.getScrubber());
           } catch (IOException failure) {
-            closeFailedStore(archive, failure);
+            closeFailedStore(auditReplica, failure);
             return fallback;
           }
         },
@@ -126,64 +126,74 @@ public final class ArchiveHost {
     if (message.hasAuditRepair()) {
       handleRepair(sender, message.getAuditRepair());
     }
-    Archive archive = archivesByShard.get(message.getArchiveRequest().getShardIndex());
-    if (archive == null
-        || !message.hasArchiveRequest()
+    AuditReplica auditReplica =
+        auditReplicasByShard.get(message.getAuditReplicaRequest().getShardIndex());
+    if (auditReplica == null
+        || !message.hasAuditReplicaRequest()
         || cluster.findNode(sender).filter(node -> node.role() == Role.LEDGER).isEmpty()
-        || archive.busySenders.contains(sender)) {
+        || auditReplica.busySenders.contains(sender)) {
       return;
     }
     messenger
         .getRequests()
         .acceptRequest(sender, envelope)
         .ifPresent(
-            responder -> serveRequest(archive, sender, message.getArchiveRequest(), responder));
+            responder ->
+                serveRequest(auditReplica, sender, message.getAuditReplicaRequest(), responder));
   }
 
   private void serveRequest(
-      Archive archive, String sender, ArchiveRequest request, Requests.Responder responder) {
-    archive.busySenders.add(sender);
+      AuditReplica auditReplica,
+      String sender,
+      AuditReplicaRequest request,
+      Requests.Responder responder) {
+    auditReplica.busySenders.add(sender);
     StoreContext context = LedgerSettings.createStoreContext(environment, cluster);
     executor.submitTask(
-        () -> executeRequest(archive, context, request),
+        () -> executeRequest(auditReplica, context, request),
         response -> {
-          archive.busySenders.remove(sender);
+          auditReplica.busySenders.remove(sender);
           response.ifPresentOrElse(
               value ->
                   responder.sendResponse(
                       Envelope.newBuilder()
-                          .setLedger(LedgerMessage.newBuilder().setArchiveResponse(value))),
+                          .setLedger(LedgerMessage.newBuilder().setAuditReplicaResponse(value))),
               responder::sendFailure);
         });
   }
 
-  private AuditStore getOpenStore(Archive archive, StoreContext context) throws IOException {
-    if (archive.store == null) {
-      archive.store =
+  private AuditStore getOpenStore(AuditReplica auditReplica, StoreContext context)
+      throws IOException {
+    if (auditReplica.store == null) {
+      auditReplica.store =
           AuditStore.openStore(
-              context, archive.shardIndex, cluster.getSettingPerShard(LedgerSettings.AUDIT_BYTES));
-      archive.store.limitIndexToHeap(environment.getMaxHeapBytes(), archivesByShard.size());
+              context,
+              auditReplica.shardIndex,
+              cluster.getSettingPerShard(LedgerSettings.AUDIT_BYTES));
+      auditReplica.store.limitIndexToHeap(
+          environment.getMaxHeapBytes(), auditReplicasByShard.size());
     }
-    return archive.store;
+    return auditReplica.store;
   }
 
-  private Optional<ArchiveResponse> executeRequest(
-      Archive archive, StoreContext context, ArchiveRequest request) throws IOException {
+  private Optional<AuditReplicaResponse> executeRequest(
+      AuditReplica auditReplica, StoreContext context, AuditReplicaRequest request)
+      throws IOException {
     try {
-      AuditStore store = getOpenStore(archive, context);
+      AuditStore store = getOpenStore(auditReplica, context);
       for (AuditTruncation truncation : request.getTruncationsList()) {
         if (store.truncateBatches(truncation)) {
-          archive.store = null;
+          auditReplica.store = null;
           store.close();
           return Optional.empty();
         }
       }
-      ArchiveResponse.Builder response =
-          ArchiveResponse.newBuilder()
+      AuditReplicaResponse.Builder response =
+          AuditReplicaResponse.newBuilder()
               .setPosition(
                   request.hasPage() ? store.appendPage(request.getPage()) : store.getPosition())
               .setFirstBatch(store.getFirstBatch())
-              .setRejectSpaceBytes(store.computeRejectSpaceBytes(archivesByShard.size()));
+              .setRejectSpaceBytes(store.computeRejectSpaceBytes(auditReplicasByShard.size()));
       if (request.hasFetchPosition()) {
         response.setPage(
             store.readPage(
@@ -193,23 +203,23 @@ public final class ArchiveHost {
     } catch (DamagedItemException awaitingRepair) {
       return Optional.empty(); // The shard asks again, or asks another holder.
     } catch (IOException failure) {
-      closeFailedStore(archive, failure);
+      closeFailedStore(auditReplica, failure);
       return Optional.empty();
     }
   }
 
-  private void closeFailedStore(Archive archive, IOException failure) throws IOException {
+  private void closeFailedStore(AuditReplica auditReplica, IOException failure) throws IOException {
     LOGGER.warn(
-        "The archive of shard {} failed and will be opened again: {}",
-        archive.shardIndex,
+        "The audit replica of shard {} failed and will be opened again: {}",
+        auditReplica.shardIndex,
         failure.toString());
     environment
         .getMetrics()
-        .getMetric("archive_failures_total", "Disk failures of the ledger's archive.")
+        .getMetric("audit_replica_failures_total", "Disk failures of the ledger's audit replica.")
         .increment();
-    if (archive.store != null) {
-      archive.store.close();
-      archive.store = null;
+    if (auditReplica.store != null) {
+      auditReplica.store.close();
+      auditReplica.store = null;
     }
   }
 }

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.runtime.MessageFaults.Interceptor;
 
-/** The coordinators' archives keep the manifests and rejects that lineage no longer covers. */
-class AuditArchiveTest extends ScenarioTestBase {
+/**
+ * The coordinators' audit replicas keep the manifests and rejects that lineage no longer covers.
+ */
+class AuditReplicaTest extends ScenarioTestBase {
   @SeededTest
   void releasesNothingThatOnlyTheLedgerNodeHolds(long seed) {
     shape.setShardCount(1);
     startCluster(seed);
-    Interceptor pageLoss = message -> message.envelope().getLedger().getArchiveRequest().hasPage();
+    Interceptor pageLoss =
+        message -> message.envelope().getLedger().getAuditReplicaRequest().hasPage();
     cluster.getMessageFaults().addInterceptor(pageLoss);
     long publishedBatch = run.getPublishedBatch();
     simulator.runFor(6 * CHECKPOINT_INTERVAL_MILLIS);
