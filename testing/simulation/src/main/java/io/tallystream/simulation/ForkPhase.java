@@ -1,6 +1,5 @@
 package io.tallystream.simulation;
 
-import io.tallystream.coordinator.Coordinator;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;
@@ -33,7 +32,8 @@ record ForkPhase(SimulationRun run) {
         () ->
             cluster
                 .findLeader()
-                .filter(leader -> leader.node().callCoordinator(Coordinator::isForked))
+                .filter(
+                    leader -> leader.node().callCoordinator(role -> role.getTimelines().isForked()))
                 .isPresent());
     run.getSimulator().runFor(HISTORY_WRITE_MILLIS);
     replaceDisks(original);

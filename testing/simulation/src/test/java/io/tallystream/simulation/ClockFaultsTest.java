@@ -3,9 +3,8 @@ package io.tallystream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
-import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
+import io.tallystream.coordinator.status.ClusterStatus.AlarmStatus;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ControlCommand;
@@ -124,7 +123,7 @@ class ClockFaultsTest extends ScenarioTestBase {
     assertThat(getTrueMillis() - getLastHeader().getWatermarkMillis()).isBetween(20_000L, 23_000L);
     assertThat(
             getLeader()
-                .callCoordinator(Coordinator::findTimeStatus)
+                .callCoordinator(role -> role.getTime().findTimeStatus())
                 .orElseThrow()
                 .watermarkHeldBy())
         .startsWith("site_id=");
@@ -210,7 +209,8 @@ class ClockFaultsTest extends ScenarioTestBase {
   private void acceptClocks() {
     ControlCommand command =
         ControlCommand.newBuilder().setId("accept").setType(JobCommands.ACCEPT_CLOCKS).build();
-    getLeader().runOnCoordinator(coordinator -> coordinator.submitCommand(command, batch -> {}));
+    getLeader()
+        .runOnCoordinator(coordinator -> coordinator.getJobs().submitCommand(command, batch -> {}));
     run.waitForBatches(10);
   }
 

@@ -2,9 +2,8 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.CoordinatorSettings;
-import io.tallystream.coordinator.MembershipResult;
+import io.tallystream.coordinator.config.CoordinatorSettings;
+import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -74,7 +73,7 @@ class ForkResolutionTest {
     var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
     produceRecords();
     restoreDisks(backup);
-    waitForFork().runOnCoordinator(role -> role.resolveFork(0));
+    waitForFork().runOnCoordinator(role -> role.getTimelines().resolveFork(0));
     simulator.runFor(15_000);
     faults.killNodes(cluster.listNodes()).endFault();
     produceRecords();
@@ -132,10 +131,11 @@ class ForkResolutionTest {
     produceRecords();
     restoreDisks(backup);
     SimulatedNode leader = waitForFork();
-    leader.runOnCoordinator(role -> role.resolveFork(0));
+    leader.runOnCoordinator(role -> role.getTimelines().resolveFork(0));
     simulator.runFor(2_000);
     List<HistoryStatus> statuses = new ArrayList<>();
-    leader.runOnCoordinator(role -> role.readHistory(status -> status.ifPresent(statuses::add)));
+    leader.runOnCoordinator(
+        role -> role.getTimelines().readHistory(status -> status.ifPresent(statuses::add)));
     simulator.runFor(1_000);
     assertThat(statuses.get(0).historyNumber()).isZero();
     assertThat(statuses.get(0).obstacle()).contains("no worker has the checkpoint");
@@ -194,8 +194,10 @@ class ForkResolutionTest {
     long plannedBatch = forkedLeader.callCoordinator(role -> role.getMetadata().getPlannedBatch());
     forkedLeader.runOnCoordinator(
         role ->
-            role.resolveFork(
-                0, ForkResolution.newBuilder().setHold(BillingHold.getDefaultInstance()).build()));
+            role.getTimelines()
+                .resolveFork(
+                    0,
+                    ForkResolution.newBuilder().setHold(BillingHold.getDefaultInstance()).build()));
     produceRecords();
     faults.killNodes(cluster.listNodes()).endFault();
     int acknowledgedCount = produceRecords();
@@ -203,7 +205,7 @@ class ForkResolutionTest {
     SimulatedNode leader = cluster.findLeader().orElseThrow().node();
     assertThat(leader.<Long>callCoordinator(role -> role.getMetadata().getPlannedBatch()))
         .isEqualTo(plannedBatch);
-    leader.runOnCoordinator(Coordinator::endHold);
+    leader.runOnCoordinator(role -> role.getTimelines().endHold());
     assertBilled(acknowledgedCount);
   }
 
@@ -222,14 +224,16 @@ class ForkResolutionTest {
             .build();
     waitForFork()
         .runOnCoordinator(
-            role -> role.resolveFork(0, ForkResolution.newBuilder().setHold(hold).build()));
+            role ->
+                role.getTimelines()
+                    .resolveFork(0, ForkResolution.newBuilder().setHold(hold).build()));
     produceRecords();
     var backupDuringHold = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
     faults.killNodes(cluster.listNodes()).endFault();
     int acknowledgedCount = produceRecords();
     restoreDisks(backupDuringHold);
 
-    waitForFork().runOnCoordinator(role -> role.resolveFork(1));
+    waitForFork().runOnCoordinator(role -> role.getTimelines().resolveFork(1));
     simulator.runFor(8_000);
 
     SimulatedNode leader = cluster.findLeader().orElseThrow().node();
@@ -237,7 +241,7 @@ class ForkResolutionTest {
         leader.callCoordinator(role -> role.getMetadata().getHistory().getResolution());
     assertThat(resolution.getHistoryNumber()).isEqualTo(2);
     assertThat(resolution.getHold().getStagesList()).isEqualTo(hold.getStagesList());
-    leader.runOnCoordinator(Coordinator::endHold);
+    leader.runOnCoordinator(role -> role.getTimelines().endHold());
     assertBilled(acknowledgedCount);
   }
 
@@ -260,19 +264,29 @@ class ForkResolutionTest {
     assertThat(restoredExpiryTimeMillis).isEqualTo(backupExpiryTimeMillis);
     leader.runOnCoordinator(
         role ->
-            role.resolveFork(
-                0, ForkResolution.newBuilder().setHold(BillingHold.getDefaultInstance()).build()));
+            role.getTimelines()
+                .resolveFork(
+                    0,
+                    ForkResolution.newBuilder().setHold(BillingHold.getDefaultInstance()).build()));
     produceRecords();
     BatchHeader before = getLastHeader();
 
-    cluster.findLeader().orElseThrow().node().runOnCoordinator(Coordinator::resumeBilling);
+    cluster
+        .findLeader()
+        .orElseThrow()
+        .node()
+        .runOnCoordinator(role -> role.getTimelines().resumeBilling());
     produceRecords();
 
     assertThat(getLastHeader().getBatch()).isGreaterThan(before.getBatch());
     assertThat(getLastHeader().getWatermarkMillis()).isEqualTo(before.getWatermarkMillis());
     assertThat(getLastHeader().getTimes().getExpiryTimeMillis())
         .isEqualTo(restoredExpiryTimeMillis);
-    cluster.findLeader().orElseThrow().node().runOnCoordinator(Coordinator::endHold);
+    cluster
+        .findLeader()
+        .orElseThrow()
+        .node()
+        .runOnCoordinator(role -> role.getTimelines().endHold());
     int acknowledgedCount = produceRecords();
     assertThat(getLastHeader().getWatermarkMillis()).isGreaterThan(before.getWatermarkMillis());
     assertBilled(acknowledgedCount);
@@ -293,7 +307,7 @@ class ForkResolutionTest {
         message ->
             !message.sender().startsWith("coordinator")
                 && message.envelope().hasMembershipRequest());
-    waitForFork().runOnCoordinator(role -> role.resolveFork(0));
+    waitForFork().runOnCoordinator(role -> role.getTimelines().resolveFork(0));
     simulator.runFor(5_000);
 
     removeLastWorker();
@@ -318,7 +332,7 @@ class ForkResolutionTest {
           .findLeader()
           .orElseThrow()
           .node()
-          .runOnCoordinator(role -> role.removeLostWorker("worker-3", results::add));
+          .runOnCoordinator(role -> role.getMembers().removeLostWorker("worker-3", results::add));
       simulator.runFor(1_000);
     }
     assertThat(results).contains(MembershipResult.DONE);
@@ -382,13 +396,14 @@ class ForkResolutionTest {
   private SimulatedNode waitForFork() {
     simulator.runFor(8_000);
     SimulatedNode leader = cluster.findLeader().orElseThrow().node();
-    assertThat(leader.callCoordinator(Coordinator::isForked)).isTrue();
+    boolean forked = leader.callCoordinator(role -> role.getTimelines().isForked());
+    assertThat(forked).isTrue();
     return leader;
   }
 
   /** Restarts every node afterwards, because deleted checkpoints can reappear then. */
   private void resolveFork() {
-    waitForFork().runOnCoordinator(role -> role.resolveFork(0));
+    waitForFork().runOnCoordinator(role -> role.getTimelines().resolveFork(0));
     simulator.runFor(15_000);
     assertThat(cluster.findLeader().orElseThrow().status())
         .matches(status -> status.fullyReplicated() && status.alarms().isEmpty());

@@ -3,8 +3,8 @@ package io.tallystream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
-import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
@@ -102,7 +102,8 @@ class ForkTest extends ScenarioTestBase {
     restoreCoordinatorsUnderRunningWorkers();
     simulator.runFor(120_000);
 
-    TimeStatus time = getLeader().callCoordinator(role -> role.findTimeStatus().orElseThrow());
+    TimeStatus time =
+        getLeader().callCoordinator(role -> role.getTime().findTimeStatus().orElseThrow());
     assertThat(time.watermarkHeldBy()).isEqualTo("a fork");
     assertThat(cluster.findLeader().orElseThrow().status().alarms())
         .singleElement()
@@ -136,7 +137,7 @@ class ForkTest extends ScenarioTestBase {
     restoreDisks(original, coordinators);
 
     simulator.runFor(30_000);
-    boolean remainedForked = getLeader().callCoordinator(role -> role.isForked());
+    boolean remainedForked = getLeader().callCoordinator(role -> role.getTimelines().isForked());
     wipeNodes(List.of(getWorker(0)));
     run.waitForBatches(10);
     run.finishRun();

@@ -2,8 +2,8 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
+import io.tallystream.coordinator.status.ClusterStatus.WorkerStatus;
 import io.tallystream.protocol.config.Role;
 import java.util.List;
 

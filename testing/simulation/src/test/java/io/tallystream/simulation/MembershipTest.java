@@ -3,7 +3,7 @@ package io.tallystream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
+import io.tallystream.coordinator.status.ClusterStatus.WorkerStatus;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.MembershipFile;

@@ -2,7 +2,7 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Envelope.BodyCase;

@@ -3,7 +3,7 @@ package io.tallystream.simulation;
 import static io.tallystream.simulation.fault.Faults.listHosts;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;

@@ -141,7 +141,9 @@ class RejectBudgetTest extends ScenarioTestBase {
     getLeader()
         .runOnCoordinator(
             leader ->
-                leader.submitCommand(RejectFilters.createDismissal("id", filter), batch::set));
+                leader
+                    .getJobs()
+                    .submitCommand(RejectFilters.createDismissal("id", filter), batch::set));
     run.waitUntil("the dismissal's batch", () -> batch.get().isPresent());
   }
 }

@@ -3,8 +3,8 @@ package io.tallystream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.CoordinatorSettings;
-import io.tallystream.coordinator.MembershipResult;
+import io.tallystream.coordinator.config.CoordinatorSettings;
+import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
@@ -190,7 +190,7 @@ class RepairTest extends ScenarioTestBase {
     SimulatedNode leader = getLeader();
     List<MembershipResult> results = new ArrayList<>();
     Consumer<Coordinator> request =
-        coordinator -> coordinator.removeWorker("unknown", results::add);
+        coordinator -> coordinator.getMembers().removeWorker("unknown", results::add);
     leader.runOnCoordinator(request);
     run.waitUntil("an answer with a quorum", () -> !results.isEmpty());
     assertThat(results.remove(0).refusal()).contains("unknown");

@@ -1,6 +1,6 @@
 package io.tallystream.simulation;
 
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.simulation.cluster.ClusterShape;

@@ -2,9 +2,8 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -112,7 +111,8 @@ class UnreportedInputTest extends ScenarioTestBase {
     waitForAlarm("may exist only");
 
     run.waitUntil("a short planning delay", () -> getStatusPlanningDelayMillis() < 5_000);
-    long sourceDelayMillis = getLeader().callCoordinator(Coordinator::getPlanningDelayMillis);
+    long sourceDelayMillis =
+        getLeader().callCoordinator(role -> role.getTime().getPlanningDelayMillis());
     assertThat(sourceDelayMillis).isGreaterThan(15_000);
     outage.endFault();
     run.finishRun();
@@ -348,7 +348,8 @@ class UnreportedInputTest extends ScenarioTestBase {
     long batch = getLastHeader().getBatch();
 
     getLeader()
-        .callCoordinator(leader -> leader.recordSourceBacklog("kafka", OptionalLong.of(60_000)));
+        .callCoordinator(
+            leader -> leader.getTime().recordSourceBacklog("kafka", OptionalLong.of(60_000)));
     simulator.runFor(10_000);
 
     assertThat(getLastHeader().getBatch()).isGreaterThan(batch);
@@ -374,7 +375,7 @@ class UnreportedInputTest extends ScenarioTestBase {
 
   private long getStatusPlanningDelayMillis() {
     return getLeader()
-        .callCoordinator(Coordinator::findTimeStatus)
+        .callCoordinator(role -> role.getTime().findTimeStatus())
         .map(TimeStatus::planningDelayMillis)
         .orElse(Long.MAX_VALUE);
   }

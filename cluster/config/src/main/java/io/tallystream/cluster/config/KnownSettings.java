@@ -1,6 +1,6 @@
 package io.tallystream.cluster.config;
 
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.log.MetadataLogSettings;
 import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.postgresql.PostgresSettings;

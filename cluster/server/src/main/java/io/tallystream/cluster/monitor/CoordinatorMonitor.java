@@ -2,8 +2,8 @@ package io.tallystream.cluster.monitor;
 
 import io.tallystream.cluster.context.NodeContext;
 import io.tallystream.cluster.process.Json;
-import io.tallystream.coordinator.ClusterStatus;
 import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.status.ClusterStatus;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpResponse;
@@ -176,7 +176,7 @@ public final class CoordinatorMonitor {
             MetricsExporter.readValues(context.environment().getMetrics()),
             leading ? ledgerMetrics.sumValues() : Map.of(),
             leading ? ledgerMetrics.listUnreachableNodes() : List.of(),
-            coordinator.findTimeStatus());
+            coordinator.getTime().findTimeStatus());
     serializer.submitTask(() -> Json.formatJson(report), onReport);
   }
 }

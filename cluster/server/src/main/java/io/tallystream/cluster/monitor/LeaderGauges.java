@@ -1,10 +1,10 @@
 package io.tallystream.cluster.monitor;
 
-import io.tallystream.coordinator.ClusterStatus;
-import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
-import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
-import io.tallystream.coordinator.ClusterStatus.RecordFlow;
-import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
+import io.tallystream.coordinator.status.ClusterStatus;
+import io.tallystream.coordinator.status.ClusterStatus.BatchTimeline;
+import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.status.ClusterStatus.RecordFlow;
+import io.tallystream.coordinator.status.ClusterStatus.WorkerStatus;
 import io.tallystream.runtime.Metrics;
 import java.util.List;
 

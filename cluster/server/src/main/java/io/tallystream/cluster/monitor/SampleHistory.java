@@ -1,9 +1,9 @@
 package io.tallystream.cluster.monitor;
 
 import io.tallystream.cluster.monitor.CoordinatorReport.Sample;
-import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
-import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
-import io.tallystream.coordinator.ClusterStatus.RecordFlow;
+import io.tallystream.coordinator.status.ClusterStatus.BatchTimeline;
+import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.status.ClusterStatus.RecordFlow;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -60,12 +60,16 @@ public final class DismissalRoute {
 
   private static void submitDismissal(
       Coordinator coordinator, ControlCommand dismissal, HttpResponder responder) {
-    coordinator.submitCommand(
-        dismissal,
-        batch ->
-            responder.sendResponse(
-                batch.isPresent()
-                    ? HttpResponse.createJson(200, "{\"batch\": %d}".formatted(batch.getAsLong()))
-                    : HttpResponse.createUnavailable("this coordinator does not lead or is busy")));
+    coordinator
+        .getJobs()
+        .submitCommand(
+            dismissal,
+            batch ->
+                responder.sendResponse(
+                    batch.isPresent()
+                        ? HttpResponse.createJson(
+                            200, "{\"batch\": %d}".formatted(batch.getAsLong()))
+                        : HttpResponse.createUnavailable(
+                            "this coordinator does not lead or is busy")));
   }
 }

@@ -35,15 +35,18 @@ public final class HistoryRoutes {
         "/v1/history",
         Access.AUTHENTICATED,
         (request, responder) ->
-            coordinator.readHistory(
-                status ->
-                    responder.sendResponse(
-                        status
-                            .map(history -> createHistoryResponse(request, history, coordinator))
-                            .orElseGet(
-                                () ->
-                                    HttpResponse.createUnavailable(
-                                        "this coordinator is not a leader that knows the ledger's state")))));
+            coordinator
+                .getTimelines()
+                .readHistory(
+                    status ->
+                        responder.sendResponse(
+                            status
+                                .map(
+                                    history -> createHistoryResponse(request, history, coordinator))
+                                .orElseGet(
+                                    () ->
+                                        HttpResponse.createUnavailable(
+                                            "this coordinator is not a leader that knows the ledger's state")))));
     addRoute(
         context,
         "PUT",
@@ -77,9 +80,11 @@ public final class HistoryRoutes {
                                 .findLastRepeatableClose()
                                 .orElse("")))
                     : HttpResponse.createUnavailable("this coordinator does not lead")));
-    addHoldRoute(context, "/v1/history/hold-end", coordinator::endHold);
-    addHoldRoute(context, "/v1/history/billing-resumption", coordinator::resumeBilling);
-    addHoldRoute(context, "/v1/history/missing-ids-skip", coordinator::skipMissingIds);
+    addHoldRoute(context, "/v1/history/hold-end", coordinator.getTimelines()::endHold);
+    addHoldRoute(
+        context, "/v1/history/billing-resumption", coordinator.getTimelines()::resumeBilling);
+    addHoldRoute(
+        context, "/v1/history/missing-ids-skip", coordinator.getTimelines()::skipMissingIds);
     addRoute(
         context,
         "PUT",
@@ -131,10 +136,13 @@ public final class HistoryRoutes {
       JsonNode encoded =
           Json.parseJson(new String(body.toByteArray(), StandardCharsets.UTF_8)).path("resolution");
       if (encoded.isMissingNode()) {
-        coordinator.resolveFork(historyNumber);
+        coordinator.getTimelines().resolveFork(historyNumber);
       } else {
-        coordinator.resolveFork(
-            historyNumber, ForkResolution.parseFrom(Base64.getDecoder().decode(encoded.asText())));
+        coordinator
+            .getTimelines()
+            .resolveFork(
+                historyNumber,
+                ForkResolution.parseFrom(Base64.getDecoder().decode(encoded.asText())));
       }
       return createResponse(Map.of());
     } catch (IOException | IllegalArgumentException malformed) {
@@ -148,7 +156,7 @@ public final class HistoryRoutes {
       HttpRequest request, HistoryStatus history, Coordinator coordinator) {
     ObjectNode body = Json.convertToTree(history);
     if (request.findQueryParameter(HistoryProgress.DELAY_NAME).isPresent()) {
-      body.put(HistoryProgress.DELAY_NAME, coordinator.getPlanningDelayMillis());
+      body.put(HistoryProgress.DELAY_NAME, coordinator.getTime().getPlanningDelayMillis());
     }
     return createResponse(body);
   }

@@ -96,8 +96,8 @@ public final class JobRoutes {
     JobRegistry registry = coordinator.getMetadata().getJobRegistry();
     JobVersion version = registry.getVersion();
     long firstBatch = registry.getFirstBatch();
-    List<String> pendingCommands = coordinator.listPendingCommands();
-    boolean stalled = coordinator.findJobStall().isPresent() && hasLastingJobAlarm();
+    List<String> pendingCommands = coordinator.getJobs().listPendingCommands();
+    boolean stalled = coordinator.getJobs().findJobStall().isPresent() && hasLastingJobAlarm();
     List<LookupTableState> loadedTables = registry.listLoadedTables();
     ByteSlice jar = getJar(version);
     runJobCode(
@@ -159,7 +159,7 @@ public final class JobRoutes {
     }
     JobVersion version = coordinator.getMetadata().getJobRegistry().getVersion();
     OptionalLong plannedBatch = coordinator.getMetadata().findCommandBatch(command.getId());
-    Optional<String> jobStall = coordinator.findJobStall();
+    Optional<String> jobStall = coordinator.getJobs().findJobStall();
     // An upgrade may be the only way to end a stall.
     Optional<String> missingIds =
         jobStall.isEmpty()
@@ -198,8 +198,9 @@ public final class JobRoutes {
             return validator.validateCommand(command, version, jar, loadedTables);
           },
           valid ->
-              coordinator.submitCommand(
-                  valid, batch -> responder.sendResponse(createResult(batch))),
+              coordinator
+                  .getJobs()
+                  .submitCommand(valid, batch -> responder.sendResponse(createResult(batch))),
           responder);
     }
   }

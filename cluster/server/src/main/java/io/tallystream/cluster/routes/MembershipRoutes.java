@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.context.NodeContext;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.MembershipResult;
+import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponse;
@@ -56,15 +56,15 @@ public final class MembershipRoutes {
         result -> onResponse.accept(HttpResponse.createJson(200, Json.formatJson(result)));
     if (body.path("removed").asBoolean()) {
       if (body.path("accept_loss").asBoolean()) {
-        coordinator.removeLostWorker(name, onResult);
+        coordinator.getMembers().removeLostWorker(name, onResult);
       } else {
-        coordinator.removeWorker(name, onResult);
+        coordinator.getMembers().removeWorker(name, onResult);
       }
       return;
     }
     parseWorker(name, body)
         .ifPresentOrElse(
-            node -> coordinator.addWorker(node, onResult),
+            node -> coordinator.getMembers().addWorker(node, onResult),
             () -> onResponse.accept(HttpResponse.createError(400, INVALID_WORKER_MESSAGE)));
   }
 

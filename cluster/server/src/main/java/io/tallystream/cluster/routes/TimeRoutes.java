@@ -77,18 +77,20 @@ public final class TimeRoutes {
       return;
     }
     boolean recorded =
-        coordinator.recordSourceBacklog(
-            sourceId,
-            age.equals(FINISHED) ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(age)));
+        coordinator
+            .getTime()
+            .recordSourceBacklog(
+                sourceId,
+                age.equals(FINISHED) ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(age)));
     responder.sendResponse(
         recorded
             ? HttpResponse.createJson(
                 200,
                 Json.formatJson(
                     new ReportResponse(
-                        coordinator.computeStateMemoryUsage(),
-                        coordinator.getStateBytes(),
-                        coordinator.computeStateCapacityBytes())))
+                        coordinator.getJobs().computeStateMemoryUsage(),
+                        coordinator.getJobs().getStateBytes(),
+                        coordinator.getJobs().computeStateCapacityBytes())))
             : HttpResponse.createUnavailable(UNAVAILABLE));
   }
 
@@ -114,9 +116,11 @@ public final class TimeRoutes {
               409, "no majority of the coordinators' clocks agree; correct them first"));
       return;
     }
-    coordinator.submitCommand(
-        command.toBuilder().clearPayload().setType(JobCommands.ACCEPT_CLOCKS).build(),
-        batch -> responder.sendResponse(createResult(batch)));
+    coordinator
+        .getJobs()
+        .submitCommand(
+            command.toBuilder().clearPayload().setType(JobCommands.ACCEPT_CLOCKS).build(),
+            batch -> responder.sendResponse(createResult(batch)));
   }
 
   private HttpResponse createResult(OptionalLong batch) {
@@ -131,6 +135,6 @@ public final class TimeRoutes {
   }
 
   private TimeStatus getStatus() {
-    return coordinator.findTimeStatus().orElseThrow();
+    return coordinator.getTime().findTimeStatus().orElseThrow();
   }
 }

@@ -3,9 +3,9 @@ package io.tallystream.cluster.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.cluster.monitor.CoordinatorReport.Sample;
-import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
-import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
-import io.tallystream.coordinator.ClusterStatus.RecordFlow;
+import io.tallystream.coordinator.status.ClusterStatus.BatchTimeline;
+import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.status.ClusterStatus.RecordFlow;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;

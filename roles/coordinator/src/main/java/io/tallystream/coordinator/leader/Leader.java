@@ -1,10 +1,6 @@
 package io.tallystream.coordinator.leader;
 
-import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
-import io.tallystream.coordinator.CoordinatorSettings;
-import io.tallystream.coordinator.MembershipResult;
-import io.tallystream.coordinator.PendingRecords;
-import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.admission.AdmissionController;
 import io.tallystream.coordinator.leader.admission.IndexGuard;
 import io.tallystream.coordinator.leader.balancing.LoadSharePolicy;
@@ -15,19 +11,16 @@ import io.tallystream.coordinator.leader.commit.PublicationPolicy;
 import io.tallystream.coordinator.leader.commit.Publisher;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.health.HealthTracker;
-import io.tallystream.coordinator.leader.history.ForkDetector;
-import io.tallystream.coordinator.leader.history.ForkResolver;
-import io.tallystream.coordinator.leader.history.LogCopier;
+import io.tallystream.coordinator.leader.jobs.ControlCommandQueue;
+import io.tallystream.coordinator.leader.jobs.JobController;
+import io.tallystream.coordinator.leader.jobs.PoisonSearch;
+import io.tallystream.coordinator.leader.jobs.ReplanProposer;
 import io.tallystream.coordinator.leader.membership.MembershipManager;
+import io.tallystream.coordinator.leader.placement.ShardRegistry;
 import io.tallystream.coordinator.leader.planning.BatchPlanner;
-import io.tallystream.coordinator.leader.planning.ControlCommandQueue;
-import io.tallystream.coordinator.leader.planning.IdleLoadAborter;
 import io.tallystream.coordinator.leader.planning.InventoryReconciler;
-import io.tallystream.coordinator.leader.planning.TimePlanner;
 import io.tallystream.coordinator.leader.polling.PendingWork;
 import io.tallystream.coordinator.leader.polling.WorkerPoller;
-import io.tallystream.coordinator.leader.replan.PoisonSearch;
-import io.tallystream.coordinator.leader.replan.ReplanProposer;
 import io.tallystream.coordinator.leader.replication.CheckpointPolicy;
 import io.tallystream.coordinator.leader.replication.DiskAlarmPolicy;
 import io.tallystream.coordinator.leader.replication.ReleasePolicy;
@@ -42,30 +35,26 @@ import io.tallystream.coordinator.leader.scheduling.RecoveryPolicy;
 import io.tallystream.coordinator.leader.scheduling.SpeculationPolicy;
 import io.tallystream.coordinator.leader.scheduling.StartupPolicy;
 import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
-import io.tallystream.coordinator.leader.shards.ShardRegistry;
 import io.tallystream.coordinator.leader.sources.SourceController;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.JobAlarms;
 import io.tallystream.coordinator.leader.state.WorkerView;
-import io.tallystream.coordinator.time.SteadyTime;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.coordinator.leader.time.SteadyTime;
+import io.tallystream.coordinator.leader.time.TimePlanner;
+import io.tallystream.coordinator.leader.timelines.ForkDetector;
+import io.tallystream.coordinator.leader.timelines.ForkResolver;
+import io.tallystream.coordinator.leader.timelines.LogCopier;
+import io.tallystream.coordinator.leader.timelines.TimelineController;
+import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.status.PendingRecords;
 import io.tallystream.protocol.InputAlarms;
-import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Alarm;
-import io.tallystream.protocol.proto.ClockMessage;
-import io.tallystream.protocol.proto.ControlCommand;
-import io.tallystream.protocol.proto.ForkResolution;
-import io.tallystream.protocol.proto.HistoryMark;
-import io.tallystream.protocol.proto.MembershipRequest;
 import io.tallystream.protocol.proto.ResendReport;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -83,6 +72,7 @@ public final class Leader {
   private final ClusterState state;
   private final CommandExecutor executor;
   private final ForkDetector forks;
+  private final TimelineController timelines;
   private final LogCopier logCopier;
   private final ShardRegistry shardRegistry;
   private final Publisher publisher;
@@ -91,10 +81,8 @@ public final class Leader {
   private final IndexGuard index;
   private final InventoryReconciler inventories;
   private final WorkerPoller poller;
-  private final ControlCommandQueue commands;
   private final SourceController sources;
-  private final IdleLoadAborter idleLoads;
-  private final ReplanProposer replans;
+  private final JobController jobs;
   private final TimePlanner timePlanner;
   private final ResendVerifier verifier;
   private final AdmissionController admission;
@@ -117,6 +105,9 @@ public final class Leader {
             context.getMonotonicMillis());
     forks = new ForkDetector(context, state);
     context.setHaltCondition(forks::isHalted);
+    timelines =
+        new TimelineController(
+            context.cluster, state, forks, new ForkResolver(context, state.shards, forks));
     logCopier = new LogCopier(context, forks);
     shardRegistry = new ShardRegistry(context, state, forks);
     publisher = new Publisher(context, state);
@@ -144,17 +135,19 @@ public final class Leader {
                 (worker, poll) -> publisher.findCopiedBatch().ifPresent(poll::setCopiedBatch),
                 (worker, poll) -> poll.setHistory(forks.createUpdate(worker))));
     timePlanner = new TimePlanner(context, state, nodeName, steadyTime);
-    commands = new ControlCommandQueue(context.metadata, timePlanner::getPlanTimeMillis);
+    ControlCommandQueue commands =
+        new ControlCommandQueue(context.metadata, timePlanner::getPlanTimeMillis);
     sources =
         new SourceController(
             context.metadata.getSourceRegistry(),
             commands::submitCommand,
             state.publication::getPublishedBatch,
             context.environment.getMaxHeapBytes());
-    idleLoads = new IdleLoadAborter(context.metadata, commands);
     verifier = new ResendVerifier(context, state);
     planner = new BatchPlanner(context, state, admission, poller, commands, verifier, timePlanner);
-    replans = new ReplanProposer(context, state, commands, poisonSearch, timePlanner);
+    ReplanProposer replans =
+        new ReplanProposer(context, state, commands, poisonSearch, timePlanner);
+    jobs = new JobController(context.metadata, commands, replans, this::reconcile);
     members = new MembershipManager(context, state, inventories::recordJoin);
     statusReporter = new StatusReporter(context, state, forks, timePlanner);
   }
@@ -177,7 +170,7 @@ public final class Leader {
 
   public void stop() {
     context.stop();
-    commands.failAll();
+    jobs.stop();
     sources.failAll();
     verifier.stop();
     admission.stop();
@@ -191,6 +184,26 @@ public final class Leader {
     return sources;
   }
 
+  public TimePlanner getTime() {
+    return timePlanner;
+  }
+
+  public JobController getJobs() {
+    return jobs;
+  }
+
+  public MembershipManager getMembers() {
+    return members;
+  }
+
+  public TimelineController getTimelines() {
+    return timelines;
+  }
+
+  public MemoryGuard getMemory() {
+    return memory;
+  }
+
   public PendingRecords getPendingRecords() {
     return statusReporter.getPendingRecords();
   }
@@ -199,110 +212,17 @@ public final class Leader {
     return statusReporter.getStatus();
   }
 
-  public long getPlanningDelayMillis() {
-    return timePlanner.getPlanningDelayMillis();
-  }
-
-  public boolean recordSourceBacklog(String sourceId, OptionalLong backlogAgeMillis) {
-    return timePlanner.recordSourceBacklog(sourceId, backlogAgeMillis);
-  }
-
-  public long getStateBytes() {
-    return state.stateSizes.getTotalBytes();
-  }
-
-  public long computeStateCapacityBytes() {
-    return StateMemoryPolicy.computeCapacityBytes(state);
-  }
-
-  public double computeStateMemoryUsage() {
-    return StateMemoryPolicy.computeUsage(state);
-  }
-
-  public TimeStatus getTimeStatus() {
-    return timePlanner.getStatus();
-  }
-
-  public void handleClockAnswer(String sender, ClockMessage answer) {
-    timePlanner.handleClockAnswer(sender, answer);
-  }
-
   public Optional<String> findJobStall() {
     return publisher.findJobStall();
-  }
-
-  public List<String> listPendingCommands() {
-    return commands.listPendingTypes();
-  }
-
-  public void submitCommand(ControlCommand command, Consumer<OptionalLong> onResult) {
-    commands.submitCommand(command, onResult);
-    replans.proposeIfDue(this::reconcile);
-  }
-
-  public MembershipResult addWorker(NodeSpec node) {
-    return members.addWorker(node);
-  }
-
-  public MembershipResult removeWorker(String name, boolean acceptLoss) {
-    return members.removeWorker(name, acceptLoss);
   }
 
   public void raiseAlarm(Alarm alarm) {
     context.alarms.raiseAlarm(alarm);
   }
 
-  public void handleMembershipRequest(MembershipRequest request) {
-    members.handleRequest(request);
-  }
-
-  /** Returns the history, once it has been compared with the ledger or is known to have forked. */
-  public Optional<HistoryStatus> findHistoryStatus() {
-    return state.publication.hasFencedAll() || forks.isForked()
-        ? Optional.of(new ForkResolver(context, state.shards, forks).getStatus())
-        : Optional.empty();
-  }
-
-  public boolean isForked() {
-    return forks.isForked();
-  }
-
   public boolean requestScrub(long scrubId) {
     state.repair.requestScrub(scrubId);
     return getStatus().fullyReplicated();
-  }
-
-  public boolean skipMissingIds() {
-    return new ForkResolver(context, state.shards, forks).skipMissingIds();
-  }
-
-  public boolean endHold(boolean keepsWindowsOpen) {
-    return new ForkResolver(context, state.shards, forks).endHold(keepsWindowsOpen);
-  }
-
-  public boolean hasVerifiedHistory() {
-    return forks.isVerifiedByWorkers();
-  }
-
-  public void resolveFork(int historyNumber, ForkResolution request) {
-    new ForkResolver(context, state.shards, forks).resolveFork(historyNumber, request);
-  }
-
-  public void handleCommittedMark(String coordinatorName, HistoryMark mark) {
-    forks.checkCommittedMark(coordinatorName, mark);
-  }
-
-  public void handleHistoryReport(String sender, WorkerReport report) {
-    WorkerView worker = state.workers.findWorker(sender);
-    if (worker != null) {
-      forks.checkIgnoredPoll(worker, report);
-    } else if (context
-        .cluster
-        .findNode(sender)
-        .filter(node -> node.role() == Role.COORDINATOR)
-        .isPresent()) {
-      forks.checkCoordinator(sender, report.getHistoryMark());
-    }
   }
 
   public void handleReport(String sender, WorkerReport report) {
@@ -430,7 +350,7 @@ public final class Leader {
     }
     executor.applyPolicy(StateMemoryPolicy::new);
     publisher.reportSampleMismatch();
-    idleLoads.abortIfDue(nowMillis);
+    jobs.abortIdleLoads(nowMillis);
   }
 
   private void scheduleReconcile() {
@@ -447,7 +367,7 @@ public final class Leader {
 
   private void reconcile() {
     state.runs.removePlanned();
-    replans.proposeIfDue(this::reconcile);
+    jobs.replanIfDue();
     advancePublication();
     executor.applyPolicy(StartupPolicy::new);
     executor.applyPolicy(EvacuationPolicy::new);

@@ -1,9 +1,9 @@
 package io.tallystream.coordinator.leader;
 
-import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
-import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.status.ClusterStatus.AlarmStatus;
+import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;

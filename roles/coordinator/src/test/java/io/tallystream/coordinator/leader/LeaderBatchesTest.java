@@ -3,10 +3,10 @@ package io.tallystream.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
-import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
 import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.CoordinatorSettings;
 import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.config.CoordinatorSettings;
+import io.tallystream.coordinator.status.ClusterStatus.BatchTimeline;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.config.Setting;
@@ -177,7 +177,7 @@ class LeaderBatchesTest {
     for (int attempt = 0; attempt < 2; attempt++) {
       OptionalLong batch =
           cluster.requestResult(
-              (coordinator, onResult) -> coordinator.submitCommand(command, onResult));
+              (coordinator, onResult) -> coordinator.getJobs().submitCommand(command, onResult));
       assertThat(batch).hasValue(1);
     }
     assertThat(cluster.getMetadata().getHeader(1).getCommandsList()).containsExactly(command);
@@ -187,7 +187,8 @@ class LeaderBatchesTest {
   void advancesWatermarkAndHoldsBackClockJump() {
     FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of());
     cluster.publishBatches(6);
-    TimeStatus before = cluster.callCoordinator(Coordinator::findTimeStatus).orElseThrow();
+    TimeStatus before =
+        cluster.callCoordinator(role -> role.getTime().findTimeStatus()).orElseThrow();
     assertThat(before.watermarkMillis())
         .isBetween(FakeCluster.EVENT_TIME_MILLIS, FakeCluster.EVENT_TIME_MILLIS + 5);
     cluster.coordinatorHost.shiftWallClock(86_400_000);

@@ -3,8 +3,7 @@ package io.tallystream.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.job.TimeOptions;
-import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.ControlCommand;
@@ -57,8 +56,9 @@ class LeaderCommandsTest {
     List<OptionalLong> results =
         submitCommands(UPGRADE.toBuilder().setDeadlineMillis(deadlineMillis).build());
     cluster.simulator.runFor(3_000);
-    assertThat(cluster.callCoordinator(Coordinator::listPendingCommands))
-        .containsExactly(JobCommands.UPGRADE);
+    List<String> pendingTypes =
+        cluster.callCoordinator(role -> role.getJobs().listPendingCommands());
+    assertThat(pendingTypes).containsExactly(JobCommands.UPGRADE);
 
     cluster.simulator.runFor(3_000);
     cluster.setStalled(false);
@@ -137,7 +137,7 @@ class LeaderCommandsTest {
         report -> report.setJobError("a timeout").addJobErrorBatches(failedBatch);
     cluster.waitForAlarm("job_error");
     return cluster.requestResult(
-        (coordinator, onResult) -> coordinator.submitCommand(UPGRADE, onResult));
+        (coordinator, onResult) -> coordinator.getJobs().submitCommand(UPGRADE, onResult));
   }
 
   /** Returns the list to which the results are added. */
@@ -145,7 +145,8 @@ class LeaderCommandsTest {
     return cluster.callCoordinator(
         coordinator -> {
           List<OptionalLong> results = new ArrayList<>();
-          List.of(commands).forEach(command -> coordinator.submitCommand(command, results::add));
+          List.of(commands)
+              .forEach(command -> coordinator.getJobs().submitCommand(command, results::add));
           return results;
         });
   }

@@ -3,10 +3,9 @@ package io.tallystream.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
-import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.status.ClusterStatus.WorkerStatus;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.proto.AttemptSpec;
@@ -161,7 +160,7 @@ class LeaderFaultsTest {
     cluster.simulator.runFor(12_000);
     assertThat(cluster.getMetadata().getIntentBatch()).isEqualTo(3);
     assertThat(cluster.getMetric("ledger_discard_requests_total")).isEqualTo(4);
-    assertThat(cluster.callCoordinator(Coordinator::findJobStall).orElseThrow())
+    assertThat(cluster.callCoordinator(role -> role.getJobs().findJobStall()).orElseThrow())
         .startsWith("batch 4 has been stalled for 12 s");
     cluster.ledger.lostRecordCount = 0;
     cluster.waitUntilPublished();

@@ -2,10 +2,9 @@ package io.tallystream.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
-import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.CoordinatorSettings;
-import io.tallystream.coordinator.MembershipResult;
+import io.tallystream.coordinator.config.CoordinatorSettings;
+import io.tallystream.coordinator.status.ClusterStatus.WorkerStatus;
+import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.config.Members;
@@ -190,7 +189,7 @@ class LeaderOperationsTest {
             "u", JobUpgrade.newBuilder().setVersion(JobVersion.newBuilder().setNumber(1)).build());
     OptionalLong batch =
         cluster.requestResult(
-            (coordinator, onResult) -> coordinator.submitCommand(upgrade, onResult));
+            (coordinator, onResult) -> coordinator.getJobs().submitCommand(upgrade, onResult));
     assertThat(batch).hasValue(3);
     assertThat(cluster.getMetadata().getHeader(3).getJobVersion().getNumber()).isEqualTo(1);
   }
@@ -261,14 +260,17 @@ class LeaderOperationsTest {
   private void resolveFork() {
     cluster.callCoordinator(
         coordinator -> {
-          coordinator.resolveFork(0);
+          coordinator.getTimelines().resolveFork(0);
           return true;
         });
     cluster.simulator.runFor(1_000);
   }
 
   private HistoryStatus readHistory() {
-    return cluster.<Optional<HistoryStatus>>requestResult(Coordinator::readHistory).orElseThrow();
+    return cluster
+        .<Optional<HistoryStatus>>requestResult(
+            (role, onResult) -> role.getTimelines().readHistory(onResult))
+        .orElseThrow();
   }
 
   private TaskId planFailingBatch(boolean reduce) {
@@ -306,11 +308,12 @@ class LeaderOperationsTest {
   }
 
   private MembershipResult addWorker(NodeSpec node) {
-    return cluster.requestResult((coordinator, onResult) -> coordinator.addWorker(node, onResult));
+    return cluster.requestResult(
+        (coordinator, onResult) -> coordinator.getMembers().addWorker(node, onResult));
   }
 
   private MembershipResult removeWorker(String name) {
     return cluster.requestResult(
-        (coordinator, onResult) -> coordinator.removeWorker(name, onResult));
+        (coordinator, onResult) -> coordinator.getMembers().removeWorker(name, onResult));
   }
 }

@@ -2,7 +2,7 @@ package io.tallystream.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.coordinator.ClusterStatus.WorkerStatus;
+import io.tallystream.coordinator.status.ClusterStatus.WorkerStatus;
 import io.tallystream.protocol.proto.Alarm;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

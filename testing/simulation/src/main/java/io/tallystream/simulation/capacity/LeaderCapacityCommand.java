@@ -1,8 +1,8 @@
 package io.tallystream.simulation.capacity;
 
 import io.tallystream.client.ClientOptions;
-import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
-import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.status.ClusterStatus.BatchTimeline;
+import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
 import io.tallystream.metering.UsageRecord;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.ClusterShape;

@@ -1,7 +1,7 @@
 package io.tallystream.simulation.fault;
 
 import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.MembershipResult;
+import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;
@@ -40,7 +40,7 @@ public final class Resizer {
   private void requestAddition(SimulatedNode worker) {
     worker.setMember(true);
     repeatRequest(
-        (coordinator, onResult) -> coordinator.addWorker(worker.getSpec(), onResult),
+        (coordinator, onResult) -> coordinator.getMembers().addWorker(worker.getSpec(), onResult),
         () -> simulator.recordFault("worker_added", worker));
   }
 
@@ -52,7 +52,8 @@ public final class Resizer {
   /** Drains {@code worker}, and runs {@code onRemoved} once the leader has removed it. */
   public void removeWorker(SimulatedNode worker, Runnable onRemoved) {
     repeatRequest(
-        (coordinator, onResult) -> coordinator.removeWorker(worker.getSpec().name(), onResult),
+        (coordinator, onResult) ->
+            coordinator.getMembers().removeWorker(worker.getSpec().name(), onResult),
         () -> {
           simulator.recordFault("worker_removed", worker);
           onRemoved.run();
@@ -63,7 +64,8 @@ public final class Resizer {
   public void removeLostWorker(SimulatedNode worker, Runnable onRemoved) {
     worker.recordAcceptedLoss();
     repeatRequest(
-        (coordinator, onResult) -> coordinator.removeLostWorker(worker.getSpec().name(), onResult),
+        (coordinator, onResult) ->
+            coordinator.getMembers().removeLostWorker(worker.getSpec().name(), onResult),
         onRemoved);
   }
 

@@ -1,8 +1,8 @@
 package io.tallystream.simulation.invariant;
 
-import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
-import io.tallystream.coordinator.CoordinatorSettings;
-import io.tallystream.coordinator.time.PlanClock;
+import io.tallystream.coordinator.config.CoordinatorSettings;
+import io.tallystream.coordinator.leader.time.PlanClock;
+import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
 import io.tallystream.ledger.LedgerSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;

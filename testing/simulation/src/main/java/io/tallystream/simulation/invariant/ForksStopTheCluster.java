@@ -19,7 +19,7 @@ final class ForksStopTheCluster implements Invariant {
         message.envelope().hasPublish()
             || (message.envelope().getFence().getStartNonce() != 0
                 && !message.envelope().getFence().getForked());
-    if (coordinator != null && enablesShard && coordinator.isForked()) {
+    if (coordinator != null && enablesShard && coordinator.getTimelines().isForked()) {
       throw createViolation(
           "%s sends %s at a fork".formatted(message.sender(), message.envelope().getBodyCase()));
     }

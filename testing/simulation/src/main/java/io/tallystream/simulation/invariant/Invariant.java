@@ -1,6 +1,6 @@
 package io.tallystream.simulation.invariant;
 
-import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.simulation.cluster.DurableState;
 import io.tallystream.simulation.cluster.LedgerRead;

@@ -1,6 +1,6 @@
 package io.tallystream.simulation.invariant;
 
-import io.tallystream.coordinator.time.InputProgress;
+import io.tallystream.coordinator.leader.time.InputProgress;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BatchHeader;

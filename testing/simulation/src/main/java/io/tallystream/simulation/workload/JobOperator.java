@@ -1,8 +1,8 @@
 package io.tallystream.simulation.workload;
 
-import io.tallystream.coordinator.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.proto.ControlCommand;
@@ -94,7 +94,7 @@ public final class JobOperator {
         RejectFilters.createDismissal(
             "dismissal-" + simulator.getNowMillis(),
             RejectFilter.newBuilder().setFirstBatch(lastBatch / 2).setLastBatch(lastBatch).build());
-    coordinator.submitCommand(command, batch -> countOutcome(command, batch));
+    coordinator.getJobs().submitCommand(command, batch -> countOutcome(command, batch));
   }
 
   private void submitCommand(Coordinator coordinator) {
@@ -115,7 +115,7 @@ public final class JobOperator {
             simulator.getRandom(),
             coordinator.getMetadata().getJobRegistry(),
             cluster.getSpec().partitionCount());
-    coordinator.submitCommand(command, batch -> countOutcome(command, batch));
+    coordinator.getJobs().submitCommand(command, batch -> countOutcome(command, batch));
   }
 
   private void countOutcome(ControlCommand command, OptionalLong batch) {

@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.admission;
 
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.ClusterState;

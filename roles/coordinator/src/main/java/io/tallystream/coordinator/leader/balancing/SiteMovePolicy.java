@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.balancing;
 
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.BackgroundBudget.Work;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command;

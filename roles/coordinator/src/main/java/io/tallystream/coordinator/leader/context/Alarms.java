@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.leader.context;
 
-import io.tallystream.coordinator.ClusterStatus.AlarmStatus;
 import io.tallystream.coordinator.leader.state.JobAlarms;
+import io.tallystream.coordinator.status.ClusterStatus.AlarmStatus;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.runtime.EventLoop;

@@ -1,6 +1,5 @@
 package io.tallystream.coordinator.leader.membership;
 
-import io.tallystream.coordinator.MembershipResult;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.membership.ConfigurationPolicy.Change;
 import io.tallystream.coordinator.leader.membership.ConfigurationPolicy.Decision;
@@ -8,6 +7,7 @@ import io.tallystream.coordinator.leader.membership.ConfigurationPolicy.Refusal;
 import io.tallystream.coordinator.leader.state.BlockDirectory;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;

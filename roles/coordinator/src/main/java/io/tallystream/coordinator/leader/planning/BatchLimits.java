@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.planning;
 
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import java.util.Arrays;
 

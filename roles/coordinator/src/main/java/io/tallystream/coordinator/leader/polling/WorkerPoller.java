@@ -1,8 +1,8 @@
 package io.tallystream.coordinator.leader.polling;
 
 import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.leader.placement.RefusedSiteUnion;
 import io.tallystream.coordinator.leader.scheduling.WarmStatePlanner;
-import io.tallystream.coordinator.leader.shards.RefusedSiteUnion;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.ShardView;

@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.replication;
 
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.config.ClusterSpec;

@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.leader.scheduling;
 
 import com.google.protobuf.ByteString;
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.ClusterState;

@@ -30,6 +30,18 @@ public final class MemoryGuard {
     this.state = state;
   }
 
+  public long getStateBytes() {
+    return state.stateSizes.getTotalBytes();
+  }
+
+  public long computeStateCapacityBytes() {
+    return StateMemoryPolicy.computeCapacityBytes(state);
+  }
+
+  public double computeStateMemoryUsage() {
+    return StateMemoryPolicy.computeUsage(state);
+  }
+
   public void addToPoll(WorkerPoll.Builder poll) {
     refusesInput.ifPresent(poll::setStateMemoryFull);
   }

@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.leader.state;
 
 import com.google.protobuf.ByteString;
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
 import io.tallystream.coordinator.metadata.Metadata;

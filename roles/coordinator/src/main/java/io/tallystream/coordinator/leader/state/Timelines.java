@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.state;
 
-import io.tallystream.coordinator.ClusterStatus.BatchTimeline;
+import io.tallystream.coordinator.status.ClusterStatus.BatchTimeline;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.StageTimes;
 import io.tallystream.runtime.Metrics;

@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.metadata.time;
 
-import io.tallystream.coordinator.time.BatchTimeRules;
+import io.tallystream.coordinator.leader.time.BatchTimeRules;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;

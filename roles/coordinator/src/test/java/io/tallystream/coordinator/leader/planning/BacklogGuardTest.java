@@ -2,9 +2,10 @@ package io.tallystream.coordinator.leader.planning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.TestCluster;
 import io.tallystream.coordinator.leader.state.RunCollector.RunRequest;
+import io.tallystream.coordinator.leader.time.AwaitedBlocks;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;

@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.replication;
 
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.PolicyTable;
 import io.tallystream.coordinator.leader.TestCluster;
 import java.util.Map;

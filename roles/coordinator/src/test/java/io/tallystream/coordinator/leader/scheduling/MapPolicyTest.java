@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.leader.scheduling;
 
 import com.google.protobuf.ByteString;
-import io.tallystream.coordinator.CoordinatorSettings;
+import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.PolicyTable;
 import io.tallystream.coordinator.leader.TestCluster;
 import io.tallystream.coordinator.leader.state.Command.LaunchMaps;

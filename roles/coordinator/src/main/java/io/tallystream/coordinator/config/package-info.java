@@ -1,0 +1,5 @@
+/** The coordinator's settings. */
+@NullMarked
+package io.tallystream.coordinator.config;
+
+import org.jspecify.annotations.NullMarked;

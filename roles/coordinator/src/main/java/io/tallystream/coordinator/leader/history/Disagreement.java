@@ -1,9 +1,0 @@
-package io.tallystream.coordinator.leader.history;
-
-/**
- * How one copy of history differs from the metadata log.
- *
- * @param hasLostBatches whether the copy proves that the log lacks a batch, which replacing the
- *     copy does not undo
- */
-public record Disagreement(String description, boolean hasLostBatches) {}

@@ -1,0 +1,95 @@
+package io.tallystream.coordinator.leader.jobs;
+
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.proto.ControlCommand;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** Control commands that await a batch. */
+public final class ControlCommandQueue {
+  private static final int MAX_COMMAND_COUNT = 64;
+  private static final int MAX_BATCH_COMMAND_BYTES = 8 << 20;
+
+  private record Submission(ControlCommand command, Consumer<OptionalLong> onResult) {}
+
+  private final Metadata metadata;
+  private final LongSupplier planTimeMillis;
+  private final List<Submission> submissions = new ArrayList<>();
+
+  /** The commands that are in an appended entry, which may be committed after their deadline. */
+  private final Set<String> proposedIds = new HashSet<>();
+
+  public ControlCommandQueue(Metadata metadata, LongSupplier planTimeMillis) {
+    this.metadata = metadata;
+    this.planTimeMillis = planTimeMillis;
+  }
+
+  public void submitCommand(ControlCommand command, Consumer<OptionalLong> onResult) {
+    completePlanned();
+    if (submissions.size() >= MAX_COMMAND_COUNT) {
+      onResult.accept(OptionalLong.empty());
+      return;
+    }
+    submissions.add(new Submission(command, onResult));
+    completePlanned();
+  }
+
+  /** Returns the commands for the next batch, each id once. */
+  public List<ControlCommand> listNextCommands() {
+    completePlanned();
+    Map<String, ControlCommand> commands = new LinkedHashMap<>();
+    long byteCount = 0;
+    for (int index = 0;
+        index < submissions.size() && byteCount < MAX_BATCH_COMMAND_BYTES;
+        index++) {
+      ControlCommand command = submissions.get(index).command();
+      commands.putIfAbsent(command.getId(), command);
+      byteCount += command.getSerializedSize();
+    }
+    return List.copyOf(commands.values());
+  }
+
+  public void markProposed(ControlCommand command) {
+    proposedIds.add(command.getId());
+  }
+
+  /** Returns the type of each command that is not planned and still may be. */
+  public List<String> listPendingTypes() {
+    completePlanned();
+    Map<String, String> typesById = new LinkedHashMap<>();
+    submissions.forEach(
+        submission -> typesById.put(submission.command().getId(), submission.command().getType()));
+    return List.copyOf(typesById.values());
+  }
+
+  /** Answers the submissions that are planned, refused or expired. */
+  public void completePlanned() {
+    for (Submission submission : List.copyOf(submissions)) {
+      OptionalLong batch = metadata.findCommandBatch(submission.command().getId());
+      if ((batch.isPresent() || isExpired(submission.command()))
+          && submissions.remove(submission)) {
+        proposedIds.remove(submission.command().getId());
+        submission.onResult().accept(batch);
+      }
+    }
+  }
+
+  public void failAll() {
+    List<Submission> failed = List.copyOf(submissions);
+    submissions.clear();
+    failed.forEach(submission -> submission.onResult().accept(OptionalLong.empty()));
+  }
+
+  private boolean isExpired(ControlCommand command) {
+    return command.hasDeadlineMillis()
+        && !proposedIds.contains(command.getId())
+        && planTimeMillis.getAsLong() > command.getDeadlineMillis();
+  }
+}

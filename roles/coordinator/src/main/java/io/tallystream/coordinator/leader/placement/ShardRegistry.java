@@ -1,0 +1,304 @@
+package io.tallystream.coordinator.leader.placement;
+
+import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.ShardReplicas;
+import io.tallystream.coordinator.leader.state.ShardTable;
+import io.tallystream.coordinator.leader.state.ShardView;
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
+import io.tallystream.coordinator.leader.timelines.ForkDetector;
+import io.tallystream.coordinator.leader.timelines.HistoryComparison;
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.LedgerViews;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.Alarm;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.Fence;
+import io.tallystream.protocol.proto.LedgerProcess;
+import io.tallystream.protocol.proto.LedgerProcessClaim;
+import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardStatus;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fences the holders and copies of the ledger shards, tracks their status, and logs failovers. */
+public final class ShardRegistry {
+  private static final AlarmType COPY_MISSING =
+      new AlarmType(
+          "ledger_copy_missing",
+          "Start or replace the ledger nodes that are down, or wait until the copy has caught up.");
+  private static final AlarmType LINK_BROKEN =
+      new AlarmType("ledger_link_broken", "Repair the network between the ledger nodes.");
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardRegistry.class);
+
+  /** A single ledger node cannot fail over, so it needs fewer fences. */
+  private static final long SINGLE_NODE_ROUND_MILLIS = 2 * Timeouts.POLL_MILLIS;
+
+  private final LeaderContext context;
+  private final ForkDetector forks;
+  private final WorkerRegistry workers;
+  private final ShardTable shards;
+  private final List<ShardReplicas> replicaSets;
+  private final List<String> nodeNames;
+  private final RefusedSiteUnion refusedSites;
+  private final ShardAlarms shardAlarms;
+
+  /** The indexes of the shards whose next holder is on its way into the log. */
+  private final Set<Integer> loggingIndexes = new HashSet<>();
+
+  /** The nodes whose next process is on its way into the log. */
+  private final Set<String> loggingNodes = new HashSet<>();
+
+  private final LedgerLinks links = new LedgerLinks();
+  private long lastFenceMillis = Long.MIN_VALUE / 2;
+
+  public ShardRegistry(LeaderContext context, ClusterState state, ForkDetector forks) {
+    this.context = context;
+    this.forks = forks;
+    workers = state.workers;
+    shards = state.shards;
+    replicaSets = shards.getReplicaSets();
+    nodeNames = context.cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
+    refusedSites = new RefusedSiteUnion(replicaSets.size());
+    shardAlarms = new ShardAlarms(context);
+  }
+
+  public RefusedSiteUnion getRefusedSites() {
+    return refusedSites;
+  }
+
+  public void fenceIfDue() {
+    long roundMillis =
+        nodeNames.size() == 1 ? SINGLE_NODE_ROUND_MILLIS : ShardReplicas.ROUND_MILLIS;
+    if (context.getMonotonicMillis() - lastFenceMillis >= roundMillis) {
+      lastFenceMillis = context.getMonotonicMillis();
+      runRound();
+    }
+    replaceHolders();
+  }
+
+  private void replaceHolders() {
+    if (!forks.isHalted()) {
+      for (ShardReplicas replicas : replicaSets) {
+        replicas
+            .findSuccessor(context.metadata.getIntentBatch(), workers::isDomainUnreachable)
+            .ifPresent(this::logHolder);
+      }
+    }
+  }
+
+  private void runRound() {
+    boolean first = shards.getRequestNumber() == 0;
+    shards.startRound();
+    markIsolatedNodes();
+    for (ShardReplicas replicas : replicaSets) {
+      if (!forks.isHalted()) {
+        replicas.removeSurplusCopies().forEach(copy -> sendFence(copy, Fence.Role.DROPPED_COPY));
+      }
+      replicas.getViews().forEach(this::sendFence);
+      reportMissingCopy(replicas);
+      shardAlarms.renewAlarms(replicas.getHolder());
+      if (first || forks.isForked()) {
+        // Finds the copies that an earlier leader placed, and those that no longer disagree.
+        nodeNames.stream()
+            .filter(name -> replicas.findView(name).isEmpty())
+            .forEach(name -> sendFence(new ShardView(name, replicas.index)));
+      }
+    }
+  }
+
+  private void markIsolatedNodes() {
+    Set<String> isolatedNodes = links.startRound();
+    shards.listReplicas().forEach(view -> view.setIsolated(isolatedNodes.contains(view.name)));
+    for (String name : nodeNames) {
+      if (isolatedNodes.contains(name)) {
+        context.alarms.raiseAlarm(
+            LINK_BROKEN,
+            name,
+            "%s does not reach every other ledger node, so its shards move to their hot copies."
+                .formatted(name));
+      } else {
+        context.alarms.clearAlarm(LINK_BROKEN, name);
+      }
+    }
+  }
+
+  private void reportMissingCopy(ShardReplicas replicas) {
+    String subject = "shard-" + replicas.index;
+    if (replicas.getUnprotectedMillis() < Timeouts.LOSS_MILLIS || forks.isForked()) {
+      context.alarms.clearAlarm(COPY_MISSING, subject);
+    } else {
+      context.alarms.raiseAlarm(
+          COPY_MISSING,
+          subject,
+          "Shard %d of the ledger has no hot copy, so the loss of %s would interrupt billing."
+              .formatted(replicas.index, replicas.getHolder().name));
+    }
+  }
+
+  private void logHolder(ShardView successor) {
+    ShardReplicas replicas = replicaSets.get(successor.index);
+    if (!loggingIndexes.add(successor.index)) {
+      return;
+    }
+    ShardHolder current = replicas.getAssignment();
+    LOGGER.warn(
+        "Moving shard {} from {} to {}", successor.index, current.getNode(), successor.name);
+    context
+        .getMetric("ledger_failovers_total", "Changes of a shard's holder that this node proposed.")
+        .increment();
+    context.appendEntry(
+        MetadataEntry.newBuilder()
+            .setShardHolder(
+                current.toBuilder()
+                    .setViewNumber(current.getViewNumber() + 1)
+                    .setNode(successor.name)),
+        () -> {
+          loggingIndexes.remove(successor.index);
+          shards.applyLoggedHolder(successor.index);
+          replicas.getViews().forEach(this::sendFence);
+        });
+  }
+
+  /** Returns whether {@code status} shows that a holder or copy has just been fenced. */
+  public boolean handleStatus(String name, ShardStatus status) {
+    int index = status.getShardIndex();
+    if (index < 0 || index >= replicaSets.size() || !nodeNames.contains(name)) {
+      return false;
+    }
+    LedgerProcessClaim claim = status.getProcessClaim();
+    long loggedStartNumber = getLoggedProcess(name).getStartNumber();
+    if (claim.getProcess().getStartNumber() < loggedStartNumber) {
+      return false; // It was replaced, or has yet to receive a fence.
+    }
+    links.recordReport(name, status.getUptimeMillis(), status.getSilentNodesList());
+    boolean newlyFenced = applyStatus(name, status);
+    if (claim.getProcess().getStartNumber() > loggedStartNumber
+        && claim.getReplacedStartNumber() == loggedStartNumber
+        && !forks.isHalted()
+        && loggingNodes.add(name)) {
+      context.appendEntry(
+          MetadataEntry.newBuilder().setLedgerProcess(claim.getProcess().toBuilder().setNode(name)),
+          () -> {
+            loggingNodes.remove(name);
+            replicaSets.forEach(replicas -> replicas.findView(name).ifPresent(this::sendFence));
+          });
+    }
+    return newlyFenced;
+  }
+
+  private LedgerProcess getLoggedProcess(String nodeName) {
+    return LedgerViews.getProcess(context.metadata.getLedgerView(), nodeName);
+  }
+
+  private boolean applyStatus(String name, ShardStatus status) {
+    int index = status.getShardIndex();
+    ShardReplicas replicas = replicaSets.get(index);
+    if (!status.hasHeartbeat()) {
+      ShardView view = replicas.getView(name);
+      boolean wasFenced = view.isFenced();
+      handleStatus(view, status);
+      if (wasFenced || !view.isFenced()) {
+        return false;
+      }
+      replaceHolders();
+      return true;
+    }
+    ShardView shard = replicas.findView(name).orElseGet(() -> new ShardView(name, index));
+    if (status.getHeartbeat().getSharesSink()) {
+      shard.acceptHeartbeat(status);
+    }
+    if (!status.getHeartbeat().getHosted()
+        && status.getRequestNumber() > shard.getAnsweredRequestNumber()) {
+      forks.forgetCopy(describeReplica(shard));
+    }
+    return false;
+  }
+
+  private void handleStatus(ShardView shard, ShardStatus status) {
+    ShardStatus previous = shard.getStatus();
+    if (!shard.acceptStatus(status, shards.getRequestNumber(), context.getMonotonicMillis())) {
+      return;
+    }
+    shardAlarms.recordStatus(status);
+    ShardView holder = shards.getShards().get(shard.index);
+    if (shard == holder) {
+      refusedSites.applyStatus(shard.index, status);
+    }
+    if (previous.getStartNonce() == status.getStartNonce()) {
+      previous.getAlarmsList().forEach(this::clearIfEnded);
+    }
+
+    boolean agrees = forks.checkShard(describeReplica(shard), status);
+    boolean confirmed = status.getStartNonce() == shard.getConfirmedNonce();
+    shard.setFenced(
+        confirmed
+            && status.getFenced()
+            && status.getEpoch() == holder.getEpoch(context.epoch)
+            && agrees
+            && !forks.isForked());
+    if (confirmed || !shard.startConfirmation()) {
+      return;
+    }
+    context.confirmLeadership(
+        leading -> {
+          shard.finishConfirmation(leading, status.getStartNonce());
+          if (leading) {
+
+            sendFence(shard);
+          }
+        });
+  }
+
+  private void clearIfEnded(Alarm alarm) {
+    if (shards.getShards().stream()
+        .flatMap(shard -> shard.getStatus().getAlarmsList().stream())
+        .noneMatch(
+            other ->
+                other.getCode().equals(alarm.getCode())
+                    && other.getSubject().equals(alarm.getSubject()))) {
+      context.alarms.clearAlarm(
+          new AlarmType(alarm.getCode(), alarm.getNextStep()), alarm.getSubject());
+    }
+  }
+
+  private String describeReplica(ShardView shard) {
+    return nodeNames.indexOf(shard.name) == shard.index
+        ? shard.name
+        : "shard %d on %s".formatted(shard.index, shard.name);
+  }
+
+  private void sendFence(ShardView shard) {
+    sendFence(shard, replicaSets.get(shard.index).getRole(shard));
+  }
+
+  private void sendFence(ShardView shard, Fence.Role role) {
+    Fence.Builder fence =
+        Fence.newBuilder()
+            .setEpoch(shards.getShards().get(shard.index).getEpoch(context.epoch))
+            .setHolder(replicaSets.get(shard.index).getAssignment())
+            .setRole(role)
+            .setLoggedProcess(getLoggedProcess(shard.name))
+            .setLoggedBatch(context.metadata.getIntentBatch())
+            .setRequestNumber(shards.takeRequestNumber());
+    shardAlarms.findConflict(shard.index).ifPresent(fence::setPublishedConflict);
+    HistoryComparison comparison = forks.getComparison();
+    // Without the nonce, a fence only asks for a status.
+    if (forks.isForked()) {
+      fence.setStartNonce(shard.getConfirmedNonce()).setForked(true);
+    } else if (shard.getStatus().getStartNonce() == shard.getConfirmedNonce()
+        && shard.getStatus().getProcessClaim().getProcess().equals(fence.getLoggedProcess())
+        && (shard.getStatus().getFenced() || forks.canFenceStartedShard())
+        && comparison.compareShard(shard.name, shard.getStatus()).isEmpty()) {
+      comparison.addAbandonCommands(
+          fence.setStartNonce(shard.getConfirmedNonce()), shard.getStatus());
+    }
+    context.sendMessage(shard.name, Envelope.newBuilder().setFence(fence));
+  }
+}

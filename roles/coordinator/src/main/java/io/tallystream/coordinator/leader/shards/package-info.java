@@ -1,5 +1,0 @@
-/** Fences the ledger's shards, and moves a shard whose node has failed. */
-@NullMarked
-package io.tallystream.coordinator.leader.shards;
-
-import org.jspecify.annotations.NullMarked;

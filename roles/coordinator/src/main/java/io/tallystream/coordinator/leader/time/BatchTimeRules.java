@@ -1,0 +1,131 @@
+package io.tallystream.coordinator.leader.time;
+
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.TimeOptions;
+import io.tallystream.protocol.proto.BatchAllocation;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchTimes;
+import io.tallystream.protocol.proto.TimeZoneRules;
+import io.tallystream.protocol.time.EventTimeLimits;
+import io.tallystream.protocol.time.ZoneRulesCodec;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * Derives the times of an allocation from those of the previous batch. Every method is a pure
+ * function.
+ */
+public final class BatchTimeRules {
+  /** The most of a past stall that still counts once the cluster has caught up. */
+  private static final long MAX_PAST_STALL_MILLIS = Duration.ofDays(1).toMillis();
+
+  private BatchTimeRules() {}
+
+  /** Returns the expiry time of a batch; release 0.1 used its plan time. */
+  public static long getExpiryTimeMillis(BatchHeader header) {
+    return header.hasTimes() ? header.getTimes().getExpiryTimeMillis() : header.getCutTimeMillis();
+  }
+
+  /**
+   * Returns an allocation with its plan time, its times and the watermark of {@code previous}.
+   *
+   * @param waitMillis the longest time for which one of its records may have waited, if known
+   * @param latestEventTimeMillis the latest event time of the earlier batches
+   * @param acceptClocks whether to set plan time to the agreed time, which {@code clock} must have
+   */
+  public static BatchAllocation.Builder createAllocation(
+      BatchHeader previous,
+      PlanClock.Reading clock,
+      long expiryTimeMillis,
+      OptionalLong waitMillis,
+      long latestEventTimeMillis,
+      TimeOptions options,
+      boolean acceptClocks) {
+    long planTimeMillis =
+        acceptClocks ? clock.agreedMillis().orElseThrow() : clock.planTimeMillis();
+    BatchAllocation.Builder allocation =
+        BatchAllocation.newBuilder().setCutTimeMillis(planTimeMillis);
+    long earliestMillis =
+        Math.min(planTimeMillis, clock.earliestClockMillis()) - waitMillis.orElse(0);
+    if (previous.getBatch() > 0) {
+      earliestMillis =
+          Math.min(
+              earliestMillis,
+              advanceArrival(previous, expiryTimeMillis, planTimeMillis, latestEventTimeMillis));
+    }
+    BatchTimes.Builder times =
+        previous.getTimes().toBuilder()
+            .setExpiryTimeMillis(expiryTimeMillis)
+            .setEarliestArrivalMillis(earliestMillis)
+            .setLatestArrivalMillis(Math.max(planTimeMillis, clock.latestClockMillis()))
+            .setHeldJumpMillis(acceptClocks ? 0 : clock.heldJumpMillis());
+    if (acceptClocks) {
+      times.setAcceptBatch(previous.getBatch() + 1);
+    }
+    if (previous.hasWatermarkMillis()) {
+      allocation.setWatermarkMillis(Math.min(previous.getWatermarkMillis(), planTimeMillis));
+      if (previous.getWatermarkMillis() > planTimeMillis) {
+        // The windows that have started may have final rows, which a new row would replace.
+        times.setReopenedFromMillis(planTimeMillis);
+      }
+    }
+    return allocation.setTimes(EventTimeLimits.applyOptions(times, options));
+  }
+
+  /**
+   * Returns the rules of the job's time zone. They change only with the job's version, and then
+   * never to those of an older database.
+   */
+  public static Optional<TimeZoneRules> selectZoneRules(
+      BatchHeader previous, long versionNumber, JobParameters parameters, TimeOptions options) {
+    TimeZoneRules logged = previous.getTimes().getZoneRules();
+    if (previous.getTimes().hasZoneRules()
+        && previous.getJobVersion().getNumber() == versionNumber
+        && findZone(parameters).map(ZoneId::getId).equals(Optional.of(logged.getZoneId()))) {
+      return Optional.of(logged);
+    }
+    return findZone(parameters)
+        .map(zone -> ZoneRulesCodec.encodeRules(zone, options.minEventTimeMillis()))
+        .map(
+            local ->
+                local.getZoneId().equals(logged.getZoneId())
+                        && local.getValidFromMillis() >= logged.getValidFromMillis()
+                        && local.getDatabaseVersion().compareTo(logged.getDatabaseVersion()) <= 0
+                    ? logged
+                    : local);
+  }
+
+  /**
+   * Stands still during a stall, and then advances at twice the speed of time. The senders thus
+   * have as long as the stall lasted to deliver what waited in their spools. It skips the rest of a
+   * long outage only as far as records confirm it, since the clocks may be wrong.
+   */
+  private static long advanceArrival(
+      BatchHeader previous,
+      long expiryTimeMillis,
+      long planTimeMillis,
+      long latestEventTimeMillis) {
+    long previousMillis =
+        previous.hasTimes()
+            ? previous.getTimes().getEarliestArrivalMillis()
+            : previous.getCutTimeMillis();
+    long runningMillis = expiryTimeMillis - getExpiryTimeMillis(previous);
+    return runningMillis == 0
+        ? previousMillis
+        : Math.max(
+            previousMillis + 2 * runningMillis,
+            Math.min(planTimeMillis - MAX_PAST_STALL_MILLIS, latestEventTimeMillis));
+  }
+
+  private static Optional<ZoneId> findZone(JobParameters parameters) {
+    try {
+      return Optional.ofNullable(parameters.values().get(TimeOptions.TIME_ZONE)).map(ZoneId::of);
+    } catch (DateTimeException otherMeaning) {
+      // The option belongs to the job, which validates it and may give it another format.
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.tallystream.coordinator.leader.timelines;
+
+import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.log.MetadataLogSettings;
+import io.tallystream.coordinator.logcopy.CommittedLog;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.LogCopyRequest;
+import io.tallystream.protocol.proto.LogCopyResponse;
+import io.tallystream.protocol.proto.LogCopyStatus;
+import io.tallystream.protocol.proto.LogPage;
+import io.tallystream.protocol.transport.Priority;
+import io.tallystream.protocol.transport.Requests;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the committed metadata log to every ledger node. A copy gets a new base once its appended
+ * entries are larger than its base, so bases at most double the bytes of a log of steady size.
+ */
+public final class LogCopier {
+  /** Pages are pipelined, or each publication would wait for up to one more round trip. */
+  private static final int MAX_PENDING_REQUEST_COUNT = 8;
+
+  private final LeaderContext context;
+  private final ForkDetector forks;
+  private final CommittedLog log;
+  private final List<Replica> replicas;
+
+  public LogCopier(LeaderContext context, ForkDetector forks) {
+    this.context = context;
+    this.forks = forks;
+    log = context.committedLog;
+    replicas =
+        context.cluster.getNodes(Role.LEDGER).stream()
+            .map(node -> new Replica(node.name()))
+            .toList();
+  }
+
+  /** Sends each idle copy what it lacks, or asks for its status if that is due. */
+  public void advanceCopies() {
+    replicas.forEach(Replica::advanceCopy);
+  }
+
+  /** One ledger node's copy. The transfer of a base delays no entry. */
+  private final class Replica {
+    private final String nodeName;
+
+    /** The pages of the current base that the node has not accepted. */
+    private final Deque<LogPage> basePages = new ArrayDeque<>();
+
+    /** Null until the node answers, and after a request has failed or was refused. */
+    private @Nullable LogCopyStatus status;
+
+    /** The end of the last page that was sent, while any request is pending. */
+    private @Nullable HistoryMark sentMark;
+
+    private int pendingRequestCount;
+    private long nextPollMillis = Long.MIN_VALUE;
+    private long nextBaseMillis = Long.MIN_VALUE;
+
+    Replica(String nodeName) {
+      this.nodeName = nodeName;
+    }
+
+    void advanceCopy() {
+      LogCopyStatus current = status;
+      // A copy that followed a restored log would disagree once the restore is undone.
+      if (current != null
+          && forks.checkLogCopy(nodeName, current)
+          && forks.canFenceStartedShard()) {
+        if (pendingRequestCount < MAX_PENDING_REQUEST_COUNT) {
+          log.findNextPage(sentMark == null ? current.getEnd().getMark() : sentMark)
+              .ifPresent(
+                  page -> {
+                    sentMark = page.getEnd().getMark();
+                    sendRequest(createRequest().setPage(page));
+                  });
+        }
+        startBaseIfDue(current);
+      }
+      if (pendingRequestCount == 0 && context.getMonotonicMillis() >= nextPollMillis) {
+        sendRequest(createRequest());
+      }
+    }
+
+    private void sendRequest(LogCopyRequest.Builder request) {
+      pendingRequestCount++;
+      nextPollMillis = context.getMonotonicMillis() + Timeouts.RETRY_MILLIS;
+      context.sendLogCopyRequest(
+          new Requests.Target(nodeName, Priority.PUBLICATION, Requests.Deadline.LONG),
+          request,
+          response -> {
+            pendingRequestCount--;
+            // The pages after a refused one are refused too, so sending resumes after the last.
+            status =
+                response
+                    .filter(answer -> answer.getAccepted() || pendingRequestCount == 0)
+                    .map(LogCopyResponse::getStatus)
+                    .orElse(null);
+            if (pendingRequestCount == 0) {
+              sentMark = null;
+            }
+            advanceCopy();
+          });
+    }
+
+    private void startBaseIfDue(LogCopyStatus current) {
+      long maxAppendedBytes =
+          Math.max(
+              current.getBaseBytes(),
+              context.getSetting(MetadataLogSettings.SNAPSHOT_INTERVAL_BYTES));
+      boolean blocksPublication = !log.canContinue(current.getEnd().getMark());
+      if (basePages.isEmpty()
+          && context.getMonotonicMillis() >= nextBaseMillis
+          && (blocksPublication || current.getAppendedBytes() > maxAppendedBytes)) {
+        basePages.addAll(
+            log.createBase(current.getEnd(), context.environment.getRandom().nextLong() | 1));
+        sendBasePage(blocksPublication ? Priority.PUBLICATION : Priority.SPARE_COPY);
+      }
+    }
+
+    private void sendBasePage(Priority priority) {
+      if (basePages.isEmpty()) {
+        return;
+      }
+      context.sendLogCopyRequest(
+          new Requests.Target(nodeName, priority, Requests.Deadline.LONG),
+          createRequest().setPage(basePages.getFirst()),
+          response -> {
+            if (response.filter(LogCopyResponse::getAccepted).isEmpty()) {
+              basePages.clear();
+              nextBaseMillis = context.getMonotonicMillis() + Timeouts.RETRY_MILLIS;
+              return;
+            }
+            basePages.removeFirst();
+            if (basePages.isEmpty()) {
+              status = response.get().getStatus();
+              advanceCopy();
+            } else {
+              sendBasePage(priority);
+            }
+          });
+    }
+
+    private LogCopyRequest.Builder createRequest() {
+      return LogCopyRequest.newBuilder().setTimeline(log.getEnd().getMark().getHistoryNumber());
+    }
+  }
+}

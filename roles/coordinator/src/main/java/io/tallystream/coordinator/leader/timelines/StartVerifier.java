@@ -1,0 +1,162 @@
+package io.tallystream.coordinator.leader.timelines;
+
+import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
+import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.protocol.proto.WorkerReport;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides whether enough nodes have been compared with the log to rule out a partial restore. Until
+ * then, started shards answer no reads, and started workers accept no input.
+ */
+final class StartVerifier {
+  private static final AlarmType HISTORY_UNVERIFIED =
+      new AlarmType(
+          "history_unverified",
+          "Start these nodes. Start one whose disk is lost on an empty data directory, or remove such a worker with `tally cluster remove-worker`.");
+  private static final AlarmType LINEAGE_UNVERIFIED =
+      new AlarmType(
+          "history_unverified",
+          "Start every worker on its current data directory, or restore all nodes from one backup.");
+  private static final int MAX_LISTED_NODE_COUNT = 10;
+
+  private final LeaderContext context;
+  private final ClusterState state;
+  private final long startMillis;
+  private final long inheritedBatch;
+  private final Set<String> agreeingWorkers = new HashSet<>();
+
+  /**
+   * Whether a worker agrees that has run, and so was not restored, since an earlier verification.
+   */
+  private boolean hasVerifiedWorker;
+
+  private boolean hasFoundLineage;
+
+  StartVerifier(LeaderContext context, ClusterState state) {
+    this.context = context;
+    this.state = state;
+    startMillis = context.getMonotonicMillis();
+    inheritedBatch = context.metadata.getPlannedBatch();
+  }
+
+  void recordAgreement(WorkerView worker, WorkerReport report) {
+    agreeingWorkers.add(worker.name);
+    hasVerifiedWorker |= report.getHistoryVerified();
+  }
+
+  /** Returns whether both the workers and the ledger have been compared. */
+  boolean isVerified() {
+    return hasVerifiedWorker || state.publication.hasFencedAll();
+  }
+
+  /** Returns whether the workers have been compared, apart from those of one failure domain. */
+  boolean hasComparedWorkers() {
+    return isVerified() || hasAgreeingWorkers();
+  }
+
+  /** As {@link #hasComparedWorkers}, but shards that have kept running do not suffice. */
+  boolean hasAgreeingWorkers() {
+    return hasVerifiedWorker
+        || (!agreeingWorkers.isEmpty() && WorkerRegistry.countDomains(listAwaitedWorkers()) <= 1);
+  }
+
+  /**
+   * Returns whether the workers, which have all started, cannot compute the batches of earlier
+   * leaders. Their directories may then be older than the log, and input would be lost with them.
+   */
+  boolean isLineageMissing() {
+    if (hasFoundLineage || !isVerified()) {
+      return false;
+    }
+    hasFoundLineage =
+        hasVerifiedWorker || (hasReleasedCheckpoints() && hasInheritedBlocks()) || hasRecovered();
+    return !hasFoundLineage;
+  }
+
+  void updateAlarm(boolean forked) {
+    if (forked
+        || (isVerified() && !isLineageMissing())
+        || context.getMonotonicMillis() - startMillis < Timeouts.LOSS_MILLIS) {
+      context.alarms.clearAlarm(HISTORY_UNVERIFIED, "");
+      return;
+    }
+    // Missing data suggests a restore only if the workers of all domains but one have reported.
+    List<WorkerView> silentWorkers =
+        state.workers.getWorkers().stream()
+            .filter(worker -> !worker.isLive() || !agreeingWorkers.contains(worker.name))
+            .toList();
+    if (isVerified() && WorkerRegistry.countDomains(silentWorkers) <= 1) {
+      context.alarms.raiseAlarm(
+          LINEAGE_UNVERIFIED,
+          "",
+          "Started workers refuse input, because they lack blocks or checkpoints that the metadata log needs up to batch=%d."
+              .formatted(inheritedBatch));
+      return;
+    }
+    Stream<String> awaitedNames =
+        hasComparedWorkers() && !isVerified()
+            ? state.shards.getShards().stream()
+                .filter(shard -> !shard.isFenced())
+                .map(shard -> shard.name)
+            : (isVerified() ? silentWorkers : listAwaitedWorkers())
+                .stream().map(worker -> worker.name);
+    context.alarms.raiseAlarm(
+        HISTORY_UNVERIFIED,
+        "",
+        "Started nodes refuse input and reads until the metadata log has been compared with %s."
+            .formatted(
+                awaitedNames
+                    .distinct()
+                    .limit(MAX_LISTED_NODE_COUNT)
+                    .collect(Collectors.joining(", "))));
+  }
+
+  private boolean hasReleasedCheckpoints() {
+    return IntStream.range(0, context.cluster.partitionCount())
+        .allMatch(
+            partition -> {
+              long batch = context.metadata.getPlans().getReleasedCheckpointBatch(partition);
+              return batch == 0
+                  || !state.checkpoints.listReplicas(partition, batch, replica -> true).isEmpty();
+            });
+  }
+
+  private boolean hasInheritedBlocks() {
+    return LongStream.rangeClosed(context.metadata.getReleasedBatch() + 1, inheritedBatch)
+        .mapToObj(context.metadata::getPlan)
+        .flatMap(plan -> plan.getRangesList().stream())
+        .map(PlanRange::getBlocks)
+        .allMatch(
+            blocks ->
+                state.blocks.getSegment(blocks).hasLiveReplica(blocks.getStart(), blocks.getEnd()));
+  }
+
+  /** A partition may recover without its lineage, from a later checkpoint or from the ledger. */
+  private boolean hasRecovered() {
+    return state.workers.getWorkers().stream()
+            .flatMap(worker -> worker.attempts.values().stream())
+            .filter(attempt -> attempt.hasApplied(inheritedBatch))
+            .mapToInt(attempt -> attempt.partition)
+            .distinct()
+            .count()
+        == context.cluster.partitionCount();
+  }
+
+  private List<WorkerView> listAwaitedWorkers() {
+    return state.workers.getWorkers().stream()
+        .filter(worker -> !worker.isDraining() && !agreeingWorkers.contains(worker.name))
+        .toList();
+  }
+}

@@ -1,0 +1,60 @@
+package io.tallystream.coordinator.service;
+
+import io.tallystream.coordinator.leader.Leader;
+import io.tallystream.coordinator.leader.membership.MembershipManager;
+import io.tallystream.coordinator.status.MembershipResult;
+import io.tallystream.protocol.config.MembershipTracker;
+import io.tallystream.protocol.config.NodeSpec;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Adds and removes workers, and passes the nodes' membership requests to the leader. */
+public final class MembershipService {
+  private final ServiceContext context;
+
+  public MembershipService(ServiceContext context, MembershipTracker tracker) {
+    this.context = context;
+    tracker.setRequestListener(
+        request -> findController().ifPresent(members -> members.handleRequest(request)));
+  }
+
+  /** Makes the running worker {@code node} a member. The result is pending on a follower. */
+  public void addWorker(NodeSpec node, Consumer<MembershipResult> onResult) {
+    changeMembership(current -> current.addWorker(node), onResult);
+  }
+
+  /**
+   * Drains the worker {@code name}, live or not, and then removes it. The result is pending on a
+   * follower.
+   */
+  public void removeWorker(String name, Consumer<MembershipResult> onResult) {
+    changeMembership(current -> current.removeWorker(name, /* acceptLoss= */ false), onResult);
+  }
+
+  /** Like {@link #removeWorker}, and gives up unplanned records that only this worker holds. */
+  public void removeLostWorker(String name, Consumer<MembershipResult> onResult) {
+    changeMembership(current -> current.removeWorker(name, /* acceptLoss= */ true), onResult);
+  }
+
+  /**
+   * Passes a final result to {@code onResult} only after a quorum has confirmed this leader,
+   * because a deposed one may not know of later changes.
+   */
+  private void changeMembership(
+      Function<MembershipManager, MembershipResult> change, Consumer<MembershipResult> onResult) {
+    MembershipResult result = findController().map(change).orElse(MembershipResult.PENDING);
+    if (result.equals(MembershipResult.PENDING)) {
+      onResult.accept(result);
+    } else {
+      context
+          .log()
+          .confirmLeadership(
+              leading -> onResult.accept(leading ? result : MembershipResult.PENDING));
+    }
+  }
+
+  private Optional<MembershipManager> findController() {
+    return context.findLeader().map(Leader::getMembers);
+  }
+}

@@ -1,0 +1,142 @@
+package io.tallystream.coordinator.service;
+
+import io.tallystream.coordinator.leader.Leader;
+import io.tallystream.coordinator.leader.timelines.TimelineController;
+import io.tallystream.coordinator.log.LogHistory;
+import io.tallystream.coordinator.metadata.HistoryView;
+import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.StoredMarks;
+import io.tallystream.protocol.proto.WorkerReport;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Exchanges log positions with other nodes to detect a fork, and answers requests about one. */
+public final class TimelineService {
+  private final ServiceContext context;
+
+  public TimelineService(ServiceContext context) {
+    this.context = context;
+  }
+
+  /** Call after the metadata log has started. */
+  public void start() {
+    context.setLeaderHandler(
+        Envelope.BodyCase.HISTORY_REPORT,
+        (leader, sender, envelope) ->
+            leader.getTimelines().handleHistoryReport(sender, envelope.getHistoryReport()));
+    context.messenger().setHandler(Envelope.BodyCase.HISTORY_VERIFICATION, this::sendLogMark);
+    context
+        .environment()
+        .getEventLoop()
+        .scheduleRepeating(Timeouts.REPORT_MILLIS, this::reportHistory);
+  }
+
+  /** Returns whether this node leads, and enough workers agree with its log to rule out a fork. */
+  public boolean isVerified() {
+    return findController().filter(TimelineController::hasVerifiedHistory).isPresent();
+  }
+
+  public LogHistory createLogHistory() {
+    return new MetadataHistory(
+        context::getMetadata,
+        (name, mark) ->
+            findController().ifPresent(current -> current.handleCommittedMark(name, mark)));
+  }
+
+  /** Returns whether this node leads, and has stopped the cluster at a fork. */
+  public boolean isForked() {
+    return findController().filter(TimelineController::isForked).isPresent();
+  }
+
+  /** Passes the history once a quorum has confirmed this leader; otherwise nothing. */
+  public void readHistory(Consumer<Optional<HistoryStatus>> onResult) {
+    context
+        .log()
+        .confirmLeadership(
+            leading ->
+                onResult.accept(
+                    findController()
+                        .filter(current -> leading)
+                        .flatMap(TimelineController::findHistoryStatus)));
+  }
+
+  /**
+   * Abandons every copy that disagrees with the log, if this node leads the forked history {@code
+   * historyNumber}.
+   */
+  public void resolveFork(int historyNumber) {
+    resolveFork(historyNumber, ForkResolution.getDefaultInstance());
+  }
+
+  /** Like {@link #resolveFork(int)}, with the hold and the superseded blocks of {@code request}. */
+  public void resolveFork(int historyNumber, ForkResolution request) {
+    findController().ifPresent(current -> current.resolveFork(historyNumber, request));
+  }
+
+  /**
+   * Proposes the end of a resolution's hold. Returns whether this node leads and billing is not
+   * held.
+   */
+  public boolean endHold() {
+    return findController()
+        .map(current -> current.endHold(/* keepsWindowsOpen= */ false))
+        .orElse(false);
+  }
+
+  /** Like {@link #endHold}, but only the next abandoned command stops waiting for resends. */
+  public boolean skipMissingIds() {
+    return findController().map(TimelineController::skipMissingIds).orElse(false);
+  }
+
+  /** Like {@link #endHold}, but the watermark and the expiry time stay fixed. */
+  public boolean resumeBilling() {
+    return findController()
+        .map(current -> current.endHold(/* keepsWindowsOpen= */ true))
+        .orElse(false);
+  }
+
+  /** Lets the leader find out if this node has applied entries that the log has lost. */
+  private void reportHistory() {
+    context
+        .log()
+        .getStatus()
+        .leader()
+        .filter(name -> !context.isLeading())
+        .ifPresent(
+            name ->
+                context
+                    .messenger()
+                    .sendMessage(
+                        name,
+                        Envelope.newBuilder()
+                            .setHistoryReport(
+                                WorkerReport.newBuilder()
+                                    .setHistoryMark(
+                                        new HistoryView(context.getMetadata()).getMark()))));
+  }
+
+  /** Lets a started worker find out, without a leader, that its data directory is restored. */
+  private void sendLogMark(String worker, Envelope request) {
+    HistoryMark applied = HistoryMarks.createMark(context.getMetadata().getLastHeader());
+    HistoryMark recovered = context.log().getRecoveredAllocationMark();
+    StoredMarks.Builder marks =
+        StoredMarks.newBuilder()
+            .setLogMark(applied.getBatch() >= recovered.getBatch() ? applied : recovered);
+    context
+        .messenger()
+        .sendMessage(
+            worker,
+            Envelope.newBuilder()
+                .setHistoryVerification(
+                    request.getHistoryVerification().toBuilder().setStoredMarks(marks)));
+  }
+
+  private Optional<TimelineController> findController() {
+    return context.findLeader().map(Leader::getTimelines);
+  }
+}

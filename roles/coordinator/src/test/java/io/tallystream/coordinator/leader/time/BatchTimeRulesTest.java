@@ -1,0 +1,134 @@
+package io.tallystream.coordinator.leader.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.TimeOptions;
+import io.tallystream.protocol.proto.BatchAllocation;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchTimes;
+import io.tallystream.protocol.proto.TimeZoneRules;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+
+class BatchTimeRulesTest {
+  private static final long NOW_MILLIS = 1_800_000_000_000L;
+  private static final long DAY_MILLIS = 86_400_000;
+  private static final long FUTURE_MILLIS = NOW_MILLIS + 400 * DAY_MILLIS;
+
+  /** The last header of a cluster whose plan time release 0.1 froze in the future. */
+  private static final BatchHeader FROZEN =
+      BatchHeader.newBuilder()
+          .setBatch(7)
+          .setCutTimeMillis(FUTURE_MILLIS)
+          .setWatermarkMillis(FUTURE_MILLIS)
+          .build();
+
+  private long latestEventTimeMillis = NOW_MILLIS;
+
+  @Test
+  void longOutageAgesRecordsOnlyOnceNewerRecordsConfirmIt() {
+    LongSupplier arrivalMillis =
+        () ->
+            createAllocation(
+                    createHeader(), FUTURE_MILLIS, FUTURE_MILLIS, NOW_MILLIS + 1_000, false)
+                .getTimes()
+                .getEarliestArrivalMillis();
+    assertThat(arrivalMillis.getAsLong()).isEqualTo(NOW_MILLIS + 2_000);
+
+    latestEventTimeMillis = FUTURE_MILLIS;
+
+    assertThat(arrivalMillis.getAsLong()).isEqualTo(FUTURE_MILLIS - DAY_MILLIS);
+  }
+
+  @Test
+  void planTimeInTheFutureAgesNoRecord() {
+    BatchAllocation.Builder allocation =
+        createAllocation(FROZEN, FUTURE_MILLIS, NOW_MILLIS, FUTURE_MILLIS, false);
+
+    assertThat(allocation.getCutTimeMillis()).isEqualTo(FUTURE_MILLIS);
+    assertThat(allocation.getTimes().getEarliestArrivalMillis()).isEqualTo(NOW_MILLIS);
+  }
+
+  @Test
+  void acceptingResetsPlanTimeAndTheWatermarkButReopensNoStartedWindow() {
+    BatchAllocation.Builder allocation =
+        createAllocation(FROZEN, FUTURE_MILLIS, NOW_MILLIS, FUTURE_MILLIS, true);
+
+    assertThat(allocation.getCutTimeMillis()).isEqualTo(NOW_MILLIS);
+    assertThat(allocation.getWatermarkMillis()).isEqualTo(NOW_MILLIS);
+    assertThat(allocation.getTimes().getReopenedFromMillis()).isEqualTo(NOW_MILLIS);
+    assertThat(allocation.getTimes().getAcceptBatch()).isEqualTo(8);
+  }
+
+  @Test
+  void heldJumpRejectsNothingByEitherTime() {
+    BatchTimes times =
+        createAllocation(createHeader(), NOW_MILLIS, FUTURE_MILLIS, NOW_MILLIS + 1, false)
+            .getTimes();
+
+    assertThat(times.getEarliestArrivalMillis()).isEqualTo(NOW_MILLIS);
+    assertThat(times.getMaxEventTimeMillis()).isEqualTo(FUTURE_MILLIS + DAY_MILLIS);
+  }
+
+  @Test
+  void outageAgesNoRecordUntilTheClusterHasRunForAsLongAgain() {
+    long outageMillis = DAY_MILLIS / 2;
+    for (long runningMillis : List.of(0L, outageMillis / 2, outageMillis)) {
+      long timeMillis = NOW_MILLIS + outageMillis + runningMillis;
+      BatchTimes times =
+          createAllocation(
+                  createHeader(), timeMillis, timeMillis, NOW_MILLIS + runningMillis, false)
+              .getTimes();
+
+      assertThat(timeMillis - times.getEarliestArrivalMillis())
+          .isEqualTo(outageMillis - runningMillis);
+    }
+  }
+
+  @Test
+  void zoneRulesChangeOnlyWithTheJobVersionAndNeverToAnOlderDatabase() {
+    assertThat(selectRules("1990a", "Europe/Berlin", 0).getDatabaseVersion()).isEqualTo("1990a");
+    assertThat(selectRules("1990a", "Europe/Berlin", 1).getAnnualRulesCount()).isEqualTo(2);
+    assertThat(selectRules("2999a", "Europe/Berlin", 1).getDatabaseVersion()).isEqualTo("2999a");
+    assertThat(selectRules("2999a", "Asia/Tokyo", 1).getZoneId()).isEqualTo("Asia/Tokyo");
+  }
+
+  private static TimeZoneRules selectRules(
+      String loggedVersion, String zoneId, long versionNumber) {
+    TimeZoneRules.Builder logged =
+        TimeZoneRules.newBuilder().setZoneId("Europe/Berlin").setDatabaseVersion(loggedVersion);
+    return BatchTimeRules.selectZoneRules(
+            BatchHeader.newBuilder().setTimes(BatchTimes.newBuilder().setZoneRules(logged)).build(),
+            versionNumber,
+            new JobParameters(Map.of("time_zone", zoneId)),
+            TimeOptions.DEFAULTS)
+        .orElseThrow();
+  }
+
+  private static BatchHeader createHeader() {
+    return BatchHeader.newBuilder().setBatch(1).setCutTimeMillis(NOW_MILLIS).build();
+  }
+
+  private BatchAllocation.Builder createAllocation(
+      BatchHeader previous,
+      long planTimeMillis,
+      long clockMillis,
+      long expiryTimeMillis,
+      boolean acceptClocks) {
+    PlanClock.Reading clock =
+        new PlanClock.Reading(
+            planTimeMillis, OptionalLong.of(clockMillis), clockMillis, clockMillis, 0, List.of());
+    return BatchTimeRules.createAllocation(
+        previous,
+        clock,
+        expiryTimeMillis,
+        OptionalLong.of(0),
+        latestEventTimeMillis,
+        TimeOptions.DEFAULTS,
+        acceptClocks);
+  }
+}
