@@ -46,13 +46,14 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
+    <buildDirectory>target</buildDirectory>
     <it.forkCount>1</it.forkCount>
     <netty.version>4.2.21.Final</netty.version>
     <protobuf.version>4.36.2</protobuf.version>
     <jackson.version>2.23.0</jackson.version>
     <kafka.version>4.4.0</kafka.version>
     <slf4j.version>2.0.20</slf4j.version>
-    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:AnnotatedPackages=io.tallystream -XepOpt:NullAway:UnannotatedSubPackages=io.tallystream.protocol.proto -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec</errorprone.options>
+    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:AnnotatedPackages=io.tallystream -XepOpt:NullAway:UnannotatedSubPackages=io.tallystream.protocol.proto -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec</errorprone.options>
   </properties>
 
   <dependencyManagement>
@@ -128,6 +129,8 @@
   </dependencies>
 
   <build>
+    <!-- bin/test lints in another directory, while the tests read the classes in target. -->
+    <directory>${project.basedir}/${buildDirectory}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
@@ -188,6 +191,9 @@
           <java>
             <includes>
               <include>src/*/java/**/*.java</include>
+              <include>examples/src/*/java/**/*.java</include>
+              <include>known-bugs/*.java</include>
+              <include>regressions/*.java</include>
               <include>peers/*/src/main/java/**/*.java</include>
             </includes>
             <googleJavaFormat>
@@ -200,6 +206,33 @@
   </build>
 
   <profiles>
+    <!-- Uses the classes of an earlier build, so that several test runs can share one checkout. -->
+    <profile>
+      <id>prebuilt</id>
+      <properties>
+        <protobuf.skip>true</protobuf.skip>
+        <maven.resources.skip>true</maven.resources.skip>
+        <mdep.skip>true</mdep.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- Skips the tests of every module but testing/simulation, which overrides the property. -->
+    <profile>
+      <id>simulation-only</id>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
+    </profile>
     <!-- Adds source and Javadoc JAR files to every module. -->
     <profile>
       <id>release</id>

@@ -13,8 +13,15 @@ public final class IntervalUsageJob implements Job {
   @Override
   public Pipeline definePipeline(JobParameters parameters) {
     RecordStream records = Pipeline.readFrom(Schema.of(SUBSCRIBER, EVENT_TIME, BYTES));
-    return parameters.findValue("min_bytes", Long::parseLong).map(minBytes -> records.filter(row -> row.getLong(BYTES) >= minBytes)).orElse(records)
+    return parameters
+        .findValue("min_bytes", Long::parseLong)
+        .map(minBytes -> records.filter(row -> row.getLong(BYTES) >= minBytes))
+        .orElse(records)
         .keyBy(SUBSCRIBER)
-        .aggregate(Window.ofTumbling(EVENT_TIME, Duration.ofSeconds(10), Duration.ofSeconds(10)), Aggregate.sum(BYTES), Aggregate.max(BYTES), Aggregate.count("record_count"));
+        .aggregate(
+            Window.ofTumbling(EVENT_TIME, Duration.ofSeconds(10), Duration.ofSeconds(10)),
+            Aggregate.sum(BYTES),
+            Aggregate.max(BYTES),
+            Aggregate.count("record_count"));
   }
 }

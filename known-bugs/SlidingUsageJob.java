@@ -14,6 +14,9 @@ public final class SlidingUsageJob implements Job {
   public Pipeline definePipeline(JobParameters parameters) {
     return Pipeline.readFrom(Schema.of(SUBSCRIBER, EVENT_TIME, BYTES))
         .keyBy(SUBSCRIBER)
-        .aggregate(Window.ofSliding(EVENT_TIME, Duration.ofSeconds(20), Duration.ofSeconds(10), Duration.ofSeconds(1)), Aggregate.sum(BYTES));
+        .aggregate(
+            Window.ofSliding(
+                EVENT_TIME, Duration.ofSeconds(20), Duration.ofSeconds(10), Duration.ofSeconds(1)),
+            Aggregate.sum(BYTES));
   }
 }

@@ -10,6 +10,11 @@
   <artifactId>tallystream-simulation</artifactId>
   <description>Deterministic simulation of a whole cluster.</description>
 
+  <properties>
+    <!-- Overrides the profile simulation-only. -->
+    <skipTests>false</skipTests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tallystream</groupId>

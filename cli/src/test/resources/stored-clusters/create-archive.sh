@@ -59,6 +59,7 @@ stop_nodes worker-{1,3}
 for node in worker-{1,3}; do
   run_tally cluster start --node "$node"
   for log in block checkpoint; do
+    # shellcheck disable=SC2016 # The child shell expands $1.
     timeout 60 bash -c 'until compgen -G "$1"; do sleep 0.1; done' -- "$cluster/data/$node/summary-v*-$log-*[0-9]"
   done
 done

@@ -79,10 +79,7 @@ class DecoderInventoryTest {
   @Test
   void everyDecoderHasFuzzTest() throws IOException {
     Path root = Path.of("../..");
-    List<Path> sources;
-    try (Stream<Path> paths = Files.walk(root)) {
-      sources = paths.filter(path -> path.toString().matches("(?!.*/target/).*\\.java")).toList();
-    }
+    List<Path> sources = listSources(root);
     List<String> decoders = new ArrayList<>();
     List<String> testMethods = new ArrayList<>();
     for (Path source : sources) {
@@ -109,5 +106,20 @@ class DecoderInventoryTest {
     decoders.remove("CycleDayUpload");
     assertThat(decoders).isNotEmpty().allMatch(FUZZ_TESTS_BY_DECODER::containsKey);
     assertThat(FUZZ_TESTS_BY_DECODER.values()).allMatch(testMethods::contains);
+  }
+
+  /** Does not enter build directories, where concurrent tests create and delete files. */
+  private static List<Path> listSources(Path directory) throws IOException {
+    List<Path> sources = new ArrayList<>();
+    try (Stream<Path> entries = Files.list(directory)) {
+      for (Path entry : entries.toList()) {
+        if (entry.toString().endsWith(".java")) {
+          sources.add(entry);
+        } else if (Files.isDirectory(entry) && !entry.endsWith("target")) {
+          sources.addAll(listSources(entry));
+        }
+      }
+    }
+    return sources;
   }
 }
