@@ -21,6 +21,7 @@ import io.tallystream.runtime.Metrics;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** The product's layout, with a choice of compression and of where the merge runs. */
 final class ArrayLayout implements Layout {
@@ -53,7 +54,10 @@ final class ArrayLayout implements Layout {
       throws Exception {
     this.spec = spec;
     this.mergesInSql = mergesInSql;
-    PostgresOptions options = new PostgresOptions(Connections.COUNT, Connections.COUNT, 1, 1, 0);
+    // No cluster renews the lease during the benchmark.
+    PostgresOptions.Lease lease = new PostgresOptions.Lease(TimeUnit.DAYS.toMillis(1), 0);
+    PostgresOptions options =
+        new PostgresOptions(Connections.COUNT, Connections.COUNT, 1, 1, 0, lease);
     sink = PostgresSink.createFactory(database, options, new Metrics()).openSink(spec);
     connections = new Connections(database);
     for (int field = 0; field < 4; field++) {

@@ -11,40 +11,27 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * A shard's statement to SQL readers that this server has the latest totals. It cannot be revoked
- * on a server that has become unreachable, so where a failover is possible, it is a lease. Used by
- * one thread at a time.
+ * on a server that has become unreachable, so it is a lease. Used by one thread at a time.
  */
 final class Confirmation {
-  private static final long LEASE_MILLIS = Timeouts.RESTART_MILLIS;
   private static final long RENEWAL_INTERVAL_MILLIS = Timeouts.RETRY_MILLIS;
-
-  /** Also covers a former holder's last renewal, which may follow its replacement. */
-  private static final long EXPIRY_WAIT_MILLIS = LEASE_MILLIS + Timeouts.REPORT_MILLIS;
 
   /**
    * {@code now()} is the transaction's start, which the server has acknowledged, so a statement
-   * that a paused server runs late extends nothing. A physical WAL sender has no database. A
-   * standby that restores archived WAL never connects.
+   * that a paused server runs late extends nothing.
    */
   private static final String EXTEND_LEASE =
-      """
-      UPDATE shards SET lease_end_time = now() + ? * interval '1 millisecond'
-      WHERE shard = ? AND epoch = ? AND (? OR isfinite(lease_end_time)
-        OR current_setting('archive_mode') <> 'off'
-        OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT temporary)
-        OR EXISTS (SELECT FROM pg_stat_replication sender JOIN pg_stat_activity USING (pid)
-          WHERE datid IS NULL AND sender.application_name <> 'pg_basebackup'))
-      """;
+      "UPDATE shards SET lease_end_time = now() + ? * interval '1 millisecond' WHERE shard = ? AND epoch = ?";
 
   private final SinkSpec spec;
   private final ConnectionPool pool;
-  private final boolean hasSeveralHosts;
+  private final PostgresOptions.Lease lease;
   private long lastRenewalNanos = System.nanoTime();
 
-  Confirmation(SinkSpec spec, ConnectionPool pool, boolean hasSeveralHosts) {
+  Confirmation(SinkSpec spec, ConnectionPool pool, PostgresOptions.Lease lease) {
     this.spec = spec;
     this.pool = pool;
-    this.hasSeveralHosts = hasSeveralHosts;
+    this.lease = lease;
   }
 
   /**
@@ -58,15 +45,14 @@ final class Confirmation {
                 session ->
                     session.findLong(
                         """
-                        SELECT 1 FROM shards WHERE shard = ? AND (? OR isfinite(lease_end_time))
+                        SELECT 1 FROM shards WHERE shard = ?
                           AND (confirmed_instance_id = get_instance_id() AND now() < lease_end_time) IS NOT TRUE
                         """,
-                        spec.shardIndex(),
-                        hasSeveralHosts))
+                        spec.shardIndex()))
             .isPresent();
     if (mayHaveMoved) {
       try {
-        TimeUnit.MILLISECONDS.sleep(EXPIRY_WAIT_MILLIS - getMillisSince(openStartNanos));
+        TimeUnit.MILLISECONDS.sleep(lease.expiryWaitMillis() - getMillisSince(openStartNanos));
       } catch (InterruptedException interruption) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted while waiting for a lease to expire");
@@ -92,7 +78,7 @@ final class Confirmation {
     if (elapsedMillis >= RENEWAL_INTERVAL_MILLIS) {
       lastRenewalNanos = System.nanoTime();
       // After a pause of this process, the first fences may be older than its replacement.
-      if (elapsedMillis < LEASE_MILLIS) {
+      if (elapsedMillis < lease.durationMillis()) {
         pool.runWrite(session -> extendLease(session, token));
       }
     }
@@ -100,7 +86,7 @@ final class Confirmation {
 
   private long extendLease(Session session, WriteToken token) throws SQLException {
     return session.executeUpdate(
-        EXTEND_LEASE, LEASE_MILLIS, spec.shardIndex(), token.epoch(), hasSeveralHosts);
+        EXTEND_LEASE, lease.durationMillis(), spec.shardIndex(), token.epoch());
   }
 
   private static long getMillisSince(long startNanos) {

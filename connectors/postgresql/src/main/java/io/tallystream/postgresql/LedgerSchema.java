@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /** Creates or upgrades the schema, and checks that an existing one is whole and this ledger's. */
 final class LedgerSchema {
   private static final Logger LOGGER = LoggerFactory.getLogger(LedgerSchema.class);
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final String DATA_TABLES =
       "partitions,commits,total_chunks,reject_chunks,history_log,audit_log";
   private static final String FORMAT_1_TABLES = "shards," + DATA_TABLES;
@@ -152,8 +152,8 @@ final class LedgerSchema {
     session.executeScript("TRUNCATE " + FORMAT_1_TABLES);
     session.executeUpdate(
         """
-        INSERT INTO shards (shard, identity, epoch, generation, lease_end_time)
-        SELECT shard, identity, max(epoch), max(generation) + 1, min(lease_end_time)
+        INSERT INTO shards (shard, identity, epoch, generation)
+        SELECT shard, identity, max(epoch), max(generation) + 1
         FROM unnest(?::text::shards[]) GROUP BY shard, identity
         """,
         shardRows);

@@ -52,7 +52,6 @@ public final class PostgresSink implements QueryableSink {
   private PostgresSink(
       SinkSpec spec,
       Database database,
-      boolean hasSeveralHosts,
       PostgresOptions options,
       Metrics metrics,
       LongConsumer onDamagedInstance) {
@@ -64,7 +63,7 @@ public final class PostgresSink implements QueryableSink {
     reader = new ShardReader(spec, chunks);
     compactor = new Compactor(spec, database.url().getSchemaName(), options, pool, tasks, metrics);
     scrubber = new Scrubber(spec, pool);
-    confirmation = new Confirmation(spec, pool, hasSeveralHosts);
+    confirmation = new Confirmation(spec, pool, options.lease());
   }
 
   /** A sink that finds damage fails, and the factory empties the ledger when it next opens one. */
@@ -76,13 +75,7 @@ public final class PostgresSink implements QueryableSink {
       long startNanos = System.nanoTime();
       PrimarySelector.Primary primary = selector.selectPrimary();
       PostgresSink sink =
-          new PostgresSink(
-              spec,
-              primary.database(),
-              selector.hasSeveralHosts(),
-              options,
-              metrics,
-              damagedInstanceId::set);
+          new PostgresSink(spec, primary.database(), options, metrics, damagedInstanceId::set);
       try {
         sink.openSchema(new LedgerSchema(database.url(), spec), damagedInstanceId.get());
         if (selector.hasSeveralHosts()) {

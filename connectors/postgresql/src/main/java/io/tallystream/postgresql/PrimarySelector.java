@@ -9,7 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Selects among a URL's hosts the primary that was promoted last. The driver takes the first host
- * that accepts writes, which a former primary does too.
+ * that accepts writes, which a former primary does too. Two standbys that were promoted without a
+ * shared archive have equal timelines, and the first in the URL wins.
  */
 final class PrimarySelector {
   private static final Logger LOGGER = LoggerFactory.getLogger(PrimarySelector.class);
@@ -54,7 +55,7 @@ final class PrimarySelector {
       pool.checkOpen();
       try {
         Primary other = findLatestPrimary(others);
-        if (other.timeline() > current.timeline()) {
+        if (isPreferred(other, current)) {
           pool.closePool(
               "PostgreSQL with timeline=%d was replaced by %s with timeline=%d"
                   .formatted(current.timeline(), other.database().url(), other.timeline()));
@@ -65,14 +66,21 @@ final class PrimarySelector {
     }
   }
 
-  private static Primary findLatestPrimary(List<Database> candidates) throws IOException {
+  private boolean isPreferred(Primary candidate, Primary other) {
+    return candidate.timeline() == other.timeline()
+        ? hosts.indexOf(candidate.database()) < hosts.indexOf(other.database())
+        : candidate.timeline() > other.timeline();
+  }
+
+  private Primary findLatestPrimary(List<Database> candidates) throws IOException {
     Primary latest = null;
     List<String> failures = new ArrayList<>();
     for (Database candidate : candidates) {
       try (ConnectionPool pool = new ConnectionPool(candidate)) {
         long timeline = pool.runRead(session -> session.executeScript(SELECT_TIMELINE));
-        if (latest == null || timeline > latest.timeline()) {
-          latest = new Primary(candidate, timeline);
+        Primary primary = new Primary(candidate, timeline);
+        if (latest == null || isPreferred(primary, latest)) {
+          latest = primary;
         }
       } catch (IOException failure) {
         failures.add(String.valueOf(failure.getMessage()));

@@ -26,7 +26,8 @@ final class ServerConnection {
   /**
    * The timeouts free the locks of a ledger node that is paused or cut off. Index scans are forced
    * because the statistics of a new table say that it is empty. {@code synchronous_commit} is set
-   * even to its current value, so that no reload turns it off.
+   * even to its current value, so that no reload turns it off. {@code transaction_timeout} exists
+   * from PostgreSQL 17 on.
    */
   private static final String SETTINGS =
       """
@@ -36,6 +37,7 @@ final class ServerConnection {
         ('idle_in_transaction_session_timeout', '20s'),
         ('idle_session_timeout', '0'),
         ('statement_timeout', '0'),
+        ('transaction_timeout', '0'),
         ('tcp_keepalives_idle', '10'),
         ('tcp_keepalives_interval', '2'),
         ('tcp_keepalives_count', '5'),
@@ -44,7 +46,7 @@ final class ServerConnection {
         ('enable_seqscan', 'off'),
         ('jit', 'off'),
         ('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'))
-      ) settings (name, value);
+      ) settings (name, value) WHERE name <> 'transaction_timeout' OR current_setting(name, true) IS NOT NULL;
       """;
 
   private final Connection connection;

@@ -126,7 +126,8 @@ RETURN (
     coalesce(bit_xor(${audit.rowDigest}), 0) = (SELECT max(audit_digest) FROM shards WHERE shard = target_shard), 'the table audit_log')
   FROM audit_log WHERE shard = target_shard);
 
--- Fails unless the totals are complete, and no reader had seen later ones when the transaction started.
+-- Fails unless the totals are complete, and no reader had seen later ones when the statement started.
+-- A transaction with one snapshot sees no renewal of the lease, so its own start counts instead.
 CREATE OR REPLACE FUNCTION get_visible_batch() RETURNS bigint
 LANGUAGE sql STABLE PARALLEL SAFE
 RETURN (
@@ -134,7 +135,10 @@ RETURN (
     raise_unavailable(CASE
       WHEN count(*) <> ${shardCount} OR bool_or(reseeding) OR min(published_batch) < max(reseeded_batch)
         THEN 'the ledger is being rebuilt; retry later'
-      WHEN count(*) FILTER (WHERE confirmed_instance_id = (SELECT get_instance_id()) AND now() < lease_end_time) <> ${shardCount}
+      WHEN count(*) FILTER (WHERE confirmed_instance_id = (SELECT get_instance_id()) AND lease_end_time > CASE
+            WHEN current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN now()
+            ELSE statement_timestamp()
+          END) <> ${shardCount}
           AND current_setting('tallystream.allow_unconfirmed', true) IS DISTINCT FROM 'on'
         THEN 'the cluster has not confirmed that this server has the latest totals; retry once it is running,'
           ' or accept possibly old totals with SET tallystream.allow_unconfirmed = on'

@@ -5,7 +5,6 @@ import static io.tallystream.postgresql.ServerExtension.runSql;
 import static io.tallystream.postgresql.ServerExtension.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.api.sink.QueryableSink;
 import io.tallystream.api.sink.SinkSpec;
@@ -13,7 +12,9 @@ import io.tallystream.conformance.SinkDriver;
 import io.tallystream.conformance.TestRows;
 import io.tallystream.postgresql.testing.TemporaryServer;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -54,43 +55,64 @@ class FailoverTest {
   }
 
   @Test
-  void needsRenewalsOnlyOnceTheServerHasAStandby() throws Exception {
+  void movesToTheFirstListedOfTwoPrimariesWithEqualTimelines() throws Exception {
+    try (TemporaryServer first = server.createStandby();
+        TemporaryServer second = server.createStandby()) {
+      second.runClient("psql", "--command=SELECT pg_promote()");
+      try (SinkDriver driver =
+          openDriver(replacePorts(database, first.getPort(), second.getPort()))) {
+        first.runClient("psql", "--command=SELECT pg_promote()");
+        waitUpToTimeout()
+            .untilAsserted(
+                () ->
+                    assertThatThrownBy(driver::confirmSink)
+                        .hasMessageContaining("timeline=2 was replaced"));
+
+        driver.reopenSink();
+        assertThat(runSql(replacePorts(database, first.getPort()), "SELECT count(*) FROM shards"))
+            .isOne();
+      }
+    }
+  }
+
+  @Test
+  void needsRenewalsOnASingleServer() throws Exception {
     try (SinkDriver driver = openDriver(database)) {
       driver.publishBatches(1);
       driver.confirmSink();
-      assertThat(runSql(database, "SELECT count(*) FROM shards WHERE isfinite(lease_end_time)"))
-          .isZero();
 
-      runSql(database, "SELECT pg_create_physical_replication_slot('standby')");
-      driver.confirmSink();
-      runSql(database, "SELECT pg_drop_replication_slot('standby')");
       waitUpToTimeout().untilAsserted(this::assertUnconfirmed);
       renewUntilVisible(driver, database);
     }
   }
 
-  /** A standby that restores archived WAL never connects to its primary. */
   @Test
-  void needsRenewalsOnAServerThatArchivesItsWal() throws Exception {
-    try (TemporaryServer archivingServer =
-            TemporaryServer.createServer("archive_mode=on", "archive_command=true");
-        SinkDriver driver = openDriver(archivingServer.getDatabase())) {
-      Database archivedDatabase = archivingServer.getDatabase();
+  void leaseExpiresInAnOpenTransactionUnlessThatHasOneSnapshot() throws Exception {
+    try (SinkDriver driver = openDriver(database);
+        Connection readCommitted = database.openConnection();
+        Connection repeatableRead = database.openConnection()) {
+      repeatableRead.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
       driver.publishBatches(1);
       driver.confirmSink();
+      for (Connection reader : List.of(readCommitted, repeatableRead)) {
+        reader.setAutoCommit(false);
+        assertThat(readVisibleBatch(reader)).isOne();
+      }
 
-      waitUpToTimeout().untilAsserted(() -> assertUnconfirmed(archivedDatabase));
-      renewUntilVisible(driver, archivedDatabase);
+      waitUpToTimeout().untilAsserted(this::assertUnconfirmed);
+
+      assertThatThrownBy(() -> readVisibleBatch(readCommitted))
+          .hasFieldOrPropertyWithValue("SQLState", "55000");
+      assertThat(readVisibleBatch(repeatableRead)).isOne();
     }
   }
 
-  /** Expected to fail; see "Known issues" in README.md. */
   @Test
   void failsQueriesOnAPrimaryWhoseStandbyTheLedgerNeverSaw() throws Exception {
     checkServerAfterItsCopyAdvanced(/* paused= */ false);
   }
 
-  /** Expected to fail. The paused server is the snapshot, and its copy the machine that ran on. */
+  /** The paused server is a snapshot with a correct clock, and its copy the machine that ran on. */
   @Test
   void failsQueriesOnAServerThatResumesFromASnapshot() throws Exception {
     checkServerAfterItsCopyAdvanced(/* paused= */ true);
@@ -113,20 +135,15 @@ class FailoverTest {
     } finally {
       server.setPaused(false);
     }
-    try {
-      assertThat(runSql(database, "SELECT visible_batch FROM status")).isZero();
-      abort("failed as expected: the former primary serves visible_batch=0");
-    } catch (SQLException refusal) {
-      assertThat(refusal.getSQLState()).isEqualTo("55000");
-    }
+    assertUnconfirmed();
+  }
+
+  private static long readVisibleBatch(Connection connection) throws SQLException {
+    return new Session(connection).executeScript("SELECT visible_batch FROM status");
   }
 
   private void assertUnconfirmed() {
-    assertUnconfirmed(database);
-  }
-
-  private static void assertUnconfirmed(Database target) {
-    assertThatThrownBy(() -> runSql(target, "SELECT count(*) FROM totals"))
+    assertThatThrownBy(() -> runSql(database, "SELECT count(*) FROM totals"))
         .hasFieldOrPropertyWithValue("SQLState", "55000");
   }
 
@@ -142,6 +159,7 @@ class FailoverTest {
   }
 
   private static SinkDriver openDriver(Database target) throws IOException {
-    return new SinkDriver(ServerExtension.createEagerFactory(target, 0), SPEC, 1);
+    return new SinkDriver(
+        ServerExtension.createEagerFactory(target, 0, PostgresOptions.Lease.DEFAULT), SPEC, 1);
   }
 }

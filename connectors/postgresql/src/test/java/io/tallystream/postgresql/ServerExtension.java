@@ -19,12 +19,21 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 
 /** Runs one server for the tests of a class. */
 final class ServerExtension implements BeforeAllCallback, AfterAllCallback {
+  /** For tests in which no cluster renews the lease. */
+  private static final PostgresOptions.Lease LONG_LEASE =
+      new PostgresOptions.Lease(Duration.ofDays(1).toMillis(), 0);
+
   private TemporaryServer server;
 
   /** Returns a factory of sinks that merge every delta and keep {@code auditBytes} of manifests. */
   static Sink.Factory createEagerFactory(Database database, long auditBytes) {
+    return createEagerFactory(database, auditBytes, LONG_LEASE);
+  }
+
+  static Sink.Factory createEagerFactory(
+      Database database, long auditBytes, PostgresOptions.Lease lease) {
     return PostgresSink.createFactory(
-        database, new PostgresOptions(2, 2, 1, 1, auditBytes), new Metrics());
+        database, new PostgresOptions(2, 2, 1, 1, auditBytes, lease), new Metrics());
   }
 
   /** Returns {@code database} with further URL parameters. */
