@@ -13,10 +13,10 @@ import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.EventLoop.Timer;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.Network;
+import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.SiteReadQueue;
 import io.tallystream.runtime.ThrottledWarning;
 import io.tallystream.runtime.net.SocketConnection.SocketSetup;
-import io.tallystream.runtime.process.ProcessEnvironment;
 import io.tallystream.runtime.security.AdminSecret;
 import io.tallystream.runtime.security.TlsContext;
 import io.tallystream.runtime.security.TlsContext.Side;
@@ -27,6 +27,7 @@ import java.net.SocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,7 +40,8 @@ public final class NettyNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
 
   private final SingleThreadIoEventLoop loop;
-  private final ProcessEnvironment environment;
+  private final NodeEnvironment environment;
+  private final Consumer<Runnable> callbackGuard;
   private final SharedBuffers buffers = new SharedBuffers();
   private final HandshakeScheduler handshakeScheduler;
   private final SitePoller sitePoller;
@@ -56,10 +58,16 @@ public final class NettyNetwork implements Network {
   /** The node's own address if it is one of several on loopback, so that firewalls can match it. */
   private @Nullable InetSocketAddress loopbackSource;
 
-  public NettyNetwork(SingleThreadIoEventLoop loop, ProcessEnvironment environment) {
+  /** {@code callbackGuard} runs each callback of role code, and halts the node if it throws. */
+  public NettyNetwork(
+      SingleThreadIoEventLoop loop,
+      NodeEnvironment environment,
+      @Nullable TlsContext tls,
+      Consumer<Runnable> callbackGuard) {
     this.loop = loop;
     this.environment = environment;
-    tls = environment.getTlsContext();
+    this.tls = tls;
+    this.callbackGuard = callbackGuard;
     limiter =
         new ConnectionLimiter(
             environment.getMetrics(),
@@ -101,7 +109,7 @@ public final class NettyNetwork implements Network {
         loop,
         endpoint,
         tls != null,
-        channel -> environment.runGuarded(() -> acceptChannel(channel, audience, guarded)));
+        channel -> callbackGuard.accept(() -> acceptChannel(channel, audience, guarded)));
   }
 
   private void acceptChannel(
@@ -272,7 +280,7 @@ public final class NettyNetwork implements Network {
   }
 
   void deliverMessage(ConnectionHandler handler, ByteSlice message) {
-    environment.runGuarded(() -> handler.handleMessage(message));
+    callbackGuard.accept(() -> handler.handleMessage(message));
   }
 
   void requestFlush(SocketConnection connection) {

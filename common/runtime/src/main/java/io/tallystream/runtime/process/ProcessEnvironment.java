@@ -83,7 +83,7 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
     SingleThreadIoEventLoop ioLoop = createIoLoop("main");
     mainLoop = new ExecutorEventLoop(ioLoop, this::runGuarded, originNanos);
     computeExecutor = createExecutor("compute", options.computeThreadCount());
-    network = new NettyNetwork(ioLoop, this);
+    network = new NettyNetwork(ioLoop, this, tlsContext, this::runGuarded);
   }
 
   public static ProcessEnvironment createEnvironment(Options options) throws IOException {

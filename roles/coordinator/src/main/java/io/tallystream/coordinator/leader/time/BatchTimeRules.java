@@ -2,6 +2,7 @@ package io.tallystream.coordinator.leader.time;
 
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.TimeOptions;
+import io.tallystream.coordinator.metadata.time.TimeState;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
@@ -23,11 +24,6 @@ public final class BatchTimeRules {
   private static final long MAX_PAST_STALL_MILLIS = Duration.ofDays(1).toMillis();
 
   private BatchTimeRules() {}
-
-  /** Returns the expiry time of a batch; release 0.1 used its plan time. */
-  public static long getExpiryTimeMillis(BatchHeader header) {
-    return header.hasTimes() ? header.getTimes().getExpiryTimeMillis() : header.getCutTimeMillis();
-  }
 
   /**
    * Returns an allocation with its plan time, its times and the watermark of {@code previous}.
@@ -112,7 +108,7 @@ public final class BatchTimeRules {
         previous.hasTimes()
             ? previous.getTimes().getEarliestArrivalMillis()
             : previous.getCutTimeMillis();
-    long runningMillis = expiryTimeMillis - getExpiryTimeMillis(previous);
+    long runningMillis = expiryTimeMillis - TimeState.getBatchExpiryTimeMillis(previous);
     return runningMillis == 0
         ? previousMillis
         : Math.max(

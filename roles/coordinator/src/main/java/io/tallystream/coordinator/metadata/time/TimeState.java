@@ -1,6 +1,5 @@
 package io.tallystream.coordinator.metadata.time;
 
-import io.tallystream.coordinator.leader.time.BatchTimeRules;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -20,9 +19,14 @@ public final class TimeState {
     return streamTimes;
   }
 
+  /** Returns the expiry time of a batch; release 0.1 used its plan time. */
+  public static long getBatchExpiryTimeMillis(BatchHeader header) {
+    return header.hasTimes() ? header.getTimes().getExpiryTimeMillis() : header.getCutTimeMillis();
+  }
+
   /** Returns the latest logged expiry time, given the header of the latest plan. */
   public long getExpiryTimeMillis(BatchHeader lastHeader) {
-    return Math.max(BatchTimeRules.getExpiryTimeMillis(lastHeader), idleExpiryTimeMillis);
+    return Math.max(getBatchExpiryTimeMillis(lastHeader), idleExpiryTimeMillis);
   }
 
   public void applyIdleExpiryTime(long expiryTimeMillis) {
