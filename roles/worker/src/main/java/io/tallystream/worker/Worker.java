@@ -53,7 +53,7 @@ public final class Worker {
     StorageService storage = StorageService.start(context);
     storage.serveComparisons(job.getInputSchema());
     context
-        .roster()
+        .membership()
         .start(() -> storage.applyCommands(StorageCommands.getDefaultInstance()).getBlocksList());
     PeerVerification.start(context);
     Receiver receiver =

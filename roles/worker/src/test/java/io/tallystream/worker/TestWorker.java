@@ -59,7 +59,7 @@ public final class TestWorker {
           history = context.history();
           history.markVerified();
           StorageService service = StorageService.start(context);
-          MembershipTracker tracker = context.roster().getTracker();
+          MembershipTracker tracker = context.membership().getTracker();
           tracker.applyMembership(Members.createInitial(cluster, Membership.getDefaultInstance()));
           tracker.confirmMembership();
           Receiver receiver = new Receiver(context, service.getBlockLog(), () -> expandsRecords);

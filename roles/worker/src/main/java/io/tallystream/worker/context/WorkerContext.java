@@ -26,7 +26,7 @@ public record WorkerContext(
     ClusterSpec cluster,
     NodeSpec node,
     Messenger messenger,
-    WorkerMembership roster,
+    WorkerMembership membership,
     HistoryWitness history,
     RefusedSiteSet refusedSites,
     InputRateLimiter inputLimiter,
@@ -58,7 +58,7 @@ public record WorkerContext(
             .count();
     HistoryWitness history =
         new HistoryWitness(environment, (int) hostWorkerCount, cluster.batchIntervalMillis());
-    WorkerMembership roster =
+    WorkerMembership membership =
         new WorkerMembership(
             cluster, node, new MembershipTracker(environment, cluster, nodeName, messenger));
     return new WorkerContext(
@@ -66,7 +66,7 @@ public record WorkerContext(
         cluster,
         node,
         messenger,
-        roster,
+        membership,
         history,
         new RefusedSiteSet(
             environment.getEventLoop()::getMonotonicMillis, cluster.batchIntervalMillis()),

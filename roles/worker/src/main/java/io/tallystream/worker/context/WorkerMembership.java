@@ -26,7 +26,7 @@ public final class WorkerMembership {
   private final MembershipTracker tracker;
   private Map<String, WorkerMember> workersByName = Map.of();
   private List<NodeSpec> activeWorkers = List.of();
-  private @Nullable String obstacle;
+  private @Nullable String blockingReason;
 
   WorkerMembership(ClusterSpec cluster, NodeSpec ownNode, MembershipTracker tracker) {
     this.cluster = cluster;
@@ -52,13 +52,13 @@ public final class WorkerMembership {
 
   /** Returns why this worker may not accept input, or null if it is a confirmed, active member. */
   public @Nullable String findRefusalReason() {
-    return obstacle;
+    return blockingReason;
   }
 
   /** Applies the membership of a leader's poll, which is empty unless this worker's differs. */
   public void applyMembership(Membership membership) {
     tracker.applyMembership(membership);
-    if (obstacle == null) {
+    if (blockingReason == null) {
       tracker.skipRefresh();
     }
   }
@@ -126,7 +126,7 @@ public final class WorkerMembership {
   private void updateWorkers() {
     workersByName = Members.mergeWorkers(cluster, tracker.getMembership());
     activeWorkers = Members.listActiveWorkers(cluster, tracker.getMembership());
-    obstacle = describeReleaseStall();
+    blockingReason = describeReleaseStall();
   }
 
   private @Nullable String describeReleaseStall() {

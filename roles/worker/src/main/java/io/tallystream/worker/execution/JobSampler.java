@@ -87,7 +87,7 @@ final class JobSampler {
     }
     sampledBatch = header.getBatch();
     List<NodeSpec> peers =
-        worker.roster().getActiveWorkers().stream()
+        worker.membership().getActiveWorkers().stream()
             .filter(peer -> !peer.name().equals(worker.node().name()))
             .toList();
     if (peers.isEmpty()) {

@@ -117,7 +117,7 @@ public final class Receiver {
 
   /** Returns why no input is admitted now, or null. */
   private @Nullable Deferral findDeferral(boolean includesStateMemory) {
-    String membershipRefusalReason = context.roster().findRefusalReason();
+    String membershipRefusalReason = context.membership().findRefusalReason();
     if (membershipRefusalReason != null) {
       int delayMillis = membershipRefusalReason.equals(WorkerMembership.UNCONFIRMED) ? 100 : 1_000;
       return new Deferral(delayMillis, true, membershipRefusalReason);

@@ -52,7 +52,7 @@ public final class SiteServer {
 
   private final WorkerContext context;
   private final Receiver receiver;
-  private final SiteRedirector steering;
+  private final SiteRedirector redirector;
   private final FrameValidator validator;
   private final Schema schema;
   private final Set<Session> version2Sessions = new LinkedHashSet<>();
@@ -70,10 +70,10 @@ public final class SiteServer {
   private final ReadWindow readWindow;
 
   private SiteServer(
-      WorkerContext context, Receiver receiver, SiteRedirector steering, Schema schema) {
+      WorkerContext context, Receiver receiver, SiteRedirector redirector, Schema schema) {
     this.context = context;
     this.receiver = receiver;
-    this.steering = steering;
+    this.redirector = redirector;
     validator = new FrameValidator(schema);
     this.schema = schema;
     readWindow =
@@ -82,7 +82,7 @@ public final class SiteServer {
             receiver.getMaxPendingBytes() / 2,
             context.getMonotonicMillis());
     encodedWorkerList = encodeWorkerList();
-    context.roster().addListener(this::announceWorkers);
+    context.membership().addListener(this::announceWorkers);
     maxConnectionCount = context.getSetting(IngestSettings.MAX_SITE_CONNECTIONS);
     connectionGauge = context.getMetric("site_connections", "Open site connections.");
     refusalCount = context.getMetric("site_refusals_total", "Refused frames and connections.");
@@ -96,8 +96,8 @@ public final class SiteServer {
 
   /** Listens on the worker's site port. */
   public static void start(
-      WorkerContext context, Receiver receiver, SiteRedirector steering, Schema schema) {
-    SiteServer server = new SiteServer(context, receiver, steering, schema);
+      WorkerContext context, Receiver receiver, SiteRedirector redirector, Schema schema) {
+    SiteServer server = new SiteServer(context, receiver, redirector, schema);
     context
         .environment()
         .getNetwork()
@@ -123,7 +123,7 @@ public final class SiteServer {
 
   private ByteSlice encodeWorkerList() {
     return SiteCodec.encodeMessage(
-        new WorkerList(context.node().getSiteEndpoint(), context.roster().listSiteEndpoints()));
+        new WorkerList(context.node().getSiteEndpoint(), context.membership().listSiteEndpoints()));
   }
 
   private void announceWorkers() {
@@ -220,7 +220,7 @@ public final class SiteServer {
         return;
       }
       if (version > SiteMessage.VERSION
-          && (steering.getRefusalWindow() != 0 || receiver.findRefusalReason().isPresent())) {
+          && (redirector.getRefusalWindow() != 0 || receiver.findRefusalReason().isPresent())) {
         sendAnswer(UNFIT_AS_HOME);
       }
       sendAnswer(
@@ -269,7 +269,7 @@ public final class SiteServer {
       }
       recordCount += frame.recordCount();
       String preferredReceiver =
-          steering.steerFrame(frame.recordCount(), recordCount, countStartMillis);
+          redirector.steerFrame(frame.recordCount(), recordCount, countStartMillis);
       if (preferredReceiver.isEmpty()) {
         submitFrame(requestId, validFrame);
       } else {
@@ -284,10 +284,10 @@ public final class SiteServer {
 
     /** The connection's first frame in each window decides for all its frames. */
     private boolean isRefusedAsDegraded(long siteId) {
-      long window = steering.getRefusalWindow();
+      long window = redirector.getRefusalWindow();
       if (window != refusalWindow) {
         refusalWindow = window;
-        refusedAsDegraded = window != 0 && steering.refuseConnection(siteId);
+        refusedAsDegraded = window != 0 && redirector.refuseConnection(siteId);
       }
       return refusedAsDegraded;
     }

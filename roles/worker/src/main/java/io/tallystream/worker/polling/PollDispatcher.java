@@ -102,7 +102,7 @@ public final class PollDispatcher {
 
   private void dispatchPoll(WorkerPoll poll) {
     boolean mayAdvance = session.executor.handlePoll(poll);
-    worker.roster().applyMembership(poll.getMembership());
+    worker.membership().applyMembership(poll.getMembership());
     session.load.handlePoll(poll);
     health.handlePoll(poll);
     ingest.handlePoll(poll);
@@ -120,7 +120,7 @@ public final class PollDispatcher {
     WorkerReport.Builder report = WorkerReport.newBuilder().setReportNumber(++session.reportNumber);
     session.timelines.addToReport(report);
     report.setStorage(storage.applyCommands(commands));
-    report.setMembershipVersion(worker.roster().getVersion());
+    report.setMembershipVersion(worker.membership().getVersion());
     session.executor.addToReport(report.addAllRecordLookups(lookups));
     session.load.addToReport(report);
     ingest.addToReport(report);

@@ -71,8 +71,8 @@ final class ReplicaServer {
    * because the other may have lost its disk or its link to the leader, and not know.
    */
   private boolean acceptsBlocksFrom(String writer, boolean writerLogFull) {
-    return !context.roster().isDraining()
-        && !context.roster().isLeaving(writer)
+    return !context.membership().isDraining()
+        && !context.membership().isLeaving(writer)
         && diskSpace.canAcceptReplica(writerLogFull)
         && blocks.getStore().getUnsyncedBytes() < maxUnsyncedBytes;
   }

@@ -102,7 +102,7 @@ final class Replicator implements BlockLog {
     timeoutCount =
         context.getMetric("block_timeouts_total", "Blocks that did not become durable in time.");
     context
-        .roster()
+        .membership()
         .addListener(
             () -> {
               updateSelector();
@@ -176,15 +176,15 @@ final class Replicator implements BlockLog {
   }
 
   private void updateSelector() {
-    selector.setDurableDomainCount(context.roster().getDurableDomainCount());
-    selector.setWorkers(context.roster().getActiveWorkers());
+    selector.setDurableDomainCount(context.membership().getDurableDomainCount());
+    selector.setWorkers(context.membership().getActiveWorkers());
   }
 
   private void handleSyncedCopy(PendingBlock block) {
     if (!pendingBlocks.containsKey(block.index)) {
       return;
     }
-    if (!block.durable && context.roster().isDurable(block.syncedLocally, block.syncedPeers)) {
+    if (!block.durable && context.membership().isDurable(block.syncedLocally, block.syncedPeers)) {
       block.durable = true;
       ticksWithoutProgress = 0;
       averageLatencyTicks += (currentTick - block.appendTick - averageLatencyTicks) / 8;

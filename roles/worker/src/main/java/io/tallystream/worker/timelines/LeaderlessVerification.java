@@ -85,7 +85,7 @@ final class LeaderlessVerification {
   }
 
   private Stream<NodeSpec> streamAwaitedWorkers() {
-    return context.roster().getActiveWorkers().stream().filter(this::isAwaited);
+    return context.membership().getActiveWorkers().stream().filter(this::isAwaited);
   }
 
   private boolean isAwaited(NodeSpec node) {

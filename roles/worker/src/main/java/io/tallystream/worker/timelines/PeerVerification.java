@@ -44,7 +44,7 @@ public final class PeerVerification {
     if (history.isVerified()) {
       return;
     }
-    List<NodeSpec> peers = context.roster().getActiveWorkers();
+    List<NodeSpec> peers = context.membership().getActiveWorkers();
     sendMessage(
         peers.get(Math.floorMod(++nextPeerIndex, peers.size())).name(),
         HistoryVerification.newBuilder().setNonce(nonce).setRequestMark(history.getMark()));

@@ -44,15 +44,15 @@ class RelocatedWorkerTest {
     return host.callOnEventLoop(
         () -> {
           NodeEnvironment environment = host.getEnvironment();
-          WorkerMembership roster =
+          WorkerMembership membership =
               WorkerContext.createContext(
                       environment,
                       cluster,
                       "worker-0",
                       NetworkMessenger.start(environment, cluster, "worker-0"))
-                  .roster();
-          roster.applyMembership(Members.replaceMembers(initial, loggedMembers));
-          return roster.listSiteEndpoints();
+                  .membership();
+          membership.applyMembership(Members.replaceMembers(initial, loggedMembers));
+          return membership.listSiteEndpoints();
         });
   }
 }

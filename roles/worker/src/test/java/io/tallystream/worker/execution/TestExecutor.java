@@ -54,10 +54,10 @@ final class TestExecutor implements JobSandbox {
           WorkerContext context = WorkerContext.createContext(environment, spec, name, messenger);
           StorageService storage = StorageService.start(context);
           context
-              .roster()
+              .membership()
               .getTracker()
               .applyMembership(Members.createInitial(spec, Membership.getDefaultInstance()));
-          context.roster().getTracker().confirmMembership();
+          context.membership().getTracker().confirmMembership();
           CompiledJob job =
               jobOverrides.wrapObject(
                   CompiledJob.class,
