@@ -1,8 +1,13 @@
 package io.tallystream.cli;
 
 import io.tallystream.cli.audit.LedgerTotals;
+import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.job.JobClient;
+import io.tallystream.cluster.admin.sources.SourceRegistryClient;
+import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.process.Json;
+import io.tallystream.protocol.sources.SourceStore;
+import io.tallystream.runtime.Principal;
 import java.time.Duration;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -28,6 +33,12 @@ final class JobClientOptions {
 
   JobClient createClient() {
     return new JobClient(directoryOption.openRunningCluster().getConfig(), timeout);
+  }
+
+  SourceStore createSourceStore() {
+    ClusterConfig config = directoryOption.openRunningCluster().getConfig();
+    return new SourceRegistryClient(
+        config, new NodeHttpClient(config, Principal.Kind.ADMIN), timeout);
   }
 
   LedgerTotals createTotalsReader() {

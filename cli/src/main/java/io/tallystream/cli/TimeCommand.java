@@ -1,17 +1,23 @@
 package io.tallystream.cli;
 
 import io.tallystream.cluster.admin.job.JobClient;
+import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.protocol.sources.SourceStore;
+import io.tallystream.protocol.sources.WatermarkHolds;
 import java.time.Instant;
+import java.util.Map;
+import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
 /** {@code tally time}. */
 @Command(
     name = "time",
-    description = "Show or correct a running cluster's plan time.",
+    description = "Show or correct a running cluster's plan time and watermark.",
     footer = "  tally time status --directory my-cluster",
-    subcommands = {TimeCommand.Status.class, TimeCommand.Accept.class})
+    subcommands = {TimeCommand.Status.class, TimeCommand.Accept.class, TimeCommand.Release.class})
 final class TimeCommand {
   private TimeCommand() {}
 
@@ -57,6 +63,30 @@ final class TimeCommand {
       JobClient client = options.createClient();
       client.acceptClocks();
       printStatus(client.getTimeStatus(), options);
+    }
+  }
+
+  @Command(
+      name = "release",
+      description =
+          "Let the watermark advance without a sender that will not return. Its remaining records may then be rejected as late.",
+      footer = "  tally time release 0b9f3c52-7a41-3d1e-9c55-2f6e8d104a77 --directory my-cluster")
+  static final class Release implements Runnable {
+    @Mixin private JobClientOptions options;
+
+    @Parameters(paramLabel = "ID", description = "The hold, as 'tally time status' names it.")
+    private UUID holdId;
+
+    @Override
+    public void run() {
+      SourceStore registry = options.createSourceStore();
+      Map<UUID, String> descriptionsById = WatermarkHolds.listHolds(registry);
+      if (!descriptionsById.containsKey(holdId)) {
+        throw new ConfigurationException(
+            "ID=%s must be one of the holds %s".formatted(holdId, descriptionsById));
+      }
+      WatermarkHolds.removeHold(registry, holdId);
+      printStatus(options.createClient().getTimeStatus(), options);
     }
   }
 }

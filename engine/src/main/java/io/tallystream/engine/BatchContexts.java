@@ -43,7 +43,7 @@ final class BatchContexts {
         header.getBatch(),
         header.getCutTimeMillis(),
         watermarkMillis,
-        times.getExpiryTimeMillis(),
+        times.getExpiryTimeMillis() - times.getKeyExpiryPauseMillis(),
         times.getEarliestArrivalMillis(),
         times.getLatestArrivalMillis(),
         zoneRules);

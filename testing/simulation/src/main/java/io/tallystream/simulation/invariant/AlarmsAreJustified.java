@@ -77,6 +77,9 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
           || cluster.listNodes(Role.LEDGER).stream()
               .anyMatch(node -> node.getHost().getDisk().wasCapacityLimited());
     }
+    if (alarm.startsWith("Windows stay open for")) {
+      return hasOccurred(List.of("watermark_hold"));
+    }
     if (alarm.startsWith("Reads fail on")) {
       return hasOccurred(List.of("read_failure"));
     }

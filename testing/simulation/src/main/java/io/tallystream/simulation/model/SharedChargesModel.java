@@ -87,7 +87,9 @@ public final class SharedChargesModel implements JobModel {
     }
     watermarkMillis = header.hasWatermarkMillis() ? header.getWatermarkMillis() : Long.MIN_VALUE;
     expiryTimeMillis =
-        header.hasTimes() ? header.getTimes().getExpiryTimeMillis() : header.getCutTimeMillis();
+        header.hasTimes()
+            ? header.getTimes().getExpiryTimeMillis() - header.getTimes().getKeyExpiryPauseMillis()
+            : header.getCutTimeMillis();
     expiryDelayMillis = header.getTimes().getExpiryDelayMillis();
     // The previous version's time to live holds up to this batch.
     expireSessions();

@@ -175,7 +175,7 @@ public final class BatchPlanner {
         && allocation.getVerdictsCount() == 0
         && !timePlanner.hasWaitingSource()
         && !timePlanner.endsSourceBacklog(allocation)
-        && !timePlanner.changesWaitingSites(allocation)
+        && !timePlanner.pausesKeyExpiry(allocation)
         && !timePlanner.changesHeldJump(allocation)
         // Only a batch frees expired and final keys, and no input will cause one.
         && !context.alarms.isRaised(MemoryGuard.MEMORY_FULL)) {

@@ -10,8 +10,8 @@ import java.util.TreeMap;
 
 /**
  * Delays each watermark until the sources have delivered the records that were waiting for them, as
- * in Kafka. Streams hold the watermark only from their first record. Times are on the monotonic
- * clock.
+ * in Kafka. Streams hold the watermark only from their first record. A registered source is awaited
+ * without a limit, and any other for watermark_max_lag at most. Times are on the monotonic clock.
  */
 public final class SourceBacklogs {
   /** A live source reports within this time, also to a new leader. */
@@ -30,12 +30,22 @@ public final class SourceBacklogs {
   private final long startMillis;
   private final boolean inherited;
   private final Map<String, Report> reportsBySource = new TreeMap<>();
+
+  /** The {@code deliveredUntilMillis} of each registered source. */
+  private final Map<String, Long> registeredSources = new TreeMap<>();
+
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private long previousAllocationMillis = Long.MIN_VALUE;
   private OptionalLong releasedMillis = OptionalLong.empty();
 
   /** As of the previous allocation, whose input {@link InputProgress} awaits. */
   private long deliveredUntilMillis = Long.MIN_VALUE;
+
+  /** The same for the registered sources, including those that were removed since. */
+  private long registeredDeliveredUntilMillis = Long.MAX_VALUE;
+
+  /** When a registered source was last removed. */
+  private long removalMillis = Long.MIN_VALUE;
 
   /** {@code inherited} says whether a source reported to the previous leader. */
   public SourceBacklogs(boolean inherited, long nowMillis) {
@@ -50,6 +60,10 @@ public final class SourceBacklogs {
    *     finished
    */
   public boolean recordReport(String sourceId, OptionalLong backlogAgeMillis, long nowMillis) {
+    if (registeredSources.containsKey(sourceId)) {
+      backlogAgeMillis.ifPresent(age -> registeredSources.put(sourceId, nowMillis - age));
+      return true;
+    }
     Report previous = reportsBySource.remove(sourceId);
     if (previous != null && backlogAgeMillis.isEmpty()) {
       // Its last records are acknowledged, but only a later allocation awaits their plan.
@@ -66,6 +80,22 @@ public final class SourceBacklogs {
                 sourceId,
                 new Report(nowMillis, nowMillis - age, age > REPORT_TIMEOUT_MILLIS, false)));
     return true;
+  }
+
+  /**
+   * Sets the sources that the registry names. One that is new has delivered nothing until it
+   * reports.
+   */
+  public void setRegisteredSources(List<String> sourceIds, long nowMillis) {
+    if (registeredSources.keySet().retainAll(sourceIds)) {
+      removalMillis = nowMillis;
+    }
+    for (String id : sourceIds) {
+      reportsBySource.remove(id);
+      if (registeredSources.putIfAbsent(id, Long.MIN_VALUE) == null) {
+        registeredDeliveredUntilMillis = Long.MIN_VALUE;
+      }
+    }
   }
 
   /** Takes the previous leader's {@link #listBacklogSourceIds}. */
@@ -90,7 +120,13 @@ public final class SourceBacklogs {
   /** Returns whether a source is further behind than its reports explain. */
   public boolean hasBacklog(long nowMillis) {
     return reportsBySource.values().stream()
-        .anyMatch(report -> report.deliveredUntilMillis < nowMillis - REPORT_TIMEOUT_MILLIS);
+            .anyMatch(report -> report.deliveredUntilMillis < nowMillis - REPORT_TIMEOUT_MILLIS)
+        || registeredSources.keySet().stream().anyMatch(id -> hasBacklog(id, nowMillis));
+  }
+
+  public boolean hasBacklog(String registeredSourceId, long nowMillis) {
+    return registeredSources.getOrDefault(registeredSourceId, nowMillis)
+        < nowMillis - REPORT_TIMEOUT_MILLIS;
   }
 
   /** Called once for each allocation. Returns the latest proposal that passes no waiting record. */
@@ -111,8 +147,15 @@ public final class SourceBacklogs {
                 report.finished
                     && report.timeMillis + InputProgress.CONCURRENCY_MILLIS
                         <= previousAllocationMillis);
+    long maxReleaseMillis = registeredDeliveredUntilMillis;
+    // A removed source's records are acknowledged, but only a later allocation awaits their plan.
+    boolean awaitsRemovedSource = removalMillis + InputProgress.CONCURRENCY_MILLIS > nowMillis;
+    registeredDeliveredUntilMillis =
+        registeredSources.values().stream()
+            .reduce(awaitsRemovedSource ? maxReleaseMillis : Long.MAX_VALUE, Math::min);
     previousAllocationMillis = nowMillis;
-    if (proposedMillis.isEmpty() || !hasSources(nowMillis)) {
+    if (proposedMillis.isEmpty()
+        || (!hasSources(nowMillis) && maxReleaseMillis == Long.MAX_VALUE)) {
       clearWatermarks();
       return proposedMillis;
     }
@@ -121,7 +164,9 @@ public final class SourceBacklogs {
             >= nowMillis - proposals.getFirst().timeMillis) {
       proposals.add(new Proposal(nowMillis, proposedMillis.getAsLong()));
     }
-    long releaseMillis = Math.max(deliveredUntilMillis, nowMillis - times.getMaxLagMillis());
+    long releaseMillis =
+        Math.min(
+            maxReleaseMillis, Math.max(deliveredUntilMillis, nowMillis - times.getMaxLagMillis()));
     while (!proposals.isEmpty() && proposals.getFirst().timeMillis <= releaseMillis) {
       releasedMillis = OptionalLong.of(proposals.removeFirst().watermarkMillis);
     }
@@ -131,7 +176,7 @@ public final class SourceBacklogs {
             : reportsBySource.values().stream()
                 .mapToLong(Report::deliveredUntilMillis)
                 .min()
-                .orElseThrow();
+                .orElse(Long.MAX_VALUE);
     // The delivered records may have added a slower stream.
     return releasedMillis.stream()
         .map(released -> Math.min(released, proposedMillis.getAsLong()))

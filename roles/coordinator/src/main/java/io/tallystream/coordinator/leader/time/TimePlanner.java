@@ -4,7 +4,6 @@ import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.leader.context.LeaderContext;
-import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.ReportTimes;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
@@ -53,6 +52,7 @@ public final class TimePlanner {
   private final InputProgress senderProgress;
 
   private final SourceBacklogs sources;
+  private final RegisteredHolds holds;
   private final ReportTimes reportTimes = new ReportTimes();
   private OptionalLong firstExpiryTimeMillis = OptionalLong.empty();
   private Optional<StreamTimes.Stream> slowestStream = Optional.empty();
@@ -75,6 +75,7 @@ public final class TimePlanner {
     senderProgress = new InputProgress(context.cluster.batchIntervalMillis(), nowMillis);
     sources =
         new SourceBacklogs(context.metadata.getLastHeader().getTimes().getHasSources(), nowMillis);
+    holds = new RegisteredHolds(context, sources);
     sources.inheritBacklogs(context.metadata.getLastHeader().getTimes().getBacklogSourceIdsList());
   }
 
@@ -132,6 +133,7 @@ public final class TimePlanner {
     long previousRunningMillis = progress.getRunningMillis();
     observeAvailability(nowMillis);
     observeBacklog(nowMillis);
+    holds.updateHolds(nowMillis);
     BatchHeader previous = context.metadata.getLastHeader();
     PlanClock.Reading reading = readClock();
     if (firstExpiryTimeMillis.isEmpty()) {
@@ -162,12 +164,9 @@ public final class TimePlanner {
             .clearZoneRules()
             .setHasSources(sources.hasSources(nowMillis))
             .clearWaitingSites()
-            .addAllWaitingSites(
-                waitingSenders.updateSites(
-                    state.workers.getWorkers(),
-                    StateMemoryPolicy.computeUsage(state),
-                    firstExpiryTimeMillis.getAsLong() + previousRunningMillis,
-                    nowMillis))
+            .setKeyExpiryPauseMillis(
+                waitingSenders.advanceKeyExpiryPause(
+                    progress.getRunningMillis() - previousRunningMillis))
             .clearBacklogSourceIds()
             .addAllBacklogSourceIds(sources.listBacklogSourceIds())
             .setExpiryDelayMillis(progress.getExpiryDelayMillis(nowMillis));
@@ -213,14 +212,10 @@ public final class TimePlanner {
         .containsAll(context.metadata.getLastHeader().getTimes().getBacklogSourceIdsList());
   }
 
-  /**
-   * Returns whether {@code allocation} is needed so that a later leader knows the waiting sites.
-   */
-  public boolean changesWaitingSites(BatchAllocation allocation) {
-    return !allocation
-        .getTimes()
-        .getWaitingSitesList()
-        .equals(context.metadata.getLastHeader().getTimes().getWaitingSitesList());
+  /** Returns whether {@code allocation} is needed so that a later leader expires no key early. */
+  public boolean pausesKeyExpiry(BatchAllocation allocation) {
+    return allocation.getTimes().getKeyExpiryPauseMillis()
+        != context.metadata.getLastHeader().getTimes().getKeyExpiryPauseMillis();
   }
 
   /** Returns the {@code upgrade_times} of a replan with {@code version}. */
@@ -241,6 +236,7 @@ public final class TimePlanner {
 
   /** See {@link SourceBacklogs#recordReport}. */
   public boolean recordSourceBacklog(String sourceId, OptionalLong backlogAgeMillis) {
+    holds.recordReport(sourceId);
     return sources.recordReport(sourceId, backlogAgeMillis, context.getMonotonicMillis());
   }
 
@@ -268,7 +264,7 @@ public final class TimePlanner {
         header.hasWatermarkMillis() ? header.getWatermarkMillis() : null,
         waitMillis.isPresent() ? waitMillis.getAsLong() : null,
         new HoldView(context.metadata).isBillingHeld(),
-        header.hasWatermarkMillis() ? describeWatermarkDelay() : "");
+        header.hasWatermarkMillis() || holds.limitsWatermark() ? describeWatermarkDelay() : "");
   }
 
   /**
@@ -288,7 +284,8 @@ public final class TimePlanner {
             proposed.stream().mapToLong(StreamTimes.Watermark::timeMillis).findFirst(),
             times,
             context.getMonotonicMillis())
-        .ifPresent(progress::proposeWatermark);
+        .ifPresent(
+            millis -> progress.proposeWatermark(Math.min(millis, holds.getMaxWatermarkMillis())));
     OptionalLong released = progress.findWatermarkMillis();
     if (released.isPresent()
         && (!allocation.hasWatermarkMillis()
@@ -349,8 +346,11 @@ public final class TimePlanner {
       return "input that is not yet planned"
           + (unreachable.isEmpty() ? "" : ", with unreachable workers " + unreachable);
     }
+    if (holds.limitsWatermark()) {
+      return holds.describeHolds();
+    }
     if (sources.hasBacklog(context.getMonotonicMillis())) {
-      return "records that a Kafka source or a send has not delivered";
+      return "records that a source has not delivered";
     }
     return slowestStream.map(StreamTimes.Stream::formatStream).orElse("");
   }

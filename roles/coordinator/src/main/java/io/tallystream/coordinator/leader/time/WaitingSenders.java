@@ -3,7 +3,6 @@ package io.tallystream.coordinator.leader.time;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.state.WorkerView;
-import io.tallystream.protocol.proto.WaitingSite;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.Collection;
 import java.util.List;
@@ -11,7 +10,10 @@ import java.util.List;
 /** Decides whether expiry time must wait for records that a worker has deferred. */
 final class WaitingSenders {
   private final LeaderContext context;
-  private final WaitingSites sites;
+  private long keyExpiryPauseMillis;
+
+  /** Whether a worker has limited a site since the previous allocation. */
+  private boolean hasLimitedSite;
 
   /** When no worker last limited a site. */
   private long unlimitedMillis;
@@ -23,18 +25,19 @@ final class WaitingSenders {
 
   WaitingSenders(LeaderContext context) {
     this.context = context;
-    sites =
-        new WaitingSites(
-            context.metadata.getLastHeader().getTimes().getWaitingSitesList(),
-            context.metadata.getExpiryTimeMillis());
+    keyExpiryPauseMillis = context.metadata.getLastHeader().getTimes().getKeyExpiryPauseMillis();
     unlimitedMillis = context.getMonotonicMillis();
   }
 
-  /** Limited sites hold it only for watermark_max_lag, and never fill the memory of the others. */
+  /**
+   * Limited sites hold it only for watermark_max_lag or until memory is low, so that windows close.
+   * They stop the expiry of keys without a limit; see {@link #advanceKeyExpiryPause}.
+   */
   boolean holdsExpiryTime(Collection<WorkerView> workers, long nowMillis) {
     List<WorkerReport> reports =
         workers.stream().filter(WorkerView::isLive).map(WorkerView::getReport).toList();
     boolean limitsSite = reports.stream().anyMatch(report -> report.getLimitedSiteIdsCount() > 0);
+    hasLimitedSite |= limitsSite;
     if (!limitsSite) {
       unlimitedMillis = nowMillis;
     }
@@ -49,26 +52,17 @@ final class WaitingSenders {
     return mayWaitForStateMemory || (limitsSite && !hasHoldEnded(nowMillis) && !lacksMemory());
   }
 
-  /** Returns the sites whose keys are kept, although they no longer hold expiry time. */
-  List<WaitingSite> updateSites(
-      Collection<WorkerView> workers,
-      double stateMemoryUsage,
-      long expiryTimeMillis,
-      long nowMillis) {
-    if (hasHoldEnded(nowMillis) || !sites.listSites().isEmpty()) {
-      sites.updateSites(
-          workers.stream()
-              .filter(WorkerView::isLive)
-              .flatMap(worker -> worker.getReport().getLimitedSiteIdsList().stream())
-              .toList(),
-          expiryTimeMillis,
-          getMaxLagMillis());
+  /**
+   * Returns the next allocation's {@code key_expiry_pause_millis}.
+   *
+   * @param elapsedMillis the expiry time since the previous call
+   */
+  long advanceKeyExpiryPause(long elapsedMillis) {
+    if (hasLimitedSite) {
+      keyExpiryPauseMillis += elapsedMillis;
     }
-    sites.applyMemoryLimit(stateMemoryUsage);
-    if (lacksMemory()) {
-      sites.clearSites();
-    }
-    return sites.listSites();
+    hasLimitedSite = false;
+    return keyExpiryPauseMillis;
   }
 
   private boolean hasHoldEnded(long nowMillis) {

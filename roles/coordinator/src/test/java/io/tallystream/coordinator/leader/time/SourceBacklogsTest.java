@@ -1,9 +1,9 @@
 package io.tallystream.coordinator.leader.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.protocol.proto.BatchTimes;
+import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -38,14 +38,30 @@ class SourceBacklogsTest {
     assertThat(proposeWatermark(60_000)).hasValue(60_000);
   }
 
-  /** Expected to fail; see "Known issues" in README.md. */
   @Test
   void waitsForASourceThatDiesWithAShortBacklog() {
+    backlogs.setRegisteredSources(List.of("killed"), 0);
     backlogs.recordReport("killed", OptionalLong.of(10_000), 0);
-    assertThat(proposeWatermark(59_000)).isEmpty();
-    assumeTrue(
-        proposeWatermark(75_000).isEmpty(),
-        "failed as expected: the watermark passes the unread messages");
+
+    for (long nowMillis : List.of(59_000L, 75_000L, 9_000_000L, 9_001_000L)) {
+      assertThat(proposeWatermark(nowMillis)).isEmpty();
+    }
+  }
+
+  @Test
+  void followsARegisteredSourceUntilItsRemovalIsPlanned() {
+    backlogs.setRegisteredSources(List.of("source"), 0);
+    assertThat(proposeWatermark(1_000)).isEmpty();
+    backlogs.recordReport("source", OptionalLong.of(500), 1_500);
+    backlogs.recordReport("source", OptionalLong.empty(), 1_600);
+    assertThat(proposeWatermark(2_000)).isEmpty();
+    assertThat(proposeWatermark(3_000)).hasValue(1_000);
+
+    backlogs.setRegisteredSources(List.of(), 4_000);
+
+    assertThat(proposeWatermark(4_000)).hasValue(1_000);
+    assertThat(proposeWatermark(5_000)).hasValue(1_000);
+    assertThat(proposeWatermark(6_000)).hasValue(6_000);
   }
 
   @Test
