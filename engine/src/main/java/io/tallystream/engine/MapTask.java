@@ -312,7 +312,7 @@ final class MapTask implements OperatorContext {
           rejections.rejectOrigin(origin, record.getReason());
           hasQuarantine = true;
         } else if (rejections.isRejected(origin)
-            && record.getReason().equals(CorrectionIds.REPEATED_REASON)) {
+            && CorrectionIds.isPossibleCopy(record.getReason())) {
           // A reject for an invalid time would be exported with a new id, and could be billed.
           rejections.replaceReason(origin, record.getReason());
         }

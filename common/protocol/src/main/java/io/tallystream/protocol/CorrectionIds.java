@@ -18,6 +18,9 @@ public final class CorrectionIds {
   /** The reason of a correction whose reject has an earlier one under its other correction id. */
   public static final String REPEATED_REASON = "repeated_correction";
 
+  /** The reason of a record whose id names an offset that its Kafka topic does not admit. */
+  public static final String NOT_ADMITTED_REASON = "offset_not_admitted";
+
   /** The low bits of a correction's stream id, which {@link #derivePartialId} varies. */
   public static final int MISSED_WINDOW_MASK = 0xFFFF;
 
@@ -45,10 +48,14 @@ public final class CorrectionIds {
     return rejects.getString(rejects.getSchema().getFieldCount() - 1, row);
   }
 
-  /** Returns whether {@code record} is quarantined as corrected, and not as a poison record. */
-  public static boolean isCorrected(QuarantinedRecord record) {
-    return record.getReason().equals(CORRECTED_REASON)
-        || record.getReason().equals(REPEATED_REASON);
+  /** Returns whether {@code record} is quarantined for its id, and not as a poison record. */
+  public static boolean isQuarantinedForId(QuarantinedRecord record) {
+    return record.getReason().equals(CORRECTED_REASON) || isPossibleCopy(record.getReason());
+  }
+
+  /** Returns whether the usage of a reject with {@code reason} may be billed under another id. */
+  public static boolean isPossibleCopy(String reason) {
+    return reason.equals(REPEATED_REASON) || reason.equals(NOT_ADMITTED_REASON);
   }
 
   /** Returns whether a reject with {@code reason} has the id of another, accepted record. */

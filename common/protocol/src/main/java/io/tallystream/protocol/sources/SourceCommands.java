@@ -5,6 +5,7 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.SourceUpdate;
+import io.tallystream.protocol.sources.kafka.KafkaEntries;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -41,6 +42,7 @@ public final class SourceCommands {
     for (SourceUpdate.Change change : update.getChangesList()) {
       checkRange("key length", change.getKey().length(), 1, MAX_KEY_LENGTH);
       checkRange("value size", change.getValue().size(), 0, MAX_VALUE_BYTES);
+      KafkaEntries.checkEntry(change.getKey(), change.getValue());
       if (!keys.add(change.getKey())) {
         throw new MalformedDataException("the update repeats key=" + change.getKey());
       }

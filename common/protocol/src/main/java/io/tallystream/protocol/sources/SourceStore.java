@@ -2,6 +2,7 @@ package io.tallystream.protocol.sources;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.proto.SourceUpdate;
+import io.tallystream.protocol.proto.StreamEnd;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ public interface SourceStore {
 
   /** Returns those of {@code fingerprints} that are present. It waits for no publication. */
   List<Long> findFingerprints(List<Long> fingerprints);
+
+  /** Returns the streams of a site in ascending order. It waits for no publication. */
+  List<StreamEnd> listStreamEnds(long siteId);
 
   /** Returns whether a release without the registry has run this cluster. */
   boolean isUpgraded();

@@ -63,7 +63,7 @@ public final class Metadata {
   private final MembershipState members = new MembershipState();
   private final PlacementState placement = new PlacementState();
   private final HistoryChain history = new HistoryChain();
-  private final SourceRegistry sources = new SourceRegistry(ids::findLastSequence);
+  private final SourceRegistry sources = new SourceRegistry(ids::findLastSequences);
 
   /** Set from {@link #prepareEntry} until the allocation is applied. */
   private @Nullable PlanBuilder preparedPlan;
@@ -84,7 +84,8 @@ public final class Metadata {
       return Optional.empty();
     }
     PlanBuilder builder =
-        new PlanBuilder(ids.getSequenceIndex(), history, entry.getFormatVersion());
+        new PlanBuilder(
+            ids.getSequenceIndex(), history, sources.getKafkaAdmission(), entry.getFormatVersion());
     preparedPlan = builder;
     return Optional.of(
         () -> indexAllocation(entry.getAllocation(), entry.getFormatVersion(), builder));

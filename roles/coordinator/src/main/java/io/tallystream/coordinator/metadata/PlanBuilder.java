@@ -5,6 +5,7 @@ import io.tallystream.coordinator.metadata.ids.RepeatedCorrections;
 import io.tallystream.coordinator.metadata.ids.SequenceIndex;
 import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
 import io.tallystream.coordinator.metadata.resends.VerdictPlanner;
+import io.tallystream.coordinator.metadata.sources.KafkaAdmission;
 import io.tallystream.coordinator.metadata.timelines.CorrectedIds;
 import io.tallystream.coordinator.metadata.timelines.HistoryChain;
 import io.tallystream.coordinator.metadata.timelines.LateIds;
@@ -38,6 +39,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   private final SequenceIndex index;
   private final CorrectedIds correctedIds;
   private final LateIds lateIds;
+  private final KafkaAdmission kafkaAdmission;
   private final int formatVersion;
   private final List<LateRecords> lateRecords = new ArrayList<>();
   private final BatchPlan.Builder plan = BatchPlan.newBuilder();
@@ -57,10 +59,12 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   private long excludedCount;
   private long maxAcceptedEventTime = Long.MIN_VALUE;
 
-  PlanBuilder(SequenceIndex index, HistoryChain history, int formatVersion) {
+  PlanBuilder(
+      SequenceIndex index, HistoryChain history, KafkaAdmission kafkaAdmission, int formatVersion) {
     this.index = index;
     correctedIds = history.getCorrectedIds();
     lateIds = history.getLateIds();
+    this.kafkaAdmission = kafkaAdmission;
     this.formatVersion = formatVersion;
   }
 
@@ -150,7 +154,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
 
   @Override
   public void visitAccepted(long firstSequence, long count) {
-    quarantineCorrectedIds(firstSequence, count);
+    quarantineIds(firstSequence, count);
     lateIds.visitOffsets(
         blockRuns.getSiteId(runIndex),
         blockRuns.getStreamId(runIndex),
@@ -195,12 +199,35 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     excludedCount += count;
   }
 
-  private void quarantineCorrectedIds(long firstSequence, long count) {
+  private void quarantineIds(long firstSequence, long count) {
+    long startIndex = 0;
+    for (IntervalSet.Interval excluded :
+        kafkaAdmission.listExcludedIndexes(
+            blockRuns.getSiteId(runIndex), blockRuns.getStreamId(runIndex), firstSequence, count)) {
+      quarantineCorrectedIds(firstSequence, startIndex, excluded.start());
+      range.addQuarantinedRecords(
+          createQuarantine(rangeRecordCount, excluded, CorrectionIds.NOT_ADMITTED_REASON));
+      startIndex = excluded.end();
+    }
+    quarantineCorrectedIds(firstSequence, startIndex, count);
+  }
+
+  /** The indexes count from {@code firstSequence}. */
+  private void quarantineCorrectedIds(long firstSequence, long startIndex, long endIndex) {
+    if (startIndex == endIndex) {
+      return;
+    }
     for (IntervalSet.Interval offsets :
         correctedIds.listOffsets(
-            blockRuns.getSiteId(runIndex), blockRuns.getStreamId(runIndex), firstSequence, count)) {
+            blockRuns.getSiteId(runIndex),
+            blockRuns.getStreamId(runIndex),
+            firstSequence + startIndex,
+            endIndex - startIndex)) {
       range.addQuarantinedRecords(
-          createQuarantine(rangeRecordCount, offsets, CorrectionIds.CORRECTED_REASON));
+          createQuarantine(
+              Math.toIntExact(rangeRecordCount + startIndex),
+              offsets,
+              CorrectionIds.CORRECTED_REASON));
     }
   }
 

@@ -2,10 +2,12 @@ package io.tallystream.coordinator.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.tallystream.coordinator.metadata.ids.SequenceIndex;
 import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
+import io.tallystream.coordinator.metadata.sources.SourceRegistry;
 import io.tallystream.coordinator.metadata.timelines.HistoryChain;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.PackedIdSet;
@@ -15,11 +17,17 @@ import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.KafkaTopic;
 import io.tallystream.protocol.proto.LateRecords;
 import io.tallystream.protocol.proto.LateRuns;
 import io.tallystream.protocol.proto.MissedWindows;
+import io.tallystream.protocol.proto.SourceUpdate;
+import io.tallystream.protocol.sources.SourceCommands;
+import io.tallystream.protocol.sources.kafka.KafkaEntries;
+import io.tallystream.protocol.sources.kafka.OffsetStreams;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +37,35 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PlanBuilderTest {
   private final HistoryChain history = new HistoryChain();
   private final SequenceIndex index = new SequenceIndex(new PackedIdSet(4), 1);
+  private final SourceRegistry sources = new SourceRegistry(siteId -> new TreeMap<>());
+
+  @Test
+  void quarantinesKafkaOffsetsOutsideTheIntervalsButNoCorrection() {
+    KafkaTopic topic =
+        KafkaTopic.newBuilder()
+            .setSiteId(1)
+            .setReplacedBy("mirror")
+            .addPartitions(
+                KafkaTopic.Partition.newBuilder()
+                    .addIntervals(KafkaTopic.Interval.newBuilder().setStart(6).setEnd(8)))
+            .build();
+    sources.applyUpdate(
+        SourceUpdate.newBuilder()
+            .addChanges(
+                SourceCommands.createChange(
+                    KafkaEntries.getKey(topic), ByteString.EMPTY, topic.toByteString()))
+            .build(),
+        1);
+    RunList runs = new RunList();
+    runs.addRun(2, 0, 0, 1, 0);
+    runs.addRun(1, OffsetStreams.getStreamId(0, 4), 5, 4, 0);
+    runs.addRun(1, OffsetStreams.getStreamId(1, 0), 6, 1, 0);
+    runs.addRun(1, OffsetStreams.getLossStreamId(0), 0, 1, 0);
+    addCorrections(runs, 3, 0);
+
+    assertThat(planQuarantines(runs))
+        .containsExactly("1=offset_not_admitted", "4=offset_not_admitted", "5=offset_not_admitted");
+  }
 
   @Test
   void rewindEndsWithTheResendOfAStreamsLastId() {
@@ -142,7 +179,8 @@ class PlanBuilderTest {
   }
 
   private PlanBuilder planRuns(RunList runs) {
-    PlanBuilder builder = new PlanBuilder(index, history, /* formatVersion= */ 3);
+    PlanBuilder builder =
+        new PlanBuilder(index, history, sources.getKafkaAdmission(), /* formatVersion= */ 3);
     builder.planRanges(
         BatchAllocation.newBuilder()
             .addRanges(AllocatedRange.newBuilder().addBlockRuns(runs.encodeRuns()))

@@ -113,6 +113,6 @@ public final class RejectExport {
     String reason = rejects.getReason(row);
     return rejects.isPartlyCounted(row)
         || CorrectionIds.isReusedId(reason)
-        || reason.equals(CorrectionIds.REPEATED_REASON);
+        || CorrectionIds.isPossibleCopy(reason);
   }
 }

@@ -53,6 +53,7 @@ public final class InvariantChecker {
             new LineageIsRetained(history, partitionCount),
             new RepairRestoresAllCopies(cluster, history),
             new SavedRecordsAreBilledOnce(history),
+            new OnlyAdmittedOffsetsAreBilled(history),
             new OutputsAreVisibleOnce(cluster, history),
             new TotalsAreBatchPrefix(history),
             new NothingIsDroppedSilently(history),
@@ -144,6 +145,7 @@ public final class InvariantChecker {
         sampleAudit(PLAN_AUDIT_PROBABILITY);
       }
     }
+    history.getKafkaTopics().addEntries(metadata);
     while (history.getIntentBatch() < metadata.getIntentBatch()) {
       history.addIntent();
       checkAll(invariant -> invariant.checkIntent(history.getIntentBatch()));

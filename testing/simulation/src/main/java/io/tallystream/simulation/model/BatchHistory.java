@@ -33,6 +33,7 @@ public final class BatchHistory {
   private final RecordHistory records;
   private final JobModel model;
   private final ExclusionModel exclusions;
+  private final KafkaTopicHistory kafkaTopics = new KafkaTopicHistory();
   private final List<BatchPlan> plans = new ArrayList<>();
   private final List<ExpectedOutput> outputs = new ArrayList<>(List.of(new ExpectedOutput(null)));
   private final Map<SegmentId, IntervalSet> plannedBlocksBySegment = new HashMap<>();
@@ -75,6 +76,10 @@ public final class BatchHistory {
 
   public RecordHistory getRecords() {
     return records;
+  }
+
+  public KafkaTopicHistory getKafkaTopics() {
+    return kafkaTopics;
   }
 
   public ExclusionModel getExclusions() {
@@ -200,7 +205,9 @@ public final class BatchHistory {
     long maxEventTimeMillis = plan.getManifest().getHeader().getTimes().getMaxEventTimeMillis();
     for (SentRecord record : accepted) {
       Placeholder placeholder = record.getPlaceholder();
-      if (placeholder == null && record.getUsage().eventTime() < YEAR_2001_MILLIS) {
+      if (placeholder == null && kafkaTopics.isExcluded(record.getId(), index + 1L)) {
+        output.addReject(record, "offset_not_admitted");
+      } else if (placeholder == null && record.getUsage().eventTime() < YEAR_2001_MILLIS) {
         output.addReject(
             record,
             "implausible_time: epoch seconds instead of milliseconds, or a clock reset to 1970");

@@ -173,6 +173,13 @@ final class SimulatedSite {
     currentStream = createStream();
   }
 
+  /** Continues at sequence 0 of {@code streamId}, and returns the site's id. */
+  long startStream(long streamId) {
+    currentStream = new Stream(streamId, 0, new ArrayList<>());
+    streams.add(currentStream);
+    return siteId;
+  }
+
   /**
    * Restarts the sequence of an ended stream with new records, as after a reboot. They may overtake
    * the stream's own records, and continue past its end.

@@ -61,6 +61,11 @@ public final class Workload {
     sites.stream().filter(site -> random.nextInt(3) == 0).forEach(SimulatedSite::enableSpool);
   }
 
+  /** Moves one site to sequence 0 of {@code streamId}, and returns that site's id. */
+  public long startStream(long streamId) {
+    return sites.get(0).startStream(streamId);
+  }
+
   /** Starts or stops the production of new frames. Pending ones are still resent. */
   public void setProducing(boolean newProducing) {
     producing = newProducing;

@@ -16,6 +16,7 @@ import io.tallystream.protocol.proto.SourceEntry;
 import io.tallystream.protocol.proto.SourcePage;
 import io.tallystream.protocol.proto.SourceQuery;
 import io.tallystream.protocol.proto.SourceUpdate;
+import io.tallystream.protocol.proto.StreamEnd;
 import io.tallystream.protocol.sources.SourceStore;
 import java.io.IOException;
 import java.io.InputStream;
@@ -77,6 +78,11 @@ public final class SourceRegistryClient implements SourceStore {
         .map(page -> readPage(SourceQuery.newBuilder().addAllFingerprints(page).build()))
         .flatMap(page -> page.getFingerprintsList().stream())
         .toList();
+  }
+
+  @Override
+  public List<StreamEnd> listStreamEnds(long siteId) {
+    return readPage(SourceQuery.newBuilder().setSiteId(siteId).build()).getStreamEndsList();
   }
 
   @Override

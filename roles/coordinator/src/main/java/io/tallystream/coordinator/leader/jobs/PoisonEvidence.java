@@ -55,7 +55,7 @@ final class PoisonEvidence {
         limit
             - plan.getRangesList().stream()
                 .flatMap(range -> range.getQuarantinedRecordsList().stream())
-                .filter(record -> !CorrectionIds.isCorrected(record))
+                .filter(record -> !CorrectionIds.isQuarantinedForId(record))
                 .count());
   }
 

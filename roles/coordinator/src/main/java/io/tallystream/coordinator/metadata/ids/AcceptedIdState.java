@@ -7,6 +7,9 @@ import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.MetadataSnapshot;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** The {@link SequenceIndex} with its snapshot. Threads that share the index synchronize on it. */
 public final class AcceptedIdState {
@@ -36,10 +39,17 @@ public final class AcceptedIdState {
     }
   }
 
-  /** Returns the last accepted sequence of a stream, or a negative number. */
-  public long findLastSequence(long siteId, long streamId) {
+  /**
+   * Returns the last accepted sequence of each of a site's streams. It scans the recent streams.
+   */
+  public NavigableMap<Long, Long> findLastSequences(long siteId) {
     synchronized (sequenceIndex) {
-      return sequenceIndex.findLastSequence(siteId, streamId);
+      NavigableMap<Long, Long> lastSequences = new TreeMap<>();
+      sequenceIndex.visitStreams(
+          Set.of(siteId), stream -> lastSequences.put(stream.streamId(), 0L));
+      lastSequences.replaceAll(
+          (streamId, unused) -> sequenceIndex.findLastSequence(siteId, streamId));
+      return lastSequences;
     }
   }
 

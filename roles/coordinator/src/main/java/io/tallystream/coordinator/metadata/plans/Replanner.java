@@ -89,7 +89,9 @@ public final class Replanner {
     return range.toBuilder()
         .clearQuarantinedRecords()
         .addAllQuarantinedRecords(
-            range.getQuarantinedRecordsList().stream().filter(CorrectionIds::isCorrected).toList());
+            range.getQuarantinedRecordsList().stream()
+                .filter(CorrectionIds::isQuarantinedForId)
+                .toList());
   }
 
   /**

@@ -9,18 +9,21 @@ import io.tallystream.protocol.proto.SourcePage;
 import io.tallystream.protocol.proto.SourceQuery;
 import io.tallystream.protocol.proto.SourceRegistrySnapshot;
 import io.tallystream.protocol.proto.SourceUpdate;
+import io.tallystream.protocol.proto.StreamEnd;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.LongBinaryOperator;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -43,7 +46,8 @@ public final class SourceRegistry {
   private final List<SourceEntry> tombstones = new ArrayList<>();
 
   private final LongSet fingerprints = new LongOpenHashSet();
-  private final LongBinaryOperator findLastSequence;
+  private final KafkaAdmission kafkaAdmission = new KafkaAdmission();
+  private final LongFunction<NavigableMap<Long, Long>> findLastSequences;
   private long changeCount;
   private long retainedBytes;
   private boolean upgraded;
@@ -51,10 +55,14 @@ public final class SourceRegistry {
   /**
    * Creates an empty registry.
    *
-   * @param findLastSequence maps a site and a stream to the last accepted sequence, or -1
+   * @param findLastSequences maps a site to the last accepted sequence of each of its streams
    */
-  public SourceRegistry(LongBinaryOperator findLastSequence) {
-    this.findLastSequence = findLastSequence;
+  public SourceRegistry(LongFunction<NavigableMap<Long, Long>> findLastSequences) {
+    this.findLastSequences = findLastSequences;
+  }
+
+  public KafkaAdmission getKafkaAdmission() {
+    return kafkaAdmission;
   }
 
   /** Returns the value of {@code key}, which is empty if the key is absent. */
@@ -108,6 +116,14 @@ public final class SourceRegistry {
         page.addFingerprints(query.getFingerprints(index));
       }
     }
+    if (query.hasSiteId()) {
+      findLastSequences
+          .apply(query.getSiteId())
+          .forEach(
+              (streamId, lastSequence) ->
+                  page.addStreamEnds(
+                      StreamEnd.newBuilder().setStreamId(streamId).setLastSequence(lastSequence)));
+    }
     return page.build();
   }
 
@@ -119,7 +135,7 @@ public final class SourceRegistry {
   /** Applies {@code update} in {@code batch}, or returns false if a condition does not hold. */
   public boolean applyUpdate(SourceUpdate update, long batch) {
     if (!update.getChangesList().stream().allMatch(this::hasExpectedValue)
-        || !update.getUnusedIdsList().stream().allMatch(this::areUnused)
+        || !areUnused(update.getUnusedIdsList())
         || update.getNewFingerprintsList().stream().anyMatch(this::hasFingerprint)) {
       return false;
     }
@@ -187,9 +203,19 @@ public final class SourceRegistry {
     return getValue(change.getKey()).equals(change.getExpectedValue());
   }
 
-  private boolean areUnused(SourceUpdate.UnusedIds ids) {
-    return findLastSequence.applyAsLong(ids.getSiteId(), ids.getStreamId())
-        < ids.getFirstSequence();
+  private boolean areUnused(List<SourceUpdate.UnusedIds> conditions) {
+    Map<Long, NavigableMap<Long, Long>> lastSequencesBySite = new HashMap<>();
+    for (SourceUpdate.UnusedIds ids : conditions) {
+      if (lastSequencesBySite
+          .computeIfAbsent(ids.getSiteId(), findLastSequences::apply)
+          .subMap(ids.getStreamId(), true, Math.max(ids.getStreamId(), ids.getLastStreamId()), true)
+          .values()
+          .stream()
+          .anyMatch(lastSequence -> lastSequence >= ids.getFirstSequence())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Copies {@code value}, which would otherwise retain the whole log entry or snapshot chunk. */
@@ -205,6 +231,7 @@ public final class SourceRegistry {
     if (value.isEmpty()) {
       tombstones.add(entry);
     }
+    kafkaAdmission.applyEntry(entry);
     changeCount++;
   }
 

@@ -14,11 +14,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class SourceControllerTest {
-  private final SourceRegistry registry = new SourceRegistry((siteId, streamId) -> -1);
+  private final SourceRegistry registry = new SourceRegistry(siteId -> new TreeMap<>());
   private final List<Optional<Boolean>> outcomes = new ArrayList<>();
   private final List<Optional<SourcePage>> pages = new ArrayList<>();
   private long plannedBatch;

@@ -1,17 +1,22 @@
 package io.tallystream.coordinator.metadata.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.proto.SourceEntry;
 import io.tallystream.protocol.proto.SourcePage;
 import io.tallystream.protocol.proto.SourceQuery;
 import io.tallystream.protocol.proto.SourceRegistrySnapshot;
 import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.sources.SourceCommands;
+import io.tallystream.protocol.sources.kafka.KafkaEntries;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 public class SourceRegistryTest {
   private final SourceRegistry registry =
-      new SourceRegistry((siteId, streamId) -> siteId == 1 ? 9 : -1);
+      new SourceRegistry(siteId -> new TreeMap<>(siteId == 1 ? Map.of(0L, 9L, 5L, 20L) : Map.of()));
 
   public static SourceUpdate.Builder createUpdate(String key, String expectedValue, String value) {
     return SourceUpdate.newBuilder()
@@ -59,12 +64,23 @@ public class SourceRegistryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 9, false", "1, 10, true", "2, 0, true"})
-  void requiresUnusedIds(long siteId, long firstSequence, boolean expected) {
+  @CsvSource({"1, 0, 9, false", "1, 4, 10, true", "1, 5, 10, false", "2, 0, 0, true"})
+  void requiresUnusedIds(long siteId, long lastStreamId, long firstSequence, boolean expected) {
     SourceUpdate.UnusedIds.Builder ids =
-        SourceUpdate.UnusedIds.newBuilder().setSiteId(siteId).setFirstSequence(firstSequence);
+        SourceUpdate.UnusedIds.newBuilder()
+            .setSiteId(siteId)
+            .setLastStreamId(lastStreamId)
+            .setFirstSequence(firstSequence);
     assertThat(registry.applyUpdate(createUpdate("a", "", "1").addUnusedIds(ids).build(), 1))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "not a topic", "\20\10"})
+  void refusesAKafkaEntryThatIsNotATopicWithItsKeysSite(String value) {
+    SourceUpdate update = createUpdate(KafkaEntries.TOPIC_PREFIX + 7, "", value).build();
+    assertThatThrownBy(() -> SourceCommands.createCommand("id", update))
+        .isInstanceOf(MalformedDataException.class);
   }
 
   @Test
@@ -122,7 +138,7 @@ public class SourceRegistryTest {
     registry.applyFormatVersion(3);
     List<ByteSlice> chunks = new ArrayList<>(List.of(ByteSlice.EMPTY));
     SourceRegistrySnapshot snapshot = registry.writeSnapshot(chunks);
-    SourceRegistry restored = new SourceRegistry((siteId, streamId) -> -1);
+    SourceRegistry restored = new SourceRegistry(siteId -> new TreeMap<>());
 
     assertThat(restored.readSnapshot(snapshot, chunks)).containsExactly(ByteSlice.EMPTY);
     assertThat(restored.listValues("")).isEqualTo(registry.listValues(""));
