@@ -44,6 +44,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CredentialsCommand.class,
       RunNodeCommand.class,
       SendCommand.class,
+      FilesCommand.class,
       SpoolCommand.class,
       KafkaCommand.class,
       LedgerCommand.class,

@@ -2,7 +2,6 @@ package io.tallystream.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.formats.ContentHash;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -33,8 +32,8 @@ class AssignedIdsIT {
   @Test
   void refusesAnInsertionIntoAFileOfVersionTwoAndBillsAnAppendedRow(@TempDir Path directory)
       throws Exception {
-    ContentHash.StreamIdentity stream = ContentHash.deriveFromName("usage");
-    String id = stream.siteId() + "," + stream.streamId();
+    // Every release derives these ids from the name "usage".
+    String id = "4505438162769037267,757002397";
     String values = ",1767225600000,1,1\n";
     String start = "subscriber_id,event_time,uplink_bytes,downlink_bytes\n01" + values;
     Path file = directory.resolve("usage.csv");
@@ -44,9 +43,12 @@ class AssignedIdsIT {
 
       Files.writeString(file, start + "03" + values + "02" + values);
       assertThat(cluster.sendFile(file, "--assign-ids", "--source-name=usage").errors())
-          .contains("differ from their originals");
+          .contains("--billed-rows=2");
       Files.writeString(file, start + "02" + values + "03" + values);
-      assertThat(cluster.sendFile(file, "--assign-ids", "--source-name=usage").requireSuccess())
+      assertThat(
+              cluster
+                  .sendFile(file, "--assign-ids", "--source-name=usage", "--billed-rows=2")
+                  .requireSuccess())
           .contains("1 new, 2 with a duplicate id");
       cluster.waitForTotals("03", 1, 1, 1);
       cluster.waitForTotals("02", 1, 1, 1);

@@ -109,9 +109,12 @@ class IngestIT extends SharedClusterTestBase {
         .contains("0 new, 2 with a duplicate id");
     assertThat(cluster.sendFile(grown, "--assign-ids").requireSuccess())
         .contains("1 new, 2 with a duplicate id");
+    assertThat(cluster.sendFile(original, "--assign-ids", "--source-name=other").errors())
+        .contains("starts with all rows of a registered file");
     assertThat(
             cluster
-                .sendFile(original, "--assign-ids", "--source-name=other", "--json")
+                .sendFile(
+                    original, "--assign-ids", "--source-name=other", "--billed-rows=0", "--json")
                 .requireSuccess())
         .contains("\"new_records\":2,\"duplicate_ids\":0");
 
@@ -135,8 +138,8 @@ class IngestIT extends SharedClusterTestBase {
     Files.writeString(file, "06,1767225600000,10,20\n", StandardOpenOption.APPEND);
     assertThat(cluster.sendFile(file, "--assign-ids").requireSuccess())
         .contains("1 new, 2 with a duplicate id");
-    assertThat(cluster.sendFile(file, "--assign-ids", "--source-name=old").requireSuccess())
-        .contains("0 new, 3 with a duplicate id");
+    assertThat(cluster.sendFile(file, "--assign-ids", "--source-name=old").errors())
+        .contains("send it without --source-name");
 
     cluster.waitForEmptyBacklog();
     cluster.waitForTotals("06", 14, 26, 3);

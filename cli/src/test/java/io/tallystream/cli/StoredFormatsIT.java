@@ -183,6 +183,35 @@ class StoredFormatsIT {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("listReleases")
+  void refusesAnUnknownFileUntilTheUpgradeIsFinished(String release) throws Exception {
+    extractCluster(release);
+    String header = "subscriber_id,event_time,uplink_bytes,downlink_bytes\n";
+    String firstRow = "06,1767225600000,1,2\n";
+    String secondRow = "06,1767225600000,3,4\n";
+    String newRow = "06,1767225600000,5,6\n";
+    Path file = directory.resolve("usage.csv");
+    try (ClusterFixture cluster = new ClusterFixture(directory)) {
+      cluster.runClusterCommand("start").requireSuccess();
+      // Release 0.1 derived these ids from the two rows.
+      String id = "7986859063363650587,757758656773403968";
+      cluster.postCsvRows("worker-3", id + ",0," + firstRow + id + ",1," + secondRow);
+
+      Files.writeString(file, header + firstRow + newRow + secondRow);
+      assertThat(cluster.sendFile(file, "--assign-ids").errors()).contains("finish-upgrade");
+      Files.writeString(file, header + firstRow + secondRow + newRow);
+      assertThat(cluster.sendFile(file, "--assign-ids").requireSuccess()).contains("1 new, 2 with");
+      assertThat(runTally("files", "list", "--directory", directory).requireSuccess())
+          .containsPattern(id.replace(",", " +") + " +3");
+      waitForSiteCounts("1,120,110,0,10,0,0", "2,1,0,0,0,1,0", "7986859063363650587,3,3,0,0,0,0");
+
+      runTally("files", "finish-upgrade", "--directory", directory).requireSuccess();
+      Files.writeString(file, header + "07,1767225600000,1,2\n");
+      assertThat(cluster.sendFile(file, "--assign-ids").requireSuccess()).contains("1 new, 0 with");
+    }
+  }
+
   private void extractCluster(String release) {
     String archive = "src/test/resources/stored-clusters/" + release + ".tar.gz";
     Tally.runProcess(new ProcessBuilder("tar", "-xzf", archive, "-C", directory.toString()))

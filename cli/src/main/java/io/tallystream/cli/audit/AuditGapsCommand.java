@@ -115,7 +115,8 @@ final class AuditGapsCommand extends ReadCommand {
     if (lastBatchMillis > nowMillis + MAX_CLOCK_SKEW_MILLIS) {
       return Optional.of(UNKNOWN_SILENCE);
     }
-    // last_batch_time is 0 for a site with only correction streams, such as SourceMarkers.
+    // last_batch_time is 0 for a site with only correction streams, such as the markers of release
+    // 0.3.
     return lastBatchMillis != 0 && lastBatchMillis < nowMillis - silentAfter.toMillis()
         ? Optional.of("silent_site")
         : Optional.empty();

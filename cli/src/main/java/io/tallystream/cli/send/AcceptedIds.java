@@ -8,7 +8,6 @@ import io.tallystream.cluster.admin.Polling;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.routes.AcceptedIdsRoute;
-import io.tallystream.cluster.routes.AcceptedIdsRoute.ResendStatus;
 import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.config.NodeSpec;
@@ -66,12 +65,6 @@ public final class AcceptedIds {
     return askCoordinators(AcceptedIdsRoute.PLANNING_DELAY_PATH, null)
         .filter(JsonNode::isNumber)
         .map(JsonNode::asLong);
-  }
-
-  Optional<ResendStatus> readResendStatus(long siteId, Duration timeout) {
-    byte[] body = Long.toString(siteId).getBytes(StandardCharsets.UTF_8);
-    return askLeader(AcceptedIdsRoute.RESENDS_PATH, body, timeout)
-        .map(answer -> Json.convertJson(answer, ResendStatus.class));
   }
 
   /** Waits until the last of {@code runs} is in a plan, while a leader answers. */

@@ -10,11 +10,11 @@ import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.Schema;
-import io.tallystream.formats.ContentHash.StreamIdentity;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.StreamKey;
 import io.tallystream.runtime.Checksums;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -34,9 +34,9 @@ final class ChunkSpool implements Closeable {
   /**
    * The stream of the records without an id, of which the first {@code skippedCount} are left out.
    */
-  record AssignedIds(StreamIdentity stream, long skippedCount) {
+  record AssignedIds(StreamKey stream, long skippedCount) {
     static final AssignedIds NONE =
-        new AssignedIds(new StreamIdentity(RecordReader.NO_ID, RecordReader.NO_ID), 0);
+        new AssignedIds(new StreamKey(RecordReader.NO_ID, RecordReader.NO_ID), 0);
   }
 
   private final Schema schema;
@@ -149,8 +149,7 @@ final class ChunkSpool implements Closeable {
     for (int runIndex = 0; runIndex < runList.getRunCount(); runIndex++) {
       int runLength = (int) runList.getCount(runIndex);
       long firstSequence = runList.getFirstSequence(runIndex);
-      StreamIdentity stream =
-          new StreamIdentity(runList.getSiteId(runIndex), runList.getStreamId(runIndex));
+      StreamKey stream = new StreamKey(runList.getSiteId(runIndex), runList.getStreamId(runIndex));
       int skippedCount = 0;
       if (stream.siteId() == RecordReader.NO_ID) {
         stream = assignedIds.stream();

@@ -1,5 +1,7 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.protocol.StreamKey;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,6 +19,33 @@ interface IdStore {
 
   /** Returns how many ids of {@code ranges} are accepted. */
   long countIds(List<IdRange> ranges);
+
+  /** Returns the sites of the streams that release 0.1 may have derived from files. */
+  LongSet listHashedSiteIds();
+
+  /** Returns once the set has the ids of all input that was acknowledged before the call. */
+  void waitForEarlierInput();
+
+  /** Returns how many ids of a stream are accepted from {@code firstSequence} on. */
+  default long countIdsFrom(long siteId, long streamId, long firstSequence) {
+    return countIds(
+        List.of(new IdRange(siteId, streamId, firstSequence, Long.MAX_VALUE - firstSequence)));
+  }
+
+  /** Returns the first unused sequence from {@code start} on, or {@code end} if that is less. */
+  default long findUnusedSequence(StreamKey stream, long start, long end) {
+    long acceptedCount =
+        start == end
+            ? 0
+            : countIds(
+                List.of(new IdRange(stream.siteId(), stream.streamId(), start, end - start)));
+    if (acceptedCount == 0 || acceptedCount == end - start) {
+      return start + acceptedCount;
+    }
+    long middle = start + (end - start) / 2;
+    long sequence = findUnusedSequence(stream, start, middle);
+    return sequence < middle ? sequence : findUnusedSequence(stream, middle, end);
+  }
 
   /** Returns the ids of {@code ranges} that are not accepted. */
   default List<IdRange> listMissingIds(List<IdRange> ranges) {
@@ -41,7 +70,4 @@ interface IdStore {
         .flatMap(half -> bisectRanges(half, selectsAccepted).stream())
         .toList();
   }
-
-  /** Uses up the ids without records, and returns once that is durable. */
-  void addEmptyIds(List<IdRange> ranges) throws InterruptedException;
 }

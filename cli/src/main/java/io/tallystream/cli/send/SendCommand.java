@@ -7,13 +7,15 @@ import io.tallystream.cli.DirectoryOption;
 import io.tallystream.cli.ExitCode;
 import io.tallystream.cli.SenderOptions;
 import io.tallystream.cli.send.ChunkSpool.AssignedIds;
-import io.tallystream.cli.send.IdAssigner.Assignment;
+import io.tallystream.cli.send.FileRegistrar.Declaration;
+import io.tallystream.cli.send.FileRegistrar.Registration;
 import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.job.EarlierInput;
 import io.tallystream.cluster.admin.job.SourceBacklogClient;
+import io.tallystream.cluster.admin.sources.SourceRegistryClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobLoader;
@@ -21,11 +23,10 @@ import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.recovery.ClusterRecovery;
 import io.tallystream.cluster.recovery.RecordExporter;
 import io.tallystream.cluster.routes.TimeRoutes.ReportResponse;
-import io.tallystream.formats.ContentHash;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Lines;
+import io.tallystream.protocol.sources.SourceStore;
 import io.tallystream.runtime.Principal;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -92,10 +93,11 @@ public final class SendCommand implements Callable<Integer> {
   private @Nullable String sourceName;
 
   @Option(
-      names = "--allow-changed-rows",
+      names = "--billed-rows",
+      paramLabel = "COUNT",
       description =
-          "With --assign-ids, send a file whose earlier rows have changed. A row that has moved to an unused position is billed twice.")
-  private boolean allowChangedRows;
+          "With --assign-ids, state that the first COUNT rows are billed already, and that all other unregistered rows are new usage.")
+  private @Nullable Long billedRowCount;
 
   @Option(names = "--check", description = "Check the file, and send nothing.")
   private boolean checkOnly;
@@ -109,7 +111,7 @@ public final class SendCommand implements Callable<Integer> {
   @Option(
       names = "--keep-hold",
       description =
-          "After an export's records.csv, do not end the hold on billing that resolve-fork began. With --assign-ids, resend an unchanged file during that hold, without comparing it with held input.")
+          "After an export's records.csv, do not end the hold on billing that resolve-fork began.")
   private boolean keepHold;
 
   @Mixin private SenderOptions senderOptions;
@@ -123,8 +125,12 @@ public final class SendCommand implements Callable<Integer> {
     if (sourceName != null && !assignIds) {
       throw new ConfigurationException("--source-name needs --assign-ids");
     }
-    if (allowChangedRows && !assignIds) {
-      throw new ConfigurationException("--allow-changed-rows needs --assign-ids");
+    if (billedRowCount != null && !assignIds) {
+      throw new ConfigurationException("--billed-rows needs --assign-ids");
+    }
+    if (billedRowCount != null && billedRowCount < 0) {
+      throw new ConfigurationException(
+          "--billed-rows=%d must be at least 0".formatted(billedRowCount));
     }
     ClusterConfig config =
         (checkOnly ? directoryOption.openCluster() : directoryOption.openRunningCluster())
@@ -132,18 +138,12 @@ public final class SendCommand implements Callable<Integer> {
     Pipeline pipeline = JobLoader.loadJob(config.job()).pipeline();
     Schema schema = pipeline.getSchemas().inputSchema();
     try (ChunkSpool spool = new ChunkSpool(schema);
-        RowHashSpool rowHashes = new RowHashSpool()) {
+        FileRows fileRows = new FileRows(spool)) {
       OptionalLong duplicateCount = OptionalLong.empty();
       if (checkOnly) {
-        checkFile(
-            file,
-            schema,
-            spool,
-            rowHashes,
-            LongSet.of(),
-            new CorrectionCheck(ids -> OptionalLong.empty()));
+        checkFile(file, schema, spool, fileRows, new CorrectionCheck(ids -> OptionalLong.empty()));
       } else {
-        duplicateCount = sendFile(file, config, pipeline, spool, rowHashes);
+        duplicateCount = sendFile(file, config, pipeline, spool, fileRows);
         if (!keepHold && RecordExporter.isRecordsFile(file)) {
           endHold(config, /* keepsWindowsOpen= */ false);
         }
@@ -170,8 +170,8 @@ public final class SendCommand implements Callable<Integer> {
       return;
     }
     try (ChunkSpool spool = new ChunkSpool(pipeline.getSchemas().inputSchema());
-        RowHashSpool rowHashes = new RowHashSpool()) {
-      sendFile(conflictsFile, config, pipeline, spool, rowHashes);
+        FileRows fileRows = new FileRows(spool)) {
+      sendFile(conflictsFile, config, pipeline, spool, fileRows);
       errors.printf(
           "%s: %d records acknowledged, which become rejects again.%n",
           conflictsFile, spool.getRecordCount());
@@ -180,22 +180,16 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  /** Parses the file into {@code spool}, and returns the hash of its records without an id. */
-  private @Nullable ContentHash checkFile(
-      Path path,
-      Schema schema,
-      ChunkSpool spool,
-      RowHashSpool rowHashes,
-      LongSet hashedSiteIds,
-      CorrectionCheck corrections)
+  /** Parses the file into {@code spool}, and adds its records without an id to {@code fileRows}. */
+  private void checkFile(
+      Path path, Schema schema, ChunkSpool spool, FileRows fileRows, CorrectionCheck corrections)
       throws IOException, InterruptedException {
     try (InputFile input = new InputFile(path);
         ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Checking");
         SpoolWriter writer = new SpoolWriter(spool, schema, RecordExporter.isConflictsFile(path))) {
       RecordReader reader = new RecordReader(input.detectFormat(), input.getContent(), schema);
-      ContentHash hash = assignIds ? reader.allowMissingIds(hashedSiteIds) : null;
-      if (hash != null) {
-        hash.setRowHashListener(rowHashes::addHash);
+      if (assignIds) {
+        reader.allowMissingIds(fileRows::addRow);
       }
       reader.setCorrectionListener(corrections::addCorrection);
       long recordCount = 0;
@@ -217,7 +211,6 @@ public final class SendCommand implements Callable<Integer> {
                 "Left out %,d rejects that keep their own ids and stay open. To bill them, export them with --bill-anyway.%n",
                 reader.getSkippedRejectCount());
       }
-      return hash;
     } catch (MalformedDataException invalid) {
       throw createRefusal(path, String.valueOf(invalid.getMessage()), invalid);
     }
@@ -225,27 +218,16 @@ public final class SendCommand implements Callable<Integer> {
 
   /** Returns the number of records whose ids the cluster already had, if a leader answered. */
   private OptionalLong sendFile(
-      Path path, ClusterConfig config, Pipeline pipeline, ChunkSpool spool, RowHashSpool rowHashes)
+      Path path, ClusterConfig config, Pipeline pipeline, ChunkSpool spool, FileRows fileRows)
       throws IOException, InterruptedException {
     ClientOptions options = senderOptions.createClientOptions(config);
     AcceptedIds acceptedIds = new AcceptedIds(config, options.credential());
-    if (assignIds && !waitForEarlierInput(config, acceptedIds)) {
-      throw new ClusterException(
-          "no leader planned the earlier input within %d s, so it is unknown whether the cluster has this file; see 'tally cluster status'. During billing_held, give --keep-hold to resend an unchanged file (nothing was sent)"
-              .formatted(timeout.toSeconds()));
-    }
-    LongSet hashedSiteIds =
-        assignIds
-            ? acceptedIds.readHashedSiteIds(timeout).orElseThrow(this::createLeaderError)
-            : LongSet.of();
-    ContentHash hash =
-        checkFile(
-            path,
-            pipeline.getSchemas().inputSchema(),
-            spool,
-            rowHashes,
-            hashedSiteIds,
-            new CorrectionCheck(ids -> acceptedIds.countIds(ids, Duration.ZERO)));
+    checkFile(
+        path,
+        pipeline.getSchemas().inputSchema(),
+        spool,
+        fileRows,
+        new CorrectionCheck(ids -> acceptedIds.countIds(ids, Duration.ZERO)));
     if (RecordExporter.isConflictsFile(path)) {
       // A conflict that preceded its original would be billed instead of it.
       EarlierInput.waitUntilPlanned(config, timeout, acceptedIds::readPlanningDelayMillis);
@@ -257,9 +239,16 @@ public final class SendCommand implements Callable<Integer> {
                 .formatted(path, missingCount, RecordExporter.RECORDS_FILE));
       }
     }
-    SourceBacklogClient backlogClient =
-        new SourceBacklogClient(
-            config, new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential()));
+    NodeHttpClient httpClient =
+        new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential());
+    SourceBacklogClient backlogClient = new SourceBacklogClient(config, httpClient);
+    SourceStore registry = new SourceRegistryClient(config, httpClient, timeout);
+    FileRegistrar registrar =
+        new FileRegistrar(
+            registry,
+            new ClusterIdStore(config, acceptedIds, timeout),
+            fileRows,
+            new Declaration(sourceName, billedRowCount));
     if (!keepHold && RecordExporter.isRecordsFile(path)) {
       // Only billing frees the log space that the export needs.
       endHold(config, /* keepsWindowsOpen= */ true);
@@ -269,21 +258,15 @@ public final class SendCommand implements Callable<Integer> {
       if (RecordExporter.isRecordsFile(path)) {
         sendCorrectedIds(config, sender, acceptedIds);
       }
-      Assignment assignment =
-          hash == null
-              ? Assignment.NONE
-              : selectIds(
-                  new IdAssigner(
-                      createIdStore(acceptedIds, sender),
-                      new ResendComparer(config, acceptedIds, sender, timeout),
-                      hash,
-                      rowHashes,
-                      spool));
-      AssignedIds ids = assignment.ids();
-      spool.startReading(ids);
-      double holdMemoryShare = checkHoldMemory(path, pipeline, spool, backlogClient, acceptedIds);
-      // The markers of a refused file would cause the refusal of its sorted version.
-      assignment.markerWriter().storeMarkers();
+      Registration registration;
+      double holdMemoryShare;
+      do {
+        registration = prepareRegistration(path, registrar);
+        spool.startReading(registration.ids());
+        // The entry of a refused file would cause the refusal of its sorted version.
+        holdMemoryShare = checkHoldMemory(path, pipeline, spool, backlogClient, acceptedIds);
+      } while (!registration.commitUpdate(registry));
+      AssignedIds ids = registration.ids();
       spool.startReading(ids);
       OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
       spool.startReading(ids);
@@ -330,7 +313,7 @@ public final class SendCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     List<IdRange> ranges =
         CorrectedIdsFile.readIds(file.resolveSibling(RecordExporter.CORRECTED_IDS_FILE));
-    IdStore idStore = createIdStore(acceptedIds, sender);
+    IdStore idStore = new ClusterIdStore(config, acceptedIds, timeout);
     long idCount = ranges.stream().mapToLong(IdRange::count).sum();
     if (idStore.countIds(ranges) == idCount) {
       return;
@@ -353,41 +336,13 @@ public final class SendCommand implements Callable<Integer> {
         || keepHold;
   }
 
-  private Assignment selectIds(IdAssigner assigner) throws IOException, InterruptedException {
+  private static Registration prepareRegistration(Path path, FileRegistrar registrar)
+      throws IOException {
     try {
-      Assignment assignment = assigner.assignIds(sourceName, allowChangedRows);
-      if (assigner.hasUnverifiedRows()) {
-        command
-            .commandLine()
-            .getErr()
-            .println(
-                "warning: rows that were sent without a hash cannot be compared with their originals; one that has moved to an unused position is billed again");
-      }
-      return assignment;
+      return registrar.prepareRegistration();
     } catch (MalformedDataException refusal) {
-      throw new MalformedDataException(
-          "%s: %s (nothing was billed)".formatted(file, refusal.getMessage()), refusal);
+      throw createRefusal(path, String.valueOf(refusal.getMessage()), refusal);
     }
-  }
-
-  private IdStore createIdStore(AcceptedIds acceptedIds, SpoolSender sender) {
-    return new IdStore() {
-      @Override
-      public long countIds(List<IdRange> ranges) {
-        return acceptedIds.countIds(ranges, timeout).orElseThrow(() -> createLeaderError());
-      }
-
-      @Override
-      public void addEmptyIds(List<IdRange> ranges) throws InterruptedException {
-        sender.sendEmptyIds(ranges);
-      }
-    };
-  }
-
-  private ClusterException createLeaderError() {
-    return new ClusterException(
-        "no leader answered within %d s whether it has this file (nothing was sent)"
-            .formatted(timeout.toSeconds()));
   }
 
   /** A sender need not have the administrator's credential, so a failure is only reported. */

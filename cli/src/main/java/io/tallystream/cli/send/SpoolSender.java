@@ -122,14 +122,6 @@ final class SpoolSender implements AutoCloseable {
     return lastRuns;
   }
 
-  /** Sends records whose ids are accepted, which do not count as progress. */
-  void resendRecords(Chunk chunk) throws InterruptedException {
-    for (Run run : chunk.runs()) {
-      sendRun(chunk, run, 0);
-    }
-    awaitAcknowledgements(0);
-  }
-
   /** Sends each id as a source error with {@code reason}, and waits for the acknowledgements. */
   void sendRejectedIds(List<IdRange> ranges, String reason) throws InterruptedException {
     for (IdRange range : ranges) {
@@ -140,20 +132,6 @@ final class SpoolSender implements AutoCloseable {
         pendingRuns.addLast(new PendingRun(client.sendFrames(List.of(frame)), 0));
         awaitAcknowledgements(MAX_PENDING_RUNS);
       }
-    }
-    awaitAcknowledgements(0);
-  }
-
-  /** Sends ids without records, and waits for their acknowledgement. */
-  void sendEmptyIds(List<IdRange> ranges) throws InterruptedException {
-    for (IdRange range : ranges) {
-      Frame frame =
-          Frame.createEmptyRange(
-              range.siteId(),
-              range.streamId(),
-              range.firstSequence(),
-              Math.toIntExact(range.count()));
-      pendingRuns.addLast(new PendingRun(client.sendFrames(List.of(frame)), 0));
     }
     awaitAcknowledgements(0);
   }
@@ -189,11 +167,11 @@ final class SpoolSender implements AutoCloseable {
 
   private void sendRuns(Chunk chunk, List<Run> runs) throws InterruptedException {
     for (Run run : runs) {
-      sendRun(chunk, run, run.rowCount());
+      sendRun(chunk, run);
     }
   }
 
-  private void sendRun(Chunk chunk, Run run, int progressCount) throws InterruptedException {
+  private void sendRun(Chunk chunk, Run run) throws InterruptedException {
     Future<?> acknowledgement =
         client.sendRecords(
             run.siteId(),
@@ -202,7 +180,7 @@ final class SpoolSender implements AutoCloseable {
             chunk.records(),
             run.firstRow(),
             run.rowCount());
-    pendingRuns.addLast(new PendingRun(acknowledgement, progressCount));
+    pendingRuns.addLast(new PendingRun(acknowledgement, run.rowCount()));
     awaitAcknowledgements(MAX_PENDING_RUNS);
   }
 

@@ -28,9 +28,8 @@ final class CsvRowReader implements RowReader {
   private final CsvHeader header;
   private final int[] absentFields;
   private final RowBuffer row;
-  private InputStream content;
+  private final InputStream content;
   private @Nullable Iterator<RowBuffer> rows;
-  private @Nullable UntrimmedCsvReader untrimmedReader;
 
   CsvRowReader(InputStream input, FieldNames names) throws IOException {
     this.names = names;
@@ -46,23 +45,6 @@ final class CsvRowReader implements RowReader {
   }
 
   @Override
-  public void startTrackingPadding() {
-    if (schema.fields().stream().anyMatch(field -> field.type() == FieldType.STRING)) {
-      InputTee tee = new InputTee(content);
-      content = tee.getFirstBranch();
-      untrimmedReader = new UntrimmedCsvReader(tee.getSecondBranch(), header);
-    }
-  }
-
-  @Override
-  public void stopTrackingPadding() throws IOException {
-    if (untrimmedReader != null) {
-      untrimmedReader.stopReading();
-      untrimmedReader = null;
-    }
-  }
-
-  @Override
   public boolean readRow(Columns target) throws IOException {
     try {
       if (rows == null) {
@@ -72,9 +54,6 @@ final class CsvRowReader implements RowReader {
       }
       while (rows.hasNext()) {
         rows.next();
-        if (untrimmedReader != null) {
-          untrimmedReader.advanceToLine(row.lineNumber);
-        }
         if (row.lineNumber > header.lineNumber() && row.valueColumnCount > 0) {
           parseRow(target);
           return true;
@@ -97,19 +76,6 @@ final class CsvRowReader implements RowReader {
   @Override
   public long getLineNumber() {
     return row.lineNumber;
-  }
-
-  @Override
-  public @Nullable String findPaddedString(int fieldIndex) {
-    for (int columnIndex = 0; columnIndex < header.namedColumnCount(); columnIndex++) {
-      if (header.fieldIndexes()[columnIndex] == fieldIndex) {
-        if (row.quotedColumns[columnIndex] && untrimmedReader != null) {
-          return untrimmedReader.findValue(row.lineNumber, columnIndex);
-        }
-        return hasRemovablePadding(columnIndex) ? row.getValue(columnIndex) : null;
-      }
-    }
-    return null;
   }
 
   /** Exports of rejects by earlier releases do not quote padding. */

@@ -6,7 +6,6 @@ import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -48,6 +47,11 @@ public final class RecordReader {
       long rejectedSequence,
       String reason) {}
 
+  /** Receives each row without a complete id, before its id fields are overwritten. */
+  public interface MissingIdListener {
+    void addRow(Columns rows, int rowIndex) throws IOException;
+  }
+
   private final Schema inputSchema;
   private final FieldNames names;
   private final RowReader reader;
@@ -56,7 +60,7 @@ public final class RecordReader {
   private final int streamField;
   private final int sequenceField;
   private final int[] stringFields;
-  private @Nullable ContentHash contentHash;
+  private @Nullable MissingIdListener missingIdListener;
   private Consumer<Correction> correctionListener = correction -> {};
   private long nextAssignedSequence;
   private long skippedRejectCount;
@@ -80,13 +84,9 @@ public final class RecordReader {
   /**
    * Accepts records without a complete id, instead of refusing them. They get {@link #NO_ID} and
    * consecutive sequences from 0.
-   *
-   * @param knownSiteIds see {@link ContentHash#findKnownPrefix}
-   * @return the hash of the values of those records, which grows as they are read
    */
-  public ContentHash allowMissingIds(LongSet knownSiteIds) {
-    contentHash = new ContentHash(knownSiteIds, reader);
-    return contentHash;
+  public void allowMissingIds(MissingIdListener listener) {
+    missingIdListener = listener;
   }
 
   public void setCorrectionListener(Consumer<Correction> listener) {
@@ -157,7 +157,7 @@ public final class RecordReader {
   }
 
   private void handleMissingId(Columns rows, int rowIndex) throws IOException {
-    if (contentHash == null) {
+    if (missingIdListener == null) {
       String missingNames =
           IntStream.rangeClosed(siteField, sequenceField)
               .filter(fieldIndex -> rows.getLong(fieldIndex, rowIndex) == NO_ID)
@@ -168,7 +168,7 @@ public final class RecordReader {
           "missing %s; every record needs an id, which 'tally send --assign-ids' can derive"
               .formatted(missingNames));
     }
-    contentHash.addRow(rows, rowIndex);
+    missingIdListener.addRow(rows, rowIndex);
     rows.setLong(siteField, rowIndex, NO_ID);
     rows.setLong(streamField, rowIndex, NO_ID);
     rows.setLong(sequenceField, rowIndex, nextAssignedSequence++);

@@ -4,12 +4,9 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
-import io.tallystream.api.data.Utf8;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The SHA-256 of cells by row: a number as 8 little-endian bytes, and a string as its length in
@@ -20,17 +17,10 @@ public final class RowDigest {
   private final MessageDigest digest = createDigest();
 
   public void addRow(Columns rows, int rowIndex) {
-    addRow(rows, rowIndex, fieldIndex -> null);
-  }
-
-  /** Hashes a field's result of {@code replacements}, if not null, in place of its string. */
-  void addRow(Columns rows, int rowIndex, IntFunction<@Nullable String> replacements) {
     rowBytes.clear();
     for (int fieldIndex = 0; fieldIndex < rows.getSchema().getFieldCount(); fieldIndex++) {
       if (rows.getSchema().getField(fieldIndex).type() == FieldType.STRING) {
-        String replacement = replacements.apply(fieldIndex);
-        ByteSlice text =
-            replacement == null ? rows.getUtf8(fieldIndex, rowIndex) : Utf8.encodeText(replacement);
+        ByteSlice text = rows.getUtf8(fieldIndex, rowIndex);
         rowBytes.writeLong(text.length());
         rowBytes.writeBytes(text);
       } else {
@@ -51,7 +41,7 @@ public final class RowDigest {
   }
 
   /** Returns the hash of the rows so far, and starts again without rows. */
-  ByteBuffer finishHash() {
+  public ByteBuffer finishHash() {
     return ByteBuffer.wrap(digest.digest());
   }
 

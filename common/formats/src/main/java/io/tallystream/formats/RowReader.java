@@ -2,7 +2,6 @@ package io.tallystream.formats;
 
 import io.tallystream.api.data.Columns;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads rows of one schema in bounded memory. Invalid input throws a {@link
@@ -18,17 +17,6 @@ public interface RowReader {
 
   /** Returns the physical line, from 1, on which the latest row started. */
   long getLineNumber();
-
-  /** Enables {@link #findPaddedString}. It must be called before the first row is read. */
-  default void startTrackingPadding() {}
-
-  /** Disables {@link #findPaddedString}, and so avoids its cost for the remaining rows. */
-  default void stopTrackingPadding() throws IOException {}
-
-  /** Returns a string of the latest row with its padding, or null if none was removed. */
-  default @Nullable String findPaddedString(int fieldIndex) {
-    return null;
-  }
 
   /** Appends up to {@code maxRowCount} rows and returns their count, which is 0 only at the end. */
   default int readRows(Columns target, int maxRowCount) throws IOException {

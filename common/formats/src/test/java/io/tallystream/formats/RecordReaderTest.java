@@ -8,9 +8,9 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,33 +28,21 @@ class RecordReaderTest {
         .hasMessageStartingWith("line 2: missing stream_id, sequence");
   }
 
-  /** The expected value is the SHA-256 of the documented encoding of 7, -1, -1, -1. */
   @Test
-  void findsThePrefixThatVersionOneSent() throws IOException {
-    RecordReader reader = openReader("volume\n7\n8");
-    ContentHash hash = reader.allowMissingIds(LongSet.of(5931952526198427750L));
+  void reportsPartialIdsBeforeItNumbersTheRows() throws IOException {
+    RecordReader reader = openReader("site_id,volume\n5,7\n6,8");
+    List<Long> siteIds = new ArrayList<>();
+    reader.allowMissingIds((rows, rowIndex) -> siteIds.add(rows.getLong(1, rowIndex)));
     assertThat(reader.readChunk(10, 10).runs())
         .containsExactly(new Run(RecordReader.NO_ID, RecordReader.NO_ID, 0, 0, 2));
-    assertThat(hash.findKnownPrefix())
-        .contains(
-            new ContentHash.Prefix(
-                new ContentHash.StreamIdentity(5931952526198427750L, 3693361327903391379L), 1));
+    assertThat(siteIds).containsExactly(5L, 6L);
   }
 
   @Test
   void ownIdsWinOverAssignedOnes() throws IOException {
     RecordReader reader = openReader("site_id,stream_id,sequence,volume\n1,2,3,7");
-    reader.allowMissingIds(LongSet.of());
+    reader.allowMissingIds((rows, rowIndex) -> {});
     assertThat(reader.readChunk(10, 10).runs()).containsExactly(new Run(1, 2, 3, 0, 1));
-  }
-
-  @Test
-  void firstRowIdentityOutlastsGrowth() throws IOException {
-    RecordReader reader = openReader("volume\n7\n8");
-    ContentHash hash = reader.allowMissingIds(LongSet.of());
-    reader.readChunk(10, 10);
-    assertThat(hash.findFirstRowIdentity())
-        .contains(new ContentHash.StreamIdentity(5931952526198427750L, 953728659L));
   }
 
   @Test

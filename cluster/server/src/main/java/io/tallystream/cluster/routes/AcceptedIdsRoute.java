@@ -7,7 +7,6 @@ import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.metadata.Metadata;
-import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;
@@ -16,7 +15,6 @@ import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.TopicCorrections;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -25,14 +23,14 @@ import java.util.function.Function;
 public final class AcceptedIdsRoute {
   public static final String PATH = "/v1/accepted-ids";
 
-  /** Answers with the ids of the {@link HashedSites}, as a JSON array. */
-  public static final String HASHED_SITES_PATH = PATH + "/hashed-sites";
+  /**
+   * Answers with the ids of the {@link HashedSites}, as a JSON array. The path differs from that of
+   * earlier releases, whose {@code send --assign-ids} therefore cannot bypass the source registry.
+   */
+  public static final String HASHED_SITES_PATH = PATH + "/whole-file-sites";
 
   /** Answers with {@link TimeStatus#planningDelayMillis}, as a JSON number or null. */
   public static final String PLANNING_DELAY_PATH = PATH + "/planning-delay";
-
-  /** Takes a site id in decimal, and answers with a {@link ResendStatus}. */
-  public static final String RESENDS_PATH = PATH + "/resends";
 
   /** Bounds the time that one request takes from the leader. */
   public static final int MAX_RUN_COUNT = 10_000;
@@ -42,10 +40,6 @@ public final class AcceptedIdsRoute {
 
   /** The response. */
   public record Body(long acceptedCount) {}
-
-  /** The comparison of one site's resends; see {@link ExcludedRecords#getLastConflictNumber}. */
-  public record ResendStatus(
-      boolean pending, long conflictCount, long unverifiedCount, long lastConflictNumber) {}
 
   private AcceptedIdsRoute() {}
 
@@ -67,18 +61,6 @@ public final class AcceptedIdsRoute {
     context
         .routes()
         .addRoute(
-            "POST",
-            RESENDS_PATH,
-            Access.INGEST,
-            LeaderHandlers.runOnLeader(
-                context.environment().getEventLoop(),
-                coordinator,
-                (request, responder) ->
-                    responder.sendResponse(
-                        describeResends(coordinator.getMetadata().getExcludedRecords(), request))));
-    context
-        .routes()
-        .addRoute(
             "GET",
             PLANNING_DELAY_PATH,
             Access.INGEST,
@@ -93,26 +75,6 @@ public final class AcceptedIdsRoute {
         .findTimeStatus()
         .map(status -> HttpResponse.createJson(200, String.valueOf(status.planningDelayMillis())))
         .orElse(NOT_LEADING);
-  }
-
-  private static HttpResponse describeResends(ExcludedRecords excluded, HttpRequest request) {
-    long siteId;
-    try {
-      siteId = Long.parseLong(new String(request.body().toByteArray(), StandardCharsets.UTF_8));
-    } catch (NumberFormatException invalid) {
-      return HttpResponse.createError(400, "the body must be a site_id in decimal");
-    }
-    if (!request.principal().maySendForSite(siteId)) {
-      return createSiteRefusal(siteId);
-    }
-    return HttpResponse.createJson(
-        200,
-        Json.formatJson(
-            new ResendStatus(
-                excluded.getPending().getCostsBySite().containsKey(siteId),
-                excluded.getConflictCount(),
-                excluded.getUnverifiedCount(),
-                excluded.getLastConflictNumber(siteId))));
   }
 
   private static HttpResponse createSiteRefusal(long siteId) {

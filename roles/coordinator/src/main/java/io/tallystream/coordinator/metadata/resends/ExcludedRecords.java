@@ -16,7 +16,6 @@ import io.tallystream.protocol.proto.ExclusionSnapshot;
 import io.tallystream.protocol.proto.Outcome;
 import io.tallystream.protocol.proto.PlanRange;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -27,13 +26,11 @@ import java.util.stream.Stream;
 public final class ExcludedRecords {
   private static final int MAX_PENDING_RANGE_COUNT = 1 << 20;
   private static final int SNAPSHOT_RANGES_PER_CHUNK = 1 << 15;
-  private static final int SITE_BUCKET_COUNT = 4093;
 
   private final SegmentBlocks plannedBlocks;
   private final FrameRangeSet pending = new FrameRangeSet();
   private final SegmentBlocks untrustedBlocks = new SegmentBlocks();
   private final UnequalCopies unequalCopies = new UnequalCopies(untrustedBlocks);
-  private final long[] lastConflictNumbers = new long[SITE_BUCKET_COUNT];
   private SegmentBlocks heldBlocks = new SegmentBlocks();
   private long duplicateCount;
   private long conflictCount;
@@ -58,14 +55,6 @@ public final class ExcludedRecords {
 
   public long getUnverifiedCount() {
     return unverifiedCount;
-  }
-
-  /**
-   * Returns an upper bound of {@link #getConflictCount} at the last conflict of {@code siteId}. It
-   * is not part of the replicated state.
-   */
-  public long getLastConflictNumber(long siteId) {
-    return lastConflictNumbers[Math.floorMod(siteId, SITE_BUCKET_COUNT)];
   }
 
   /**
@@ -112,9 +101,6 @@ public final class ExcludedRecords {
       case SEQUENCE_CONFLICT -> conflictCount += records.count();
       case UNVERIFIED_DUPLICATE -> unverifiedCount += records.count();
       default -> duplicateCount += records.count();
-    }
-    if (outcome == Outcome.SEQUENCE_CONFLICT) {
-      lastConflictNumbers[Math.floorMod(records.siteId(), SITE_BUCKET_COUNT)] = getConflictCount();
     }
     return true;
   }
@@ -204,7 +190,6 @@ public final class ExcludedRecords {
     duplicateCount = snapshot.getDuplicateCount();
     conflictCount = snapshot.getConflictCount();
     unverifiedCount = snapshot.getUnverifiedCount();
-    Arrays.fill(lastConflictNumbers, getConflictCount());
     return chunks.subList(0, otherCount);
   }
 

@@ -1,6 +1,6 @@
-"""A file without ids is sent with one row replaced, and then with the replaced row at its end, which is billed again.
+"""A file without ids is sent with one row replaced, and then with the replaced row at its end. That row must not be billed again.
 
---control omits the second send, so that the third is refused."""
+--control omits the second send."""
 from harness import IS_CONTROL, START_MILLIS, Cluster, report_result, run_isolated, write_file
 
 

@@ -1,0 +1,79 @@
+package io.tallystream.cli;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.formats.TextTable;
+import io.tallystream.protocol.proto.FileEntry;
+import io.tallystream.protocol.sources.FileKeys;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code tally files}. */
+@Command(
+    name = "files",
+    description = "Manage the files that 'tally send --assign-ids' has registered.",
+    footer = "  tally files list --directory my-cluster",
+    subcommands = {FilesCommand.ListFiles.class, FilesCommand.FinishUpgrade.class})
+final class FilesCommand {
+  private FilesCommand() {}
+
+  /** A row of the list. */
+  record RegisteredFile(@Nullable String sourceName, long siteId, long streamId, long rowCount) {
+    static RegisteredFile describeEntry(FileEntry entry) {
+      return new RegisteredFile(
+          entry.hasSourceName() ? entry.getSourceName() : null,
+          entry.getSiteId(),
+          entry.getStreamId(),
+          FileKeys.getRowCount(entry));
+    }
+  }
+
+  @Command(
+      name = "list",
+      description = "List the name, the ids and the row count of each registered file.",
+      footer = "  tally files list --directory my-cluster")
+  static final class ListFiles implements Runnable {
+    @Mixin private JobClientOptions options;
+
+    @Override
+    public void run() {
+      List<RegisteredFile> files =
+          options.createSourceStore().listValues(FileKeys.ENTRY_PREFIX).values().stream()
+              .map(FileKeys::parseEntry)
+              .map(RegisteredFile::describeEntry)
+              .toList();
+      TextTable table = new TextTable(List.of("source_name", "site_id", "stream_id", "row_count"));
+      for (RegisteredFile file : files) {
+        table.addRow(
+            List.of(
+                Objects.requireNonNullElse(file.sourceName(), ""),
+                Long.toString(file.siteId()),
+                Long.toString(file.streamId()),
+                Long.toString(file.rowCount())));
+      }
+      options.printResult(Map.of("files", files), table.formatTable().stripTrailing());
+    }
+  }
+
+  @Command(
+      name = "finish-upgrade",
+      description =
+          "On a cluster that an earlier release has run, let an unknown file count as new, without --billed-rows.",
+      footer = "  tally files finish-upgrade --directory my-cluster")
+  static final class FinishUpgrade implements Runnable {
+    @Mixin private JobClientOptions options;
+
+    @Override
+    public void run() {
+      // The update fails only if the key is already present.
+      options
+          .createSourceStore()
+          .compareAndSet(
+              FileKeys.UPGRADE_FINISHED, ByteString.EMPTY, ByteString.copyFromUtf8("true"));
+      options.printResult(Map.of("finished", true), "From now on, an unknown file counts as new.");
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.tallystream.cli.send;
+
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.proto.FileEntryOrBuilder;
+import io.tallystream.protocol.sources.FileKeys;
+
+/** The reasons for which {@link FileRegistrar} refuses a file, each with the user's next step. */
+final class FileRefusals {
+  private FileRefusals() {}
+
+  static MalformedDataException createChangedFile(FileEntryOrBuilder entry) {
+    return new MalformedDataException(
+        "it does not start with the %d rows that are registered for %s, so its rows may be billed already; restore those rows and put new ones at the end, or give a new --source-name if all its rows are new usage"
+            .formatted(
+                FileKeys.getRowCount(entry),
+                entry.hasSourceName()
+                    ? "--source-name=" + entry.getSourceName()
+                    : "a file with the same first record"));
+  }
+
+  static MalformedDataException createRenamedFile(FileEntryOrBuilder original) {
+    return new MalformedDataException(
+        "it starts with all rows of a registered file, and would bill them again; send it %s if it is that file, or with --billed-rows=0 if those rows are new usage"
+            .formatted(
+                original.hasSourceName()
+                    ? "with --source-name=" + original.getSourceName()
+                    : "without --source-name"));
+  }
+
+  static MalformedDataException createEditedCopy(long sentRowCount) {
+    return new MalformedDataException(
+        sentRowCount == 0
+            ? "it has rows of a file that was sent with another first record or a name, and would bill them again; restore that record or name, or give a new --source-name if all rows are new usage"
+            : "after its first %d rows, which were sent before, it has rows of another file that was sent, and would bill them again; remove those, or give --billed-rows=%d if they are new usage"
+                .formatted(sentRowCount, sentRowCount));
+  }
+
+  static MalformedDataException createUnhashedRows(long usedRowCount) {
+    return new MalformedDataException(
+        "rows with its ids were billed before the file was registered, and no stored hash matches them; give --billed-rows=%d if the rows that were sent have not moved, or a new --source-name if this is another file"
+            .formatted(usedRowCount));
+  }
+
+  static MalformedDataException createEarlierVersion() {
+    return new MalformedDataException(
+        "an earlier release has sent another version of it; put the billed rows first, and give their number with --billed-rows");
+  }
+
+  static MalformedDataException createUnfinishedUpgrade() {
+    return new MalformedDataException(
+        "it is not registered, and an earlier release may have billed it on this cluster; give the number of its first rows that are billed with --billed-rows, which is 0 for a new file. After 'tally files finish-upgrade', an unknown file counts as new");
+  }
+
+  static MalformedDataException createIncompleteVersion(long registeredRowCount) {
+    return new MalformedDataException(
+        "release 0.1 has sent more of its rows than the %d that are registered, and not all of those are billed yet; first send a file with only those rows"
+            .formatted(registeredRowCount));
+  }
+
+  static MalformedDataException createExcessiveCount(long billedRowCount, long rowCount) {
+    return new MalformedDataException(
+        "--billed-rows=%d exceeds its %d rows without an id".formatted(billedRowCount, rowCount));
+  }
+
+  static MalformedDataException createRaisedCount(long billedRowCount, long registeredRowCount) {
+    return new MalformedDataException(
+        "--billed-rows=%d exceeds the %d rows that are registered for it; omit the option, and remove any later row that is billed already"
+            .formatted(billedRowCount, registeredRowCount));
+  }
+
+  static MalformedDataException createLoweredCount(long billedRowCount, long firstSequence) {
+    return new MalformedDataException(
+        "--billed-rows=%d contradicts its registration, by which %d rows were billed before; omit the option, and send any of those that are unbilled as another file, with a new --source-name and --billed-rows=0"
+            .formatted(billedRowCount, firstSequence));
+  }
+}

@@ -1,0 +1,259 @@
+package io.tallystream.cli.send;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cli.send.ChunkSpool.AssignedIds;
+import io.tallystream.cli.send.EarlierFiles.SentPrefixes;
+import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.proto.FileEntry;
+import io.tallystream.protocol.proto.FileEntryOrBuilder;
+import io.tallystream.protocol.proto.FileVersion;
+import io.tallystream.protocol.proto.SourceUpdate;
+import io.tallystream.protocol.sources.FileKeys;
+import io.tallystream.protocol.sources.SourceCommands;
+import io.tallystream.protocol.sources.SourceStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a file without ids is identical to a registered one, appends to one, is new, or
+ * is refused. A row's sequence is its index, so a row is sent only after the source registry has
+ * fixed the content of that index.
+ */
+final class FileRegistrar {
+  static final int MAX_VERSION_COUNT = 32;
+
+  /**
+   * What the user states about the file.
+   *
+   * @param billedRowCount the number of first rows that are billed already. It also states that all
+   *     other unregistered rows are new usage.
+   */
+  record Declaration(@Nullable String sourceName, @Nullable Long billedRowCount) {}
+
+  /** The ids under which the file may be sent, once {@link #commitUpdate} has succeeded. */
+  record Registration(AssignedIds ids, Optional<SourceUpdate> update) {
+    /** Returns false if another sender came first, so that the file must be prepared again. */
+    boolean commitUpdate(SourceStore registry) {
+      return update.map(registry::compareAndSet).orElse(true);
+    }
+  }
+
+  private final SourceStore registry;
+  private final IdStore ids;
+  private final FileRows rows;
+  private final EarlierFiles earlierFiles;
+  private final RowSample sample;
+  private final @Nullable String sourceName;
+  private final @Nullable Long billedRowCount;
+
+  FileRegistrar(SourceStore registry, IdStore ids, FileRows rows, Declaration declaration) {
+    this.registry = registry;
+    this.ids = ids;
+    this.rows = rows;
+    earlierFiles = new EarlierFiles(ids, rows);
+    sample = new RowSample(registry, earlierFiles, rows);
+    sourceName = declaration.sourceName();
+    billedRowCount = declaration.billedRowCount();
+  }
+
+  /**
+   * Selects the file's ids, and changes nothing in the cluster.
+   *
+   * @throws MalformedDataException if the file is refused
+   */
+  Registration prepareRegistration() throws IOException {
+    if (billedRowCount != null && billedRowCount > rows.getRowCount()) {
+      throw FileRefusals.createExcessiveCount(billedRowCount, rows.getRowCount());
+    }
+    if (rows.getRowCount() == 0) {
+      return new Registration(AssignedIds.NONE, Optional.empty());
+    }
+    StreamKey source =
+        sourceName == null ? rows.deriveFirstRowStream() : FileRows.deriveNameStream(sourceName);
+    String entryKey = FileKeys.formatEntryKey(source.siteId());
+    while (true) {
+      ByteString value = registry.readValue(entryKey);
+      try {
+        return compareWithEntry(source, entryKey, value);
+      } catch (MalformedDataException refusal) {
+        // Otherwise the refusal may be due to a concurrent send of this file.
+        if (registry.readValue(entryKey).equals(value)) {
+          throw refusal;
+        }
+      }
+    }
+  }
+
+  private Registration compareWithEntry(StreamKey source, String entryKey, ByteString value)
+      throws IOException {
+    FileEntry.Builder entry =
+        value.isEmpty() ? createEntry(source) : FileKeys.parseEntry(value).toBuilder();
+    long registeredCount = FileKeys.getRowCount(entry);
+    String listPrefix = FileKeys.formatFirstRowPrefix(rows.deriveFirstRowStream().siteId());
+    List<String> listedKeys =
+        registry.listValues(listPrefix).values().stream().map(ByteString::toStringUtf8).toList();
+    List<FileEntry> listedEntries =
+        registry.readValues(listedKeys).values().stream().map(FileKeys::parseEntry).toList();
+    List<FileVersion> prefixes =
+        rows.hashPrefixes(
+            Stream.concat(Stream.of(entry.build()), listedEntries.stream())
+                .flatMap(each -> each.getVersionsList().stream())
+                .toList());
+    FileVersion version = prefixes.get(prefixes.size() - 1);
+
+    if (billedRowCount != null && billedRowCount < entry.getFirstSequence()) {
+      throw FileRefusals.createLoweredCount(billedRowCount, entry.getFirstSequence());
+    }
+    if (entry.getVersionsList().contains(version)) {
+      return new Registration(selectIds(entry), Optional.empty());
+    }
+    if (!prefixes.containsAll(entry.getVersionsList())) {
+      throw FileRefusals.createChangedFile(entry);
+    }
+    Optional<FileEntry> original =
+        listedEntries.stream()
+            .filter(
+                other ->
+                    other.getVersionsList().stream()
+                        .anyMatch(
+                            each ->
+                                each.getRowCount() > registeredCount && prefixes.contains(each)))
+            .findFirst();
+    if (original.isPresent() && billedRowCount == null) {
+      throw FileRefusals.createRenamedFile(original.get());
+    }
+
+    // This precedes the checks, so that a concurrent edited copy fails either them or the update.
+    List<Long> sampledHashes = listAbsentFingerprints(sample.listHashes());
+    SourceUpdate.Builder update = SourceUpdate.newBuilder().addAllNewFingerprints(sampledHashes);
+    if (value.isEmpty()) {
+      ids.waitForEarlierInput();
+      update.addChanges(
+          SourceCommands.createChange(
+              listPrefix + listedKeys.size(), ByteString.EMPTY, ByteString.copyFromUtf8(entryKey)));
+    }
+    // The stream that release 0.1 derives for a declared copy belongs to its original.
+    SentPrefixes sentPrefixes =
+        original.isPresent() ? SentPrefixes.NONE : earlierFiles.findSentPrefixes();
+    adoptLongestPrefix(entry, sentPrefixes.versions());
+    checkNewRows(source, entry, value.isEmpty(), sentPrefixes, update);
+    addVersion(entry, version);
+    StreamKey wholeFileStream = EarlierFiles.deriveWholeFileStream(version);
+    if (original.isEmpty()
+        && !wholeFileStream.equals(getStream(entry))
+        && entry.getFirstSequence() < rows.getRowCount()) {
+      update.addAllNewFingerprints(
+          listAbsentFingerprints(List.of(FileKeys.computeBlockedFingerprint(wholeFileStream))));
+    }
+    update.addChanges(SourceCommands.createChange(entryKey, value, entry.build().toByteString()));
+    return new Registration(selectIds(entry), Optional.of(update.build()));
+  }
+
+  private FileEntry.Builder createEntry(StreamKey source) {
+    FileEntry.Builder entry =
+        FileEntry.newBuilder().setSiteId(source.siteId()).setStreamId(source.streamId());
+    return sourceName == null ? entry : entry.setSourceName(sourceName);
+  }
+
+  /** Continues a stream of release 0.1, if no other stream of the file has more rows. */
+  private void adoptLongestPrefix(FileEntry.Builder entry, List<FileVersion> sentPrefixes) {
+    long registeredCount = FileKeys.getRowCount(entry);
+    for (FileVersion prefix : sentPrefixes) {
+      if (prefix.getRowCount() > registeredCount
+          && ids.countIdsFrom(entry.getSiteId(), entry.getStreamId(), prefix.getRowCount()) == 0) {
+        long firstSequence = findUnusedSequence(entry, prefix.getRowCount());
+        if (firstSequence < registeredCount) {
+          throw FileRefusals.createIncompleteVersion(registeredCount);
+        }
+        StreamKey stream = EarlierFiles.deriveWholeFileStream(prefix);
+        entry.setSiteId(stream.siteId()).setStreamId(stream.streamId());
+        addVersion(entry.setFirstSequence(firstSequence), prefix);
+      }
+    }
+  }
+
+  /** Requires a logged fact or a declaration about which rows after the entry's are billed. */
+  private void checkNewRows(
+      StreamKey source,
+      FileEntry.Builder entry,
+      boolean isUnregistered,
+      SentPrefixes sentPrefixes,
+      SourceUpdate.Builder update)
+      throws IOException {
+    long verifiedCount = isUnregistered ? earlierFiles.countVerifiedRows(entry.getSiteId()) : 0;
+    long hashedCount = Math.max(verifiedCount, FileKeys.getRowCount(entry));
+    if (hashedCount == rows.getRowCount()) {
+      return;
+    }
+    if (ids.countIdsFrom(entry.getSiteId(), entry.getStreamId(), hashedCount) > 0) {
+      long usedCount = ids.findUnusedSequence(getStream(entry), hashedCount, rows.getRowCount());
+      if (billedRowCount == null || billedRowCount != usedCount) {
+        throw FileRefusals.createUnhashedRows(usedCount);
+      }
+      return;
+    }
+    update.addUnusedIds(
+        SourceUpdate.UnusedIds.newBuilder()
+            .setSiteId(entry.getSiteId())
+            .setStreamId(entry.getStreamId())
+            .setFirstSequence(hashedCount));
+    if (billedRowCount == null) {
+      if (sourceName == null && sample.hasSampledRow(hashedCount)) {
+        throw FileRefusals.createEditedCopy(hashedCount);
+      }
+      // Another file of release 0.1 may be a longer version of this one, from before an edit.
+      boolean isRecognized =
+          verifiedCount > 0 || (hashedCount > 0 && !sentPrefixes.hasOtherFiles());
+      if (isUnregistered && earlierFiles.hasOtherAlias(source, entry.getSiteId())) {
+        throw FileRefusals.createEarlierVersion();
+      }
+      if (isUnregistered && !isRecognized && isUpgradeUnfinished()) {
+        throw FileRefusals.createUnfinishedUpgrade();
+      }
+    } else if (billedRowCount > hashedCount) {
+      if (!isUnregistered) {
+        throw FileRefusals.createRaisedCount(billedRowCount, hashedCount);
+      }
+      entry.setFirstSequence(billedRowCount);
+    }
+  }
+
+  private boolean isUpgradeUnfinished() {
+    return registry.isUpgraded() && registry.readValue(FileKeys.UPGRADE_FINISHED).isEmpty();
+  }
+
+  /**
+   * Leaves out the first rows that are billed. The registry proves them equal, or the user does.
+   */
+  private AssignedIds selectIds(FileEntryOrBuilder entry) {
+    return new AssignedIds(getStream(entry), findUnusedSequence(entry, rows.getRowCount()));
+  }
+
+  private long findUnusedSequence(FileEntryOrBuilder entry, long endSequence) {
+    return ids.findUnusedSequence(
+        getStream(entry), Math.min(entry.getFirstSequence(), endSequence), endSequence);
+  }
+
+  private List<Long> listAbsentFingerprints(List<Long> fingerprints) {
+    List<Long> present = registry.findFingerprints(fingerprints);
+    return fingerprints.stream().filter(fingerprint -> !present.contains(fingerprint)).toList();
+  }
+
+  /** Keeps the first version, with which every other one starts, and the latest ones. */
+  private static void addVersion(FileEntry.Builder entry, FileVersion version) {
+    if (!entry.getVersionsList().contains(version)) {
+      entry.addVersions(version);
+    }
+    if (entry.getVersionsCount() > MAX_VERSION_COUNT) {
+      entry.removeVersions(1);
+    }
+  }
+
+  private static StreamKey getStream(FileEntryOrBuilder entry) {
+    return new StreamKey(entry.getSiteId(), entry.getStreamId());
+  }
+}

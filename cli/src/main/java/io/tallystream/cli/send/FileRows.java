@@ -1,0 +1,169 @@
+package io.tallystream.cli.send;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Schema;
+import io.tallystream.cli.send.ChunkSpool.AssignedIds;
+import io.tallystream.formats.RecordReader;
+import io.tallystream.formats.RecordReader.Chunk;
+import io.tallystream.formats.RecordReader.Run;
+import io.tallystream.formats.RowDigest;
+import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.proto.FileVersion;
+import io.tallystream.runtime.Checksums;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+
+/**
+ * Hashes the rows of a spooled file, which are its records without a complete id. A hash covers
+ * parsed values, so it does not depend on their spelling. The hashes must never change, because
+ * record ids and registry keys derive from them.
+ */
+final class FileRows implements Closeable {
+  private static final Schema ID_SCHEMA = new Schema(RecordReader.ID_FIELDS);
+  private static final int CHUNK_ROW_COUNT = 1 << 14;
+
+  private final ChunkSpool records;
+
+  /** The id fields as the file has them. The spool of records lacks a partial id. */
+  private final ChunkSpool partialIds;
+
+  private final Columns pendingIds = new Columns(ID_SCHEMA, CHUNK_ROW_COUNT);
+
+  FileRows(ChunkSpool records) throws IOException {
+    this.records = records;
+    partialIds = new ChunkSpool(ID_SCHEMA);
+  }
+
+  static StreamKey deriveNameStream(String sourceName) {
+    byte[] text = ("name:" + sourceName).getBytes(StandardCharsets.UTF_8);
+    return deriveStream(ByteBuffer.wrap(Checksums.computeSha256(ByteSlice.wrap(text))));
+  }
+
+  /** Adds a row whose last fields are the id fields. All calls precede the first hash. */
+  void addRow(Columns rows, int rowIndex) throws IOException {
+    int firstIdField = rows.getSchema().getFieldCount() - ID_SCHEMA.getFieldCount();
+    int pendingIndex = pendingIds.addRows(1);
+    for (int field = 0; field < ID_SCHEMA.getFieldCount(); field++) {
+      pendingIds.setLong(field, pendingIndex, rows.getLong(firstIdField + field, rowIndex));
+    }
+    if (pendingIds.getRowCount() == CHUNK_ROW_COUNT) {
+      flushIds();
+    }
+  }
+
+  long getRowCount() {
+    return partialIds.getRecordCount() + pendingIds.getRowCount();
+  }
+
+  /** Returns the stream of a file without a name. Its site id is the first row's hash. */
+  StreamKey deriveFirstRowStream() throws IOException {
+    RowDigest digest = new RowDigest();
+    digestRows(0, 1, /* includesIds= */ true, digest, rowCount -> {});
+    return deriveStream(digest.finishHash());
+  }
+
+  /** Visits the 63-bit hash of each row from {@code startIndex} to before {@code endIndex}. */
+  void visitRowHashes(long startIndex, long endIndex, LongConsumer visitor) throws IOException {
+    RowDigest digest = new RowDigest();
+    digestRows(
+        startIndex,
+        endIndex,
+        /* includesIds= */ true,
+        digest,
+        rowCount -> visitor.accept(digest.finishHash().getLong() & Long.MAX_VALUE));
+  }
+
+  /** Visits the nonempty prefixes of the file whose row counts pass {@code filter}, ascending. */
+  void visitPrefixes(boolean includesIds, LongPredicate filter, Consumer<FileVersion> visitor)
+      throws IOException {
+    RowDigest digest = new RowDigest();
+    digestRows(
+        0,
+        getRowCount(),
+        includesIds,
+        digest,
+        rowCount -> {
+          if (filter.test(rowCount)) {
+            visitor.accept(
+                FileVersion.newBuilder()
+                    .setRowCount(rowCount)
+                    .setSha256(ByteString.copyFrom(digest.computeHash()))
+                    .build());
+          }
+        });
+  }
+
+  /** Returns the file's prefixes with the row counts of {@code versions}, and last the whole. */
+  List<FileVersion> hashPrefixes(Collection<FileVersion> versions) throws IOException {
+    Set<Long> rowCounts =
+        versions.stream().map(FileVersion::getRowCount).collect(Collectors.toSet());
+    List<FileVersion> prefixes = new ArrayList<>();
+    visitPrefixes(
+        /* includesIds= */ true,
+        rowCount -> rowCount == getRowCount() || rowCounts.contains(rowCount),
+        prefixes::add);
+    return prefixes;
+  }
+
+  @Override
+  public void close() throws IOException {
+    partialIds.close();
+  }
+
+  private static StreamKey deriveStream(ByteBuffer hash) {
+    return new StreamKey(hash.getLong(0) & Long.MAX_VALUE, hash.getLong(8) & 0xFFFF_FFFFL);
+  }
+
+  /** Adds each selected row to {@code digest}, and then passes its index plus 1 to a listener. */
+  private void digestRows(
+      long startIndex, long endIndex, boolean includesIds, RowDigest digest, LongConsumer listener)
+      throws IOException {
+    flushIds();
+    records.startReading(AssignedIds.NONE);
+    partialIds.restartReading();
+    Columns ids = new Columns(ID_SCHEMA, 0);
+    int idIndex = 0;
+    long rowIndex = 0;
+    while (rowIndex < endIndex) {
+      Chunk chunk = records.readChunk();
+      for (Run run : chunk.runs()) {
+        int runLength = run.siteId() == RecordReader.NO_ID ? run.rowCount() : 0;
+        for (int offset = 0; offset < runLength && rowIndex < endIndex; offset++) {
+          if (idIndex == ids.getRowCount()) {
+            ids = partialIds.readChunk().records();
+            idIndex = 0;
+          }
+          if (rowIndex >= startIndex) {
+            digest.addRow(chunk.records(), run.firstRow() + offset);
+            if (includesIds) {
+              digest.addRow(ids, idIndex);
+            }
+            listener.accept(rowIndex + 1);
+          }
+          idIndex++;
+          rowIndex++;
+        }
+      }
+    }
+  }
+
+  private void flushIds() throws IOException {
+    if (pendingIds.getRowCount() > 0) {
+      Run run = new Run(0, 0, partialIds.getRecordCount(), 0, pendingIds.getRowCount());
+      partialIds.writeChunk(new Chunk(pendingIds, List.of(run)));
+      pendingIds.clear();
+    }
+  }
+}

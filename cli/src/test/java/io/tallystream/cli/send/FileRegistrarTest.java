@@ -1,0 +1,186 @@
+package io.tallystream.cli.send;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.formats.TextFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileRegistrarTest {
+  private final FileSenderFixture sender = new FileSenderFixture();
+
+  /** The expected ids are from the SHA-256 of the documented encoding of "a", -1, -1, -1. */
+  @Test
+  void derivesTheStreamFromTheFirstRow() {
+    sender.sendFile("a/b", null);
+    assertThat(sender.countIdsFrom(2642051475401119603L, 3567657948L, 0)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "name")
+  void sendsOnlyAppendedRows(@Nullable String name) {
+    List.of("a/b/c", "a/b/c", "a/b/c/d", "a/b/c", "a/b/c/d/b")
+        .forEach(file -> sender.sendFile(file, name));
+    sender.assertBilled("a/b/c/d/b");
+    assertThat(sender.resentCount).isZero();
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "name")
+  void refusesEveryChangeOfRegisteredRows(@Nullable String name) {
+    sender.sendFile("a/b/c", name);
+    for (String file :
+        List.of("a/x/c", "a/b/x", "a/x/y", "a/c", "a/b", "a/x/b/c", "a/x/c/b", "a/x/c/d")) {
+      sender.assertRefusal(file, name, "does not start with the 3 rows");
+      sender.assertRefusal(file, name, 2L, "does not start with the 3 rows");
+    }
+    sender.sendFile("a/b/c/x", name);
+    sender.assertBilled("a/b/c/x");
+  }
+
+  @Test
+  void completesAnInterruptedSend() {
+    sender.deliversSequence = sequence -> sequence % 2 == 0;
+    sender.sendFile("a/b/c/d", "name");
+    sender.deliversSequence = sequence -> true;
+    sender.sendFile("a/b/c/d/e", "name");
+    sender.assertBilled("a/c/b/d/e");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x/b/c", "b/c", "c/b/a", "x/a/b/c"})
+  void refusesFileWhoseFirstRowChanged(String file) {
+    sender.sendFile("a/b/c", null);
+    sender.assertRefusal(file, null, "another first record");
+  }
+
+  @Test
+  void refusesAConcatenationOfSentFiles() {
+    sender.sendFile("a/b", null);
+    sender.sendFile("c/d", null);
+    sender.assertRefusal("a/b/c/d", null, "rows of another file");
+    sender.sendFile("a/b/b", null);
+    sender.sendFile("a/b/b/c", null, 3L);
+    sender.sendFile("a/b/b/c/e", null);
+    sender.assertBilled("a/b/c/d/b/c/e");
+  }
+
+  @Test
+  void refusesALargeFileThatContainsASmallSentOne() {
+    sender.sendFile("a", null);
+    sender.assertRefusal("first/a/" + createFile(20_000), null, "another first record");
+    sender.sendFile(createFile(20_000), null);
+    sender.assertRefusal(createFile(20_000) + "/a", null, "rows of another file");
+  }
+
+  @Test
+  void hashesPartialIdsAndSkipsCompleteOnes() {
+    sender.format = TextFormat.JSON_LINES;
+    String largeFile =
+        IntStream.range(0, 20_000)
+            .mapToObj(index -> formatRow(7, "" + index))
+            .collect(Collectors.joining());
+    String rowWithId = "{\"site_id\":1,\"stream_id\":1,\"sequence\":0,\"value\":\"x\"}/";
+    sender.sendFile(rowWithId + largeFile, null);
+    sender.sendFile(formatRow(8, "a"), null);
+    sender.assertRefusal(largeFile + formatRow(8, "a"), null, "rows of another file");
+    sender.sendFile(largeFile + rowWithId + formatRow(9, "a") + formatRow(7, "0"), null);
+    assertThat(sender.billedValues).hasSize(20_004);
+  }
+
+  @Test
+  void requiresANameForAnotherFileWithTheSameFirstRow() {
+    sender.sendFile("a/b/c", null);
+    sender.assertRefusal("a/x/y", null, "same first record");
+    sender.sendFile("a/x/y", "south");
+    sender.assertBilled("a/b/c/a/x/y");
+  }
+
+  @Test
+  void refusesARenamedFileUnlessItIsDeclaredNew() {
+    sender.sendFile("a/b", "usage.csv");
+    sender.sendFile("a/b/c", "usage.csv");
+    for (String file : List.of("a/b", "a/b/c", "a/b/c/d", "a/b/x")) {
+      sender.assertRefusal(file, "usage.csv.1", "with --source-name=usage.csv if");
+      sender.assertRefusal(file, null, "with --source-name=usage.csv if");
+    }
+    sender.sendFile("a/b", "other.csv", 0L);
+    sender.sendFile("a/b", "other.csv", 0L);
+    sender.sendFile("a/b/y", "other.csv");
+    sender.assertBilled("a/b/c/a/b/y");
+  }
+
+  @Test
+  void neverSendsRowsThatWereDeclaredBilled() {
+    sender.assertRefusal("a/b/c", "name", 4L, "exceeds its 3 rows");
+    sender.sendFile("a/b/c", "name", 2L);
+    sender.sendFile("a/b/c", "name", 2L);
+    sender.assertRefusal("a/b/c", "name", 0L, "contradicts its registration");
+    sender.assertRefusal("a/b/c/d", "name", 4L, "exceeds the 3 rows that are registered");
+    sender.sendFile("a/b/c/d", "name");
+    sender.assertBilled("c/d");
+  }
+
+  @Test
+  void keepsTheFirstAndTheLatestVersions() {
+    int lastRowCount = FileRegistrar.MAX_VERSION_COUNT + 1;
+    IntStream.rangeClosed(1, lastRowCount)
+        .forEach(rowCount -> sender.sendFile(createFile(rowCount), "name"));
+    sender.sendFile(createFile(1), "name");
+    sender.assertRefusal(createFile(2), "name", "does not start with");
+    sender.sendFile(createFile(3), "name");
+    sender.assertBilled(createFile(lastRowCount));
+  }
+
+  @Test
+  void refusesTheLaterOfTwoConcurrentCopies() {
+    sender.sendFile("b/a", "sampled");
+    sender.concurrentActions.add(() -> sender.sendFile("a/b", "first"));
+    assertThatThrownBy(() -> sender.sendFile("a/b", "second"))
+        .hasMessageContaining("--source-name=first");
+    sender.concurrentActions.add(() -> sender.sendFile("c/d", null));
+    assertThatThrownBy(() -> sender.sendFile("x/d", null))
+        .hasMessageContaining("another first record");
+    sender.assertBilled("b/a/a/b/c/d");
+  }
+
+  /** Covers each pair of files of up to three distinct rows, sent concurrently under one name. */
+  @Test
+  void billsEachRowOfAnAcceptedFileOnceUnderConcurrency() {
+    List<String> files =
+        List.of("a b c a/b a/c b/a b/c c/a c/b a/b/c a/c/b b/a/c b/c/a c/a/b c/b/a".split(" ", -1));
+    for (String winner : files) {
+      for (String loser : files) {
+        FileSenderFixture cluster = new FileSenderFixture();
+        cluster.concurrentActions.add(() -> cluster.sendFile(winner, "name"));
+        boolean isAccepted =
+            catchThrowableOfType(
+                    MalformedDataException.class, () -> cluster.sendFile(loser, "name"))
+                == null;
+        assertThat(isAccepted).as("%s after %s", loser, winner).isEqualTo(loser.startsWith(winner));
+        cluster.assertBilled(isAccepted ? loser : winner);
+      }
+    }
+  }
+
+  private static String formatRow(long siteId, String value) {
+    return "{\"site_id\":%d,\"value\":\"%s\"}/".formatted(siteId, value);
+  }
+
+  private static String createFile(int rowCount) {
+    return IntStream.range(0, rowCount)
+        .mapToObj(Integer::toString)
+        .collect(Collectors.joining("/"));
+  }
+}

@@ -1,0 +1,54 @@
+package io.tallystream.protocol.sources;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.proto.FileEntry;
+import io.tallystream.protocol.proto.FileEntryOrBuilder;
+import java.util.HexFormat;
+
+/** The keys of the source registry for files without record ids. */
+public final class FileKeys {
+  /** The prefix of the keys whose values are {@link FileEntry} messages. */
+  public static final String ENTRY_PREFIX = "file/entry/";
+
+  /** Present once an unregistered file on an upgraded cluster counts as new. */
+  public static final String UPGRADE_FINISHED = "file/upgrade-finished";
+
+  private static final HexFormat HEX = HexFormat.of();
+
+  private FileKeys() {}
+
+  /** Returns the key of the entry of a file, from the hash of its name or first row. */
+  public static String formatEntryKey(long sourceHash) {
+    return ENTRY_PREFIX + HEX.toHexDigits(sourceHash);
+  }
+
+  /**
+   * Returns the prefix of the keys that list the files with one first row. They are numbered from
+   * 0, and each value is an entry's key.
+   */
+  public static String formatFirstRowPrefix(long rowHash) {
+    return "file/first/" + HEX.toHexDigits(rowHash) + "/";
+  }
+
+  /**
+   * Returns the fingerprint that is present if release 0.1 derives {@code stream} for a file that
+   * is registered with another stream. The planner rejects the records of such a stream. It is
+   * negative, unlike the fingerprints of sampled rows.
+   */
+  public static long computeBlockedFingerprint(StreamKey stream) {
+    return (stream.siteId() ^ stream.streamId()) | Long.MIN_VALUE;
+  }
+
+  public static FileEntry parseEntry(ByteString value) {
+    return ByteStrings.parseMessage(FileEntry.parser(), ByteStrings.toSlice(value));
+  }
+
+  /** Returns the row count of the entry's latest version, or 0. */
+  public static long getRowCount(FileEntryOrBuilder entry) {
+    return entry.getVersionsCount() == 0
+        ? 0
+        : entry.getVersions(entry.getVersionsCount() - 1).getRowCount();
+  }
+}
