@@ -29,6 +29,7 @@
     <module>roles/coordinator</module>
     <module>testing/sink-conformance</module>
     <module>roles/ledger</module>
+    <module>archive/object-store</module>
     <module>connectors/postgresql</module>
     <module>connectors/kafka</module>
     <module>metering/jobs</module>

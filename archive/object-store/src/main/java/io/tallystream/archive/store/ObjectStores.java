@@ -1,0 +1,60 @@
+package io.tallystream.archive.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Opens the store at a URL, which is a path or {@code s3://BUCKET/PREFIX}. The endpoint, region and
+ * credentials of S3 come from the AWS SDK's standard settings, such as {@code AWS_ENDPOINT_URL_S3},
+ * {@code AWS_REGION} and {@code AWS_PROFILE}.
+ */
+public final class ObjectStores {
+  private static final Pattern S3_URL =
+      Pattern.compile("s3://([a-z0-9][a-z0-9.-]{2,62})/((?:[^/?#]+/)*)");
+  private static final ObjectKey PROBES = new ObjectKey("probes");
+
+  private ObjectStores() {}
+
+  /** Opens a store without accessing it, so read permission suffices. */
+  public static ObjectStore openStore(String url) throws IOException {
+    Matcher matcher = S3_URL.matcher(url.endsWith("/") ? url : url + "/");
+    if (matcher.matches()) {
+      return new S3ObjectStore(matcher.group(1), matcher.group(2));
+    }
+    if (url.isBlank() || url.contains(":/")) {
+      throw new IllegalArgumentException(
+          "url=%s must be a directory's path or s3://BUCKET/PREFIX".formatted(url));
+    }
+    return new DirectoryObjectStore(Path.of(url));
+  }
+
+  /**
+   * Prepares a store for writing. A missing directory is created, but a bucket must exist.
+   *
+   * @throws IOException also if the store overwrites an existing object, since it then cannot fence
+   *     a writer
+   */
+  public static void prepareStore(String url) throws IOException {
+    try (ObjectStore store = openStore(url)) {
+      if (store instanceof DirectoryObjectStore directoryStore) {
+        directoryStore.prepareDirectory();
+      }
+      checkConditionalWrites(store);
+    }
+  }
+
+  private static void checkConditionalWrites(ObjectStore store) throws IOException {
+    ObjectKey key = PROBES.resolveChild(UUID.randomUUID().toString());
+    boolean isConditional =
+        store.createObject(key, new byte[] {1}) && !store.createObject(key, new byte[] {2});
+    store.deleteObject(key);
+    if (!isConditional) {
+      throw new IOException(
+          "url=%s ignores conditional writes: it overwrote %s. Use a server that supports If-None-Match"
+              .formatted(store, key.path()));
+    }
+  }
+}
