@@ -5,18 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.process.Json;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -99,43 +95,21 @@ class AuditIT extends SharedClusterTestBase {
   }
 
   @Test
-  void followDoesNotPassRowsThatItsReaderLeftInThePipe() throws Exception {
-    for (int sequence = 0; sequence < 3; sequence++) {
-      cluster.postCsvRows("worker-0", "6,5," + sequence + ",061,1700000001000,1,1\n");
-      cluster.waitForTotals("061", sequence + 1, sequence + 1, sequence + 1);
-    }
-    Object[] arguments = {
-      "ledger",
-      "follow",
-      "--directory",
-      cluster.directory,
-      "--from-batch",
-      readRows("audit", "record", 6, 5, 0).at("/0/batch").asLong(),
-      "--to-batch",
-      readRows("audit", "record", 6, 5, 2).at("/0/batch").asLong(),
-      "--cursor",
-      scratchDirectory.resolve("pipe.cursor")
-    };
-    assertThat(readFeed(arguments, 1)).containsExactly("1");
-    assertThat(readFeed(arguments, Long.MAX_VALUE)).endsWith("2", "3");
-    // No later row has shown that the reader stored the last batch.
-    assertThat(readFeed(arguments, Long.MAX_VALUE)).containsExactly("3");
-  }
-
-  @Test
-  void followRefusesACursorBehindAFilter() throws Exception {
+  void followMovesItsCursorOnlyPastWholeLinesInAFile() throws Exception {
     cluster.postCsvRows("worker-0", "61,5,0,0611,1700000001000,1,1\n");
     cluster.waitForTotals("0611", 1, 1, 1);
     long batch = readRows("audit", "record", 61, 5, 0).at("/0/batch").asLong();
 
-    Tally.Result filtered = runFollowInShell("\"$@\" | cat | cat", batch);
-    assertThat(filtered.errors()).contains("pipes them to another command");
-    assertThat(filtered.output()).isEmpty();
-    assertThat(runFollowInShell("{ \"$@\" | cat; } | cat", batch).output()).contains("0611");
-
-    Files.delete(scratchDirectory.resolve("filter.cursor"));
-    String loggingScript = "exec > >(cat); \"$@\" | cat; exec >&-; wait $!";
-    assertThat(runFollowInShell(loggingScript, batch).output()).contains("0611");
+    for (String script : List.of("\"$@\" | cat", "\"$@\" | cat | cat", "\"$@\" > /dev/null")) {
+      Tally.Result refused = runFollowInShell(script, batch);
+      assertThat(refused.errors()).contains("--cursor needs a file as standard output");
+      assertThat(refused.output()).isEmpty();
+      assertThat(scratchDirectory.resolve("filter.cursor")).doesNotExist();
+    }
+    List<String> lines =
+        runFollowInShell("printf partial; \"$@\"; \"$@\"", batch).requireSuccess().lines().toList();
+    assertThat(lines).hasSize(2).startsWith("partial");
+    assertThat(Json.parseJson(lines.get(1)).path("subscriber_id").asText()).isEqualTo("0611");
   }
 
   @Test
@@ -217,19 +191,6 @@ class AuditIT extends SharedClusterTestBase {
             Json.parseJson(cluster.getPath("ledger-1", "/v1/batches/1").body()).path("partitions"))
         .hasSize(8);
     assertThat(runCommand("ledger", "get", "41").exitCode()).isEqualTo(ExitCode.FAILURE);
-  }
-
-  /** Returns the record counts of the first rows, and then closes the pipe. */
-  private static List<String> readFeed(Object[] arguments, long maxRowCount) throws Exception {
-    Process feed = Tally.createProcess(arguments).redirectError(Redirect.DISCARD).start();
-    List<String> counts = new ArrayList<>();
-    try (BufferedReader reader = feed.inputReader(StandardCharsets.UTF_8)) {
-      for (String line; counts.size() < maxRowCount && (line = reader.readLine()) != null; ) {
-        counts.add(Json.parseJson(line).path("record_count").asText());
-      }
-    }
-    assertThat(feed.waitFor(1, TimeUnit.MINUTES)).isTrue();
-    return counts;
   }
 
   private Tally.Result runFollowInShell(String script, long batch) {

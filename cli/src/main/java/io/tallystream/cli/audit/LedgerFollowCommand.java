@@ -4,13 +4,13 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.cli.ExitCode;
 import java.io.ByteArrayOutputStream;
 import java.io.FileDescriptor;
-import java.io.FileInputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,22 +24,13 @@ import picocli.CommandLine.Option;
     },
     footer = {
       "  tally ledger follow -d my-cluster",
-      "  tally ledger follow -d my-cluster --from-batch 42 --cursor feed.cursor"
+      "  tally ledger follow -d my-cluster --from-batch 42 --cursor feed.cursor >> feed.jsonl"
     })
 final class LedgerFollowCommand extends ReadCommand {
-  // The file types of stat(2).
-  private static final int FILE_TYPE_MASK = 0xF000;
-  private static final int PIPE_TYPE = 0x1000;
-  private static final int REGULAR_FILE_TYPE = 0x8000;
-  private static final int SOCKET_TYPE = 0xC000;
-
+  private static final Path STANDARD_OUTPUT = Path.of("/dev/stdout");
   private static final String BATCH_FIELD = "ledger_batch";
   private static final int PAGE_ROW_COUNT = 10_000;
   private static final int PAGE_STRING_BYTES = 4 << 20;
-
-  private interface PageWriter {
-    void writePage(byte[] page, boolean firstOfBatch) throws IOException, InterruptedException;
-  }
 
   @Option(
       names = "--from-batch",
@@ -54,7 +45,7 @@ final class LedgerFollowCommand extends ReadCommand {
       names = "--cursor",
       paramLabel = "FILE",
       description =
-          "Save the first batch that the reader may not be done with. If the file exists, it replaces --from-batch.")
+          "Save the next batch, once standard output, which must be a file, is synced. If FILE exists, it replaces --from-batch.")
   private @Nullable Path cursorFile;
 
   private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
@@ -66,7 +57,11 @@ final class LedgerFollowCommand extends ReadCommand {
 
   @Override
   int runCommand(LedgerConnection ledger) throws IOException, InterruptedException {
-
+    if (cursorFile != null && !Files.isRegularFile(STANDARD_OUTPUT)) {
+      throw createUsageError(
+          "--cursor needs a file as standard output, because it cannot tell which rows another program has stored; append the output to a file with >>, or resume with --from-batch and the highest stored "
+              + BATCH_FIELD);
+    }
     long visibleBatch = ledger.waitForBatch(0);
     FeedCursor cursor =
         new FeedCursor(ledger, cursorFile, fromBatch == null ? visibleBatch + 1 : fromBatch);
@@ -77,67 +72,29 @@ final class LedgerFollowCommand extends ReadCommand {
     cursor.checkHistory(visibleBatch);
     cursor.saveNextBatch(batch);
     printNote("Following from batch " + batch + ".");
-    int outputType = cursorFile == null ? 0 : findOutputType();
-    if (outputType == SOCKET_TYPE) {
-      throw createUsageError(
-          "--cursor cannot tell how far the reader of a socket has come; make standard output a pipe or a file");
-    }
-    Optional<ProcessHandle> filter =
-        outputType == PIPE_TYPE
-            ? ShellPipeline.findFilter(ProcessHandle.current())
-            : Optional.empty();
-    if (filter.isPresent()) {
-      throw createUsageError(
-          "--cursor cannot tell which rows are stored, because the reader (pid=%d) pipes them to another command; append the output to a file, or resume with --from-batch and the highest stored %s. If the reader stores the rows itself, redirect its output"
-              .formatted(filter.get().pid(), BATCH_FIELD));
-    }
     OutputStream output = openStandardOutput();
-    // On either end of a pipe, available() is the FIONREAD ioctl.
-    FeedOutput pipe =
-        outputType == PIPE_TYPE
-            ? new FeedOutput(
-                output, new FileInputStream(FileDescriptor.out)::available, getTimeout())
-            : null;
-    // Only by taking later rows does the reader of a pipe show that it is done with a batch.
-    boolean unconfirmed = false;
+    if (cursorFile != null && endsWithPartialLine()) {
+      output.write('\n');
+    }
     for (; batch <= toBatch; batch++) {
       while (visibleBatch < batch) {
         visibleBatch = ledger.waitForBatch(batch);
         cursor.checkHistory(visibleBatch);
       }
-      long currentBatch = batch;
-      boolean printed =
-          printBatch(
-              ledger,
-              batch,
-              (page, first) -> {
-                if (pipe == null || !first) {
-                  output.write(page);
-                  return;
-                }
-                if (pipe.startLines(page)) {
-                  cursor.saveNextBatch(currentBatch);
-                }
-                pipe.writeRest();
-              });
-      unconfirmed |= printed && pipe != null;
-      if (outputType == REGULAR_FILE_TYPE) {
+      printBatch(ledger, batch, output);
+      if (cursorFile != null) {
         FileDescriptor.out.sync();
       }
-      if (!unconfirmed) {
-        cursor.saveNextBatch(batch + 1);
-      }
+      cursor.saveNextBatch(batch + 1);
     }
 
     cursor.checkHistory(ledger.waitForBatch(0));
     return ExitCode.SUCCESS;
   }
 
-  /** Returns whether the batch has any output. */
-  private boolean printBatch(LedgerConnection ledger, long batch, PageWriter writer)
+  private void printBatch(LedgerConnection ledger, long batch, OutputStream output)
       throws IOException, InterruptedException {
     boolean objectPerBatch = getFormat() == RowPrinter.Format.JSON;
-    boolean printed = false;
     try (LedgerConnection.RowSource source =
         ledger.downloadRows("/v1/batches/" + batch + "/rows")) {
       Columns page = new Columns(source.schema(), 0);
@@ -159,22 +116,19 @@ final class LedgerFollowCommand extends ReadCommand {
         if (objectPerBatch && !hasMorePages) {
           printer.finishOutput();
         }
-        if (lines.size() > 0) {
-          writer.writePage(lines.toByteArray(), !printed);
-          lines.reset();
-          printed = true;
-        }
+        lines.writeTo(output);
+        lines.reset();
       }
     }
-    return printed;
   }
 
-  /** Returns the file type of the standard output, or 0 if the platform does not tell. */
-  private static int findOutputType() {
-    try {
-      return (Integer) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE_MASK;
-    } catch (IOException | UnsupportedOperationException unknown) {
-      return 0;
+  /** A crash or a full disk can leave a partial line, which must not absorb the next row. */
+  private static boolean endsWithPartialLine() throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(STANDARD_OUTPUT.toFile(), "r")) {
+      file.seek(Math.max(0, file.length() - 1));
+      return file.length() > 0 && file.read() != '\n';
+    } catch (FileNotFoundException writeOnly) {
+      return Files.size(STANDARD_OUTPUT) > 0;
     }
   }
 }
