@@ -21,7 +21,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | docs 25 | `--missing-ids=offset` bills a producer's retry twice; `--allow-compaction` loses keyed messages | open, by design | By reading. Both are refused by default, and the options say what is lost. A retry without an id equals a second event; Kafka compacts before the source reads. |
 | docs 26 | Sending past a failed future moves the cursor | fixed | Cursor 3 after send 2 failed. [entry](bugs/bug-repeated-send-and-passed-cursor.md) |
 | docs 26 | A spool directory deleted whole looks new | open, no fix possible | Ran it: empty cursor, no loss reported. All of the client's state is in it, so it equals a first start. README "Limits". |
-| docs 27 | Repeating sendRecords after a timeout or close bills twice | open, no fix possible | Billed 2 for 1, in Java and Python. [entry](bugs/bug-repeated-send-and-passed-cursor.md). A repetition cannot be told from equal new usage: keeping the ids dropped 9 of 10 new records, and was reverted. known-bugs/repeated_call_bills_twice.py |
+| docs 27 | Repeating sendRecords after a timeout or close bills twice | open, no fix possible | Billed 2 for 1, in Java and Python. [entry](bugs/bug-repeated-send-and-passed-cursor.md). A repetition cannot be told from equal new usage: keeping the ids dropped 9 of 10 new records, and was reverted. regressions/repeated_call_bills_twice.py |
 | docs 28 | `ledger follow --cursor` through a filter skips rows | fixed for shell pipelines | The copy had 2 of 5 batches; now refused. [entry](bugs/bug-follow-cursor-behind-filter.md). A direct reader that buffers or forwards (ssh) cannot be seen: a pipe has no acknowledgement. |
 | docs 29 | A partly counted record cannot be corrected exactly | refuted as a silent wrong total | 20,000 split records on processes: totals and audit exact. The correction stays manual; --bill-anyway not run |
 | docs 31 | `period close` does not wait for acknowledged records | fixed | [entry](bugs/bug-close-overtakes-acknowledged-records.md). Records that are still in Kafka are unacknowledged, and count once as adjustments. |

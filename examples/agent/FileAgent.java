@@ -1,6 +1,7 @@
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.client.ClientOptions;
+import io.tallystream.client.CursorUpdate;
 import io.tallystream.client.RecordBatch;
 import io.tallystream.client.SpoolOptions;
 import io.tallystream.client.TallyClient;
@@ -112,19 +113,20 @@ public final class FileAgent {
       return;
     }
     String cursorPrefix = file.getFileName() + "/";
-    int sentCount =
-        client
-            .findCursor()
-            .filter(cursor -> cursor.startsWith(cursorPrefix))
-            .map(cursor -> Integer.parseInt(cursor.substring(cursorPrefix.length())))
-            .orElse(0);
+    String cursor = client.findCursor().orElse(null);
+    int sentCount = 0;
+    if (cursor != null && cursor.startsWith(cursorPrefix)) {
+      sentCount = Integer.parseInt(cursor.substring(cursorPrefix.length()));
+    }
     while (sentCount < rows.getRowCount()) {
       RecordBatch batch = new RecordBatch(UsageRecord.SCHEMA);
       int endIndex = Math.min(rows.getRowCount(), sentCount + ROWS_PER_SEND);
       while (sentCount < endIndex) {
         batch.getColumns().appendRow(rows, sentCount++);
       }
-      var spooled = client.sendRecords(siteId, batch, cursorPrefix + sentCount);
+      CursorUpdate update = new CursorUpdate(cursor, cursorPrefix + sentCount);
+      var spooled = client.sendRecords(siteId, batch, update);
+      cursor = update.next();
       log.accept("sending up to row " + sentCount);
       spooled.join();
       log.accept("spooled up to row " + sentCount);

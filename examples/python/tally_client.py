@@ -48,8 +48,24 @@ class RefusedError(Exception):
     """The cluster refused the request, and would refuse it again."""
 
 
-class UnsupportedVersionError(RefusedError):
-    """The worker does not speak the hello's version."""
+class NumberedBatch(NamedTuple):
+    """Records with their ids. However often it is sent, each record is billed once."""
+
+    site_id: int
+    stream_id: int
+    first_sequence: int
+    records: tuple[Mapping[str, Any], ...]
+
+
+class UnfinishedSendError(Exception):
+    """Nothing was sent, because the thread's interrupted send of `batch` may be stored."""
+
+    def __init__(self, batch: NumberedBatch) -> None:
+        super().__init__(
+            f"the send of {len(batch.records)} records from sequence={batch.first_sequence} was"
+            " interrupted, and new ids could bill them twice; send this error's batch to finish it"
+        )
+        self.batch = batch
 
 
 class RetryLaterError(ConnectionError):
@@ -193,7 +209,7 @@ class Connection:
         self.fields: list[Field] = []
         self.commit_interval_seconds = 0.0
         self.workers: list[str] = []
-        self.cluster_id = ""  # Versions 1 and 2 name none.
+        self.cluster_id = ""
         self.is_direct = False  # Whether `receiver` is the worker's own address, not a proxy's.
 
     def start_tls(self, tls_context: ssl.SSLContext) -> None:
@@ -218,17 +234,17 @@ class Connection:
                     raise TimeoutError("the TLS handshake timed out")
         tls_socket.settimeout(timeout_seconds)
 
-    def start_session(self, tls_context: ssl.SSLContext | None, version: int) -> None:
+    def start_session(self, tls_context: ssl.SSLContext | None) -> None:
         if tls_context:
             self.start_tls(tls_context)
         self.reader = self.socket.makefile("rb")
-        welcome = self.send_request(struct.pack("<B4sI", HELLO, b"TLLY", version), WELCOME)
-        welcome_version, _, _, commit_interval_millis, field_count = read_values(welcome, "IIIII")
+        hello = struct.pack("<B4sI", HELLO, b"TLLY", PROTOCOL_VERSION)
+        welcome = self.send_request(hello, WELCOME)
+        _, _, _, commit_interval_millis, field_count = read_values(welcome, "IIIII")
         self.commit_interval_seconds = commit_interval_millis / 1000
         for _ in range(field_count):
             self.fields.append(Field(read_text(welcome), *read_values(welcome, "B?qq")))
-        if welcome_version >= 3:
-            self.cluster_id = read_text(welcome)
+        self.cluster_id = read_text(welcome)
 
     def send_request(self, content: bytes, expected_type: int) -> io.BytesIO:
         """Returns the fields of the answer of `expected_type`. An OSError asks for a resend."""
@@ -251,11 +267,8 @@ class Connection:
             raise RetryLaterError(reason, delay_seconds, False, next_receiver)
         if answer_type == REFUSAL:
             _, code = read_values(answer, "QB")
-            error_types = {
-                UNSUPPORTED_VERSION_CODE: UnsupportedVersionError,
-                PROTOCOL_ERROR_CODE: ConnectionError,
-            }
-            raise error_types.get(code, RefusedError)(read_text(answer))
+            is_retryable = code in (UNSUPPORTED_VERSION_CODE, PROTOCOL_ERROR_CODE)
+            raise (ConnectionError if is_retryable else RefusedError)(read_text(answer))
         if answer_type != expected_type:
             raise ConnectionError(f"answer type={answer_type}, expected {expected_type}")
         return answer
@@ -362,6 +375,8 @@ class TallyClient:
         INHERITED_CONNECTIONS.extend(filter(None, [self.connection, self.idle_connection]))
         self.connection = self.idle_connection = None
         self.lock = threading.Lock()
+        self.sequence_lock = threading.Lock()
+        self.unfinished_batches_by_thread: dict[int, NumberedBatch] = {}
         self.stream_id = secrets.randbits(63)
         self.next_sequence = 0
         self.pending_sends: dict[int, tuple[int, float]] = {}
@@ -382,16 +397,44 @@ class TallyClient:
             self.last_problem,
         )
 
-    def send_records(self, records: Sequence[Mapping[str, Any]]) -> None:
-        """Returns once the records are durable, however long the cluster is unavailable.
+    def assign_ids(self, records: Sequence[Mapping[str, Any]]) -> NumberedBatch:
+        """Copies new records, and gives them the next sequences. Each call declares new usage."""
+        self.detect_fork()
+        copies = tuple(dict(record) for record in records)
+        with self.sequence_lock:
+            batch = NumberedBatch(self.site_id, self.stream_id, self.next_sequence, copies)
+            self.next_sequence += len(copies)
+        return batch
 
-        Each call assigns new ids, so repeating an interrupted one can bill its records twice.
-        """
+    def detect_fork(self) -> None:
         if self.process_id != os.getpid():  # A fork from C code runs no Python hook.
             self.start_stream()
-        if not records:
-            return
-        self.pending_sends[threading.get_ident()] = (len(records), time.monotonic())
+
+    def send_records(self, records: Sequence[Mapping[str, Any]]) -> None:
+        """Calls `assign_ids` and `send_batch`.
+
+        After an interrupt, it raises UnfinishedSendError on this thread until that batch is sent.
+        """
+        self.detect_fork()
+        thread_id = threading.get_ident()
+        if unfinished_batch := self.unfinished_batches_by_thread.get(thread_id):
+            raise UnfinishedSendError(unfinished_batch)
+        batch = self.assign_ids(records)
+        try:
+            self.send_batch(batch)
+        except (RefusedError, ValueError):
+            raise
+        except BaseException:
+            self.unfinished_batches_by_thread[thread_id] = batch
+            raise
+
+    def send_batch(self, batch: NumberedBatch) -> None:
+        """Returns once the records are durable, however long the cluster is unavailable.
+
+        Repeating the call, as after an interrupt, is safe.
+        """
+        self.detect_fork()
+        self.pending_sends[threading.get_ident()] = (len(batch.records), time.monotonic())
         try:
             with self.lock:
                 if not self.refresh_thread:
@@ -399,16 +442,20 @@ class TallyClient:
                         target=run_refresh_loop, args=(weakref.ref(self),), daemon=True
                     )
                     self.refresh_thread.start()
-                self.number_and_send(records)
+                if batch.records:
+                    self.send_frame(batch)
+                self.last_send_time = time.monotonic()
+        except (RefusedError, ValueError):
+            self.mark_finished(batch)
+            raise
         finally:
             del self.pending_sends[threading.get_ident()]
+        self.mark_finished(batch)
 
-    def number_and_send(self, records: Sequence[Mapping[str, Any]]) -> None:
-        # Taken first, so that an interrupted call cannot leave its ids to other records.
-        first_sequence = self.next_sequence
-        self.next_sequence += len(records)
-        self.send_frame(records, first_sequence)
-        self.last_send_time = time.monotonic()
+    def mark_finished(self, batch: NumberedBatch) -> None:
+        for thread_id, unfinished_batch in self.unfinished_batches_by_thread.copy().items():
+            if unfinished_batch is batch:
+                self.unfinished_batches_by_thread.pop(thread_id, None)
 
     def refresh_workers(self) -> None:
         """Listens for changes of the workers, which may all be replaced between two sends."""
@@ -422,9 +469,10 @@ class TallyClient:
                 while connection.read_answer(awaits_workers=True)[0] == WORKER_LIST:
                     self.rotation.announced_while_idle = connection.workers
 
-    def send_frame(self, records: Sequence[Mapping[str, Any]], first_sequence: int) -> None:
+    def send_frame(self, batch: NumberedBatch) -> None:
+        site_id, stream_id, first_sequence, records = batch
         header = struct.pack(
-            "<BQQQQI", DATA_FRAME, 1, self.site_id, self.stream_id, first_sequence, len(records)
+            "<BQQQQI", DATA_FRAME, 1, site_id, stream_id, first_sequence, len(records)
         )
         for failure_count in itertools.count():
             # Put back only after an answer, so that no later frame reads this one's.
@@ -463,11 +511,7 @@ class TallyClient:
                     connection.close()
 
     def open_connection(
-        self,
-        receiver: str,
-        failure_count: int,
-        version: int = PROTOCOL_VERSION,
-        is_refresh: bool = False,
+        self, receiver: str, failure_count: int, is_refresh: bool = False
     ) -> Connection:
         fork_lock: AbstractContextManager[Any] = REFRESH_LOCK if is_refresh else NO_LOCK
         if self.credential_file:
@@ -480,23 +524,19 @@ class TallyClient:
             if is_refresh:
                 self.idle_connection = connection
                 connection.socket.settimeout(INITIAL_TIMEOUT_SECONDS)
-                connection.start_session(self.tls_context, version)
+                connection.start_session(self.tls_context)
             else:
                 with self.apply_timeout(connection, INITIAL_TIMEOUT_SECONDS):
-                    connection.start_session(self.tls_context, version)
-            is_verified_by_tls = self.tls_context is not None and not connection.cluster_id
+                    connection.start_session(self.tls_context)
             if receiver in self.rotation.configured:
                 self.cluster_id = connection.cluster_id
-            elif self.cluster_id not in ("", connection.cluster_id) and not is_verified_by_tls:
-                worker_cluster_id = connection.cluster_id or "unknown (an older release)"
+            elif connection.cluster_id != self.cluster_id:
                 raise ConnectionError(
-                    f"the worker has cluster_id={worker_cluster_id}, expected {self.cluster_id}"
+                    f"the worker has cluster_id={connection.cluster_id}, expected {self.cluster_id}"
                 )
             return connection
-        except BaseException as failure:
+        except BaseException:
             connection.close()
-            if isinstance(failure, UnsupportedVersionError) and version > 1:
-                return self.open_connection(receiver, failure_count, version - 1, is_refresh)
             raise
 
     def await_acknowledgement(self, connection: Connection, content: bytes) -> None:

@@ -16,6 +16,6 @@ means, is not recognized. A pipe carries no acknowledgement, so such a program h
 An independent, model-run check found that `follow --cursor | store` was refused in a script with `exec > >(tee log)`, because `tee` has the same parent. A reader whose
 output is its parent's now counts as the last command. `AuditIT.followRefusesACursorBehindAFilter` covers it.
 
-`known-bugs/follow_cursor_passes_buffered_rows.py` shows the reader that buffers. No fix is possible: it makes the same reads as one that stores each row, for which the cursor must advance.
+`regressions/follow_cursor_passes_buffered_rows.py` shows the reader that buffers. No fix is possible: it makes the same reads as one that stores each row, for which the cursor must advance.
 
 A build that never moved the cursor past a row on a pipe passed that script. It was undone: every restart of a correct reader would repeat the whole feed, and fail once its first batch has left the row history.

@@ -2,8 +2,8 @@
 
 A model-run reading of the manual suspected both, and a program with the Java client showed them.
 
-A batch that was sent again after a `flush` timeout, or after `close`, was billed twice, because each call assigns new ids. That remains open
-(`known-bugs/repeated_call_bills_twice.py`). A fix kept the ids of an unchanged `RecordBatch` after a timeout. An independent, model-run check then
+A batch that was sent again after a `flush` timeout, or after `close`, was billed twice, because each call assigns new ids. That was [fixed later](bug-clients-inferred-intent.md)
+(`regressions/repeated_call_bills_twice.py`). A fix kept the ids of an unchanged `RecordBatch` after a timeout. An independent, model-run check then
 refilled one batch with equal records, and 9 of 10 were dropped as duplicates. The client cannot tell a repetition from equal new usage, and refusing both would stop
 a program that sends one constant batch for each event. The fix was therefore reverted: the manual forbids the repetition, and explicit ids make it safe.
 Two other designs fail, by reading. A call cannot withdraw a frame that it has written, as in that test, so one that fails only after a withdrawal would ignore interrupts for a whole outage.

@@ -59,7 +59,7 @@ class PythonClientIT {
           acknowledgement = (1.5, struct.pack("<BQ", tally.ACKNOWLEDGEMENT, 1))
           for answers in [busy], [(0, b"\\x63")], [busy, acknowledgement]:
               with server.accept()[0] as peer:
-                  exchange(peer, (0, struct.pack("<B5I", tally.WELCOME, 2, 9, 99, 0, 0)))
+                  exchange(peer, (0, struct.pack("<B6Ic", tally.WELCOME, 3, 9, 99, 0, 0, 1, b"c")))
                   exchange(peer, *answers)
       threading.Thread(target=serve, daemon=True).start()
       client = tally.TallyClient([f"127.0.0.1:{server.getsockname()[1]}"], 7)
@@ -85,7 +85,7 @@ class PythonClientIT {
           while prefix := peer.recv(4, socket.MSG_WAITALL):
               request = peer.recv(struct.unpack("<I", prefix)[0], socket.MSG_WAITALL)
               if request[0] == tally.HELLO:
-                  answer(peer, struct.pack("<B5I", tally.WELCOME, 2, 9, 99, 0, 0))
+                  answer(peer, struct.pack("<B6Ic", tally.WELCOME, 3, 9, 99, 0, 0, 1, b"c"))
                   worker = second if sequences else first
                   answer(peer, bytes([tally.WORKER_LIST]) + encode_address(server)
                          + struct.pack("<I", 1) + encode_address(worker))
@@ -163,19 +163,40 @@ class PythonClientIT {
   }
 
   @Test
-  void assignsNewIdsToAnUnchangedListAfterAnInterrupt() throws Exception {
+  void repeatsAnInterruptedBatchUnderItsIds() throws Exception {
+    String program =
+        IDLE_PROGRAM
+            + """
+            batch = client.assign_ids(records)
+            try:
+                client.send_batch(batch)
+            except KeyboardInterrupt:
+                client.send_batch(batch)
+                client.send_records(records)
+            print(sequences)
+            """;
+    assertThat(Tally.runProcess(new ProcessBuilder("python3", "-B", "-c", program)).output())
+        .isEqualTo("[0, 1, 1, 2]\n");
+  }
+
+  @Test
+  void assignsNoNewIdsUntilAnInterruptedSendIsFinished() throws Exception {
     String program =
         IDLE_PROGRAM
             + """
             try:
                 client.send_records(records)
             except KeyboardInterrupt:
+                try:
+                    client.send_records(records)
+                except tally.UnfinishedSendError as error:
+                    client.send_batch(error.batch)
                 client.send_records(records)
                 client.send_records(records)
-            print(sorted(set(sequences)))
+            print(sequences)
             """;
     assertThat(Tally.runProcess(new ProcessBuilder("python3", "-B", "-c", program)).output())
-        .isEqualTo("[0, 1, 2, 3]\n");
+        .isEqualTo("[0, 1, 1, 2, 3]\n");
   }
 
   @Test

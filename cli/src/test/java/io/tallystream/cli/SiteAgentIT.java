@@ -152,17 +152,17 @@ class SiteAgentIT {
         worker.destroyForcibly();
         waitUpToTimeout().until(() -> cluster.openCluster().findProcess("worker-0").isEmpty());
         cluster.runClusterCommand("start").requireSuccess();
-        client.sendRecords(7, createBatch()).join();
+        client.sendRecords(client.assignIds(7, createBatch())).join();
         client.flush(TIMEOUT);
 
         runCredentials(cluster, "revoke", "--site=7");
-        client.sendRecords(7, createBatch()).join();
+        client.sendRecords(client.assignIds(7, createBatch())).join();
         waitForProblem(client, "refused this site's credential");
         assertThat(client.getStatus().pendingRecordCount()).isEqualTo(1);
         runCredentials(cluster, "issue", "--site=7");
         client.flush(TIMEOUT);
 
-        client.sendRecords(8, createBatch()).join();
+        client.sendRecords(client.assignIds(8, createBatch())).join();
         assertThatThrownBy(() -> client.flush(TIMEOUT)).hasMessageContaining("site_id=8");
         assertThat(runTally("spool", "status", spool).errors()).contains("in use");
       }

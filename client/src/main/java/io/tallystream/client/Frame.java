@@ -71,7 +71,8 @@ public record Frame(
     int encodedCount = 0;
     while (encodedCount < rowCount) {
       int count = Math.min(maxFrameRecords, rowCount - encodedCount);
-      ByteWriter body = encodeBody(records, firstRow + encodedCount, count);
+      ByteWriter body = new ByteWriter(64 + 16 * count);
+      records.writeRows(firstRow + encodedCount, count, /* compact= */ true, body);
       if (body.getLength() > MAX_BODY_BYTES && count > 1) {
         maxFrameRecords = count / 2;
       } else {
@@ -81,17 +82,5 @@ public record Frame(
       }
     }
     return frames;
-  }
-
-  /** Uses length classes if the body also fits without them, as protocol version 1 needs it. */
-  private static ByteWriter encodeBody(Columns records, int firstRow, int count) {
-    ByteWriter body = new ByteWriter(64 + 16 * count);
-    records.writeRows(firstRow, count, /* compact= */ true, body);
-    long maxGrowthBytes = (long) Long.BYTES * count * records.getSchema().getFieldCount();
-    if (body.getLength() + maxGrowthBytes > MAX_BODY_BYTES) {
-      body.clear();
-      records.writeRows(firstRow, count, body);
-    }
-    return body;
   }
 }

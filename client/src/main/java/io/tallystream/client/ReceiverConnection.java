@@ -2,8 +2,6 @@ package io.tallystream.client;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
-import io.tallystream.api.data.Schema;
-import io.tallystream.api.sink.PackedRows;
 import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.DataFrame;
@@ -12,8 +10,6 @@ import io.tallystream.runtime.ConnectionHandler;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Network;
 import io.tallystream.runtime.NodeEnvironment;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** A connection that starts with a hello and decodes answers. It is silent once closed. */
 final class ReceiverConnection implements ConnectionHandler {
@@ -25,28 +21,20 @@ final class ReceiverConnection implements ConnectionHandler {
   }
 
   private final Endpoint receiver;
-  private final int version;
   private final long openedMillis;
   private final Listener listener;
   private final Connection connection;
 
-  /** Present once the welcome has arrived. */
-  private @Nullable Schema schema;
-
+  private boolean welcomed;
   private boolean closed;
 
-  ReceiverConnection(
-      NodeEnvironment environment, Endpoint receiver, int version, Listener listener) {
+  ReceiverConnection(NodeEnvironment environment, Endpoint receiver, Listener listener) {
     this.receiver = receiver;
-    this.version = version;
     this.listener = listener;
     openedMillis = environment.getEventLoop().getMonotonicMillis();
     connection = environment.getNetwork().connect(receiver, Network.Audience.SITES, this);
-    connection.sendMessage(SiteCodec.encodeMessage(new SiteMessage.Hello(version)));
-  }
-
-  int getVersion() {
-    return version;
+    connection.sendMessage(
+        SiteCodec.encodeMessage(new SiteMessage.Hello(SiteMessage.LATEST_VERSION)));
   }
 
   long getOpenedMillis() {
@@ -73,32 +61,12 @@ final class ReceiverConnection implements ConnectionHandler {
   }
 
   boolean isWelcomed() {
-    return schema != null;
+    return welcomed;
   }
 
   /** Sends an encoded {@link DataFrame}, after the welcome. */
   void sendFrame(ByteSlice message) {
-    connection.sendMessage(version == SiteMessage.VERSION ? convertToVersion1(message) : message);
-  }
-
-  /** Replaces the length classes, which version 1 lacks. */
-  private ByteSlice convertToVersion1(ByteSlice message) {
-    DataFrame frame = (DataFrame) SiteCodec.decodeMessage(message);
-    PackedRows rows = new PackedRows(frame.recordCount(), frame.body());
-    try {
-      rows = rows.toPlainLayout(Objects.requireNonNull(schema));
-    } catch (MalformedDataException notColumns) {
-      // A placeholder, or an invalid body, which the receiver refuses with its reason.
-      return message;
-    }
-    return SiteCodec.encodeMessage(
-        new DataFrame(
-            frame.requestId(),
-            frame.siteId(),
-            frame.streamId(),
-            frame.firstSequence(),
-            frame.recordCount(),
-            rows.bytes()));
+    connection.sendMessage(message);
   }
 
   void close() {
@@ -119,8 +87,8 @@ final class ReceiverConnection implements ConnectionHandler {
       listener.handleDisconnect(this, "malformed answer: " + exception.getMessage());
       return;
     }
-    if (answer instanceof SiteMessage.Welcome welcome) {
-      schema = welcome.schema();
+    if (answer instanceof SiteMessage.Welcome) {
+      welcomed = true;
     }
     listener.handleAnswer(this, answer);
   }

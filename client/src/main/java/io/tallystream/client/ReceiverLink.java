@@ -68,11 +68,6 @@ final class ReceiverLink {
    */
   private @Nullable ReceiverConnection slowHello;
 
-  private int helloVersion;
-
-  /** Whether a welcome has named the expected cluster, so that one without an id is another's. */
-  private boolean clusterIdConfirmed;
-
   /** The last id that a configured receiver named or that matched the options', or empty. */
   private String learnedClusterId = "";
 
@@ -96,7 +91,6 @@ final class ReceiverLink {
     this.options = options;
     this.selector = selector;
     this.listener = listener;
-    helloVersion = SiteMessage.LATEST_VERSION;
     eventLoop = environment.getEventLoop();
     frames = new PendingFrames(eventLoop, this::transmitFrames);
     timeout = new AdaptiveTimeout(options.minTimeoutMillis());
@@ -150,25 +144,22 @@ final class ReceiverLink {
 
   /** Returns whether {@code receiver}, which sent {@code welcome}, may receive frames. */
   private boolean checkClusterId(Endpoint receiver, Welcome welcome) {
-    if (options.clusterId() == null) {
-      // Another cluster may have taken over an address that the client has only learned.
-      if (options.receivers().contains(receiver)) {
-        learnedClusterId = welcome.clusterId();
-      }
-      return learnedClusterId.isEmpty()
-          || (welcome.clusterId().isEmpty() && options.credential() != null)
-          || welcome.clusterId().equals(learnedClusterId);
-    }
-    boolean matches = welcome.clusterId().equals(options.clusterId());
-    if (matches) {
-      clusterIdConfirmed = true;
+    String expectedId = getExpectedClusterId();
+    if (welcome.clusterId().equals(expectedId)
+        || (options.clusterId() == null && options.receivers().contains(receiver))) {
       learnedClusterId = welcome.clusterId();
+      return true;
     }
-    return matches || (welcome.clusterId().isEmpty() && !clusterIdConfirmed);
+    // Another cluster may have taken over a learned address, which only the id or TLS shows.
+    return expectedId.isEmpty() && options.credential() != null;
+  }
+
+  private String getExpectedClusterId() {
+    return Objects.requireNonNullElse(options.clusterId(), learnedClusterId);
   }
 
   private ReceiverConnection openConnection(Endpoint receiver) {
-    return new ReceiverConnection(environment, receiver, helloVersion, connectionEvents);
+    return new ReceiverConnection(environment, receiver, connectionEvents);
   }
 
   private void resumeSending() {
@@ -280,10 +271,6 @@ final class ReceiverLink {
     countEvent("client_failovers_total", "Connections given up for another receiver.");
     lastProblem = selector.getCurrent() + ": " + problem;
     closeConnections();
-    if (options.clusterId() != null || !learnedClusterId.isEmpty()) {
-      // In an older version, the next receiver would not name its cluster.
-      helloVersion = SiteMessage.LATEST_VERSION;
-    }
     retriedSinceAcknowledgement = false;
     long delayMillis =
         selector.selectNext(retry == null ? "" : retry.preferredReceiver(), retry != null);
@@ -487,10 +474,11 @@ final class ReceiverLink {
     String problem = refusal.code() + ": " + refusal.reason();
     if (refusal.code() == RefusalCode.PROTOCOL_ERROR) {
       switchReceiver(problem, null);
-    } else if (refusal.code() == RefusalCode.UNSUPPORTED_VERSION
-        && source.getVersion() > SiteMessage.VERSION) {
-      helloVersion = source.getVersion() - 1;
-      reconnect();
+    } else if (refusal.code() == RefusalCode.UNSUPPORTED_VERSION) {
+      switchReceiver(
+          "the worker does not speak site protocol version=%d; upgrade the cluster"
+              .formatted(SiteMessage.LATEST_VERSION),
+          null);
     } else if (refusal.requestId() == SiteMessage.CONNECTION_REQUEST_ID) {
       listener.handleConnectionRefusal(
           new SendException(selector.getCurrent() + " refused the connection: " + problem));
@@ -530,10 +518,10 @@ final class ReceiverLink {
             source,
             "the worker belongs to cluster_id=%s, expected %s"
                 .formatted(
-                    welcome.clusterId().isEmpty()
-                        ? "unknown (an older release)"
-                        : welcome.clusterId(),
-                    Objects.requireNonNullElse(options.clusterId(), learnedClusterId)));
+                    welcome.clusterId(),
+                    getExpectedClusterId().isEmpty()
+                        ? "that of a configured receiver, none of which has answered"
+                        : getExpectedClusterId()));
         return;
       }
       if (source == fallback || source == slowHello) {
@@ -571,10 +559,7 @@ final class ReceiverLink {
         transmitFrames();
       } else {
         long elapsedMillis = eventLoop.getMonotonicMillis() - lastProgressMillis;
-        if (source.isWelcomed()) {
-          // The worker may come back upgraded.
-          helloVersion = SiteMessage.LATEST_VERSION;
-        } else if (elapsedMillis >= options.minTimeoutMillis()) {
+        if (!source.isWelcomed() && elapsedMillis >= options.minTimeoutMillis()) {
           // A refused connection fails at once, and one to a host that is off only after a time.
           selector.recordSilence();
         }

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -63,8 +64,9 @@ public final class Spool implements Closeable {
   private SpoolStore.Summary summary;
   private String lastRefusalReason = "";
 
-  private final CursorFailures cursorFailures = new CursorFailures();
-  private long lastCursorVersion;
+  /** That of the last accepted send, which may not be stored yet. */
+  private Cursor latestCursor;
+
   private long inFlightBytes;
   private long writeCount;
   private long startedCycleCount;
@@ -93,7 +95,7 @@ public final class Spool implements Closeable {
     store =
         new SpoolStore(environment.getDisk(), schema, maxBytes, environment.getRandom().nextLong());
     summary = store.createSummary();
-    lastCursorVersion = summary.cursor().version();
+    latestCursor = summary.cursor();
     List<Endpoint> learnedReceivers =
         store.restoreReceivers(client.getConfiguredReceivers(), client.usesTls());
     client.trackReceivers(learnedReceivers, store.getClusterId(), this::requestCycle);
@@ -106,7 +108,7 @@ public final class Spool implements Closeable {
    * listener's acknowledgement means that the frame is synced to the site's disk.
    */
   public void storeFrame(Frame frame, FrameListener listener) {
-    storeEntry(List.of(frame), Cursor.NONE, listener, Thread.currentThread());
+    storeFrames(List.of(frame), null, listener);
   }
 
   /**
@@ -114,39 +116,31 @@ public final class Spool implements Closeable {
    *
    * @return false if the listener has been told of a failure at once
    */
-  public boolean storeFrames(List<Frame> frames, @Nullable String cursor, FrameListener listener) {
-    return storeFrames(frames, cursor, listener, Thread.currentThread());
-  }
-
-  boolean storeFrames(
-      List<Frame> frames, @Nullable String cursor, FrameListener listener, Thread sendingThread) {
-    return storeEntry(
-        frames,
-        cursor == null ? Cursor.NONE : new Cursor(++lastCursorVersion, cursor),
-        listener,
-        sendingThread);
+  public boolean storeFrames(
+      List<Frame> frames, @Nullable CursorUpdate cursor, FrameListener listener) {
+    long nowMillis = Math.max(1, environment.getWallClockMillis());
+    Cursor nextCursor =
+        cursor == null ? Cursor.NONE : new Cursor(latestCursor.version() + 1, cursor.next());
+    Write write = store.encodeWrite(new SpoolEntry(frames, nextCursor, nowMillis, ""));
+    String problem = findProblem(write, cursor);
+    if (problem != null) {
+      listener.handleFailure(new SendException(problem));
+      return false;
+    }
+    latestCursor = latestCursor.selectNewer(nextCursor);
+    newWrites.add(write);
+    writeListeners.add(listener);
+    writeCount++;
+    requestCycle();
+    return true;
   }
 
   /**
    * Returns the cursor that was stored last, by this or an earlier process.
    *
-   * @throws SendException if there may have been one that is lost, or the sends before a failed one
-   *     are still pending
+   * @throws SendException if there may have been one that is lost
    */
   public Optional<String> findCursor() {
-    return findCursor(Thread.currentThread());
-  }
-
-  Optional<String> findCursor(Thread readingThread) {
-    SendException cursorFailure = cursorFailures.getFirstFailure();
-    if (cursorFailure != null && !writeListeners.isEmpty()) {
-      // The caller would send the records of those sends again.
-      throw new SendException(
-          "%d sends are not stored yet; wait for their futures before continuing after a failure"
-              .formatted(writeListeners.size()),
-          cursorFailure);
-    }
-    cursorFailures.markCursorRead(readingThread);
     Optional<String> value = summary.cursor().findValue();
     if (value.isEmpty() && summary.losses().contains(SpoolStore.STATE_LOSS_MESSAGE)) {
       throw new SendException(
@@ -186,16 +180,6 @@ public final class Spool implements Closeable {
         summary.diskFull()
             ? "the spool's disk is full; " + status.lastProblem()
             : status.lastProblem());
-  }
-
-  /** Fails the sends that have a cursor, until {@link #findCursor} or {@link #unblockCursor}. */
-  void blockCursor(SendException failure, Thread sendingThread) {
-    cursorFailures.addFailure(failure, sendingThread);
-  }
-
-  /** Ends the block once the application has received {@code failure} and every other one. */
-  void unblockCursor(SendException failure) {
-    cursorFailures.markReceived(failure);
   }
 
   void setRefusalListener(Consumer<RefusedFrame> listener) {
@@ -244,36 +228,11 @@ public final class Spool implements Closeable {
     return outcome;
   }
 
-  private boolean storeEntry(
-      List<Frame> frames, Cursor cursor, FrameListener listener, Thread sendingThread) {
-    long nowMillis = Math.max(1, environment.getWallClockMillis());
-    Write write = store.encodeWrite(new SpoolEntry(frames, cursor, nowMillis, ""));
-    String problem = findProblem(write, sendingThread);
-    if (problem != null) {
-      SendException failure = new SendException(problem);
-      if (cursor.findValue().isPresent()) {
-        blockCursor(failure, sendingThread);
-      }
-      listener.handleFailure(failure);
-      return false;
-    }
-    if (cursor.findValue().isPresent()) {
-      cursorFailures.clearFailures();
-    }
-    newWrites.add(write);
-    writeListeners.add(listener);
-    writeCount++;
-    requestCycle();
-    return true;
-  }
-
-  private @Nullable String findProblem(Write write, Thread sendingThread) {
-    SendException cursorFailure = cursorFailures.getFirstFailure();
-    if (cursorFailure != null
-        && cursorFailures.isBlocked(sendingThread)
-        && write.entry().cursor().findValue().isPresent()) {
-      return "the cursor would pass a send that failed; continue from findCursor(), called on the sending thread (failure: %s)"
-          .formatted(cursorFailure.getMessage());
+  private @Nullable String findProblem(Write write, @Nullable CursorUpdate cursor) {
+    String latestValue = latestCursor.findValue().orElse(null);
+    if (cursor != null && !Objects.equals(cursor.previous(), latestValue)) {
+      return "the send continues from cursor=%s, but the spool is at cursor=%s; wait for the earlier sends, and continue from findCursor()"
+          .formatted(cursor.previous(), latestValue);
     }
     if (SpoolStore.getChargedBytes(write) > maxBytes) {
       return "a send of %d bytes exceeds the spool's maxBytes=%d"
@@ -326,6 +285,7 @@ public final class Spool implements Closeable {
     }
     if (summary.detached()) {
       newWrites.clear();
+      latestCursor = summary.cursor();
       List<FrameListener> listeners = List.copyOf(writeListeners);
       writeListeners.clear();
       SendException failure = new SendException(SpoolStore.DETACHED_MESSAGE);

@@ -33,8 +33,6 @@ public final class TallyClient implements AutoCloseable {
   private static final long POLL_MILLIS = 10;
   private static final int MAX_CLOSE_ATTEMPTS = 100;
 
-  private static final int MAX_CURSOR_LENGTH = 65_536;
-
   private final ProcessEnvironment environment;
   private final SecureRandom random = new SecureRandom();
   private final long ownStreamId = random.nextLong() & Long.MAX_VALUE;
@@ -129,16 +127,12 @@ public final class TallyClient implements AutoCloseable {
 
   /**
    * Returns the cursor of the last send that reached the spool, in this or an earlier process.
-   * After a send with a cursor has failed, later ones fail until the sending thread calls this, or
-   * until {@code join} or {@code get} has thrown that failure to the sending thread.
    *
    * @throws SendException if the spool has lost its state, and with it any cursor
    * @throws IllegalStateException if the client has no spool
    */
   public Optional<String> findCursor() {
-    Spool openSpool = requireSpool();
-    Thread readingThread = Thread.currentThread();
-    return environment.callOnEventLoop(() -> openSpool.findCursor(readingThread));
+    return environment.callOnEventLoop(requireSpool()::findCursor);
   }
 
   /**
@@ -151,26 +145,61 @@ public final class TallyClient implements AutoCloseable {
   }
 
   /**
-   * Sends new records under the site's next sequences. Each call assigns new ids, so do not repeat
-   * it for the same records: the client resends them itself.
+   * Copies {@code records}, and gives them the site's next sequences. It neither blocks nor sends.
+   * Each call declares new usage, so call it once for the same records.
+   *
+   * @throws IllegalArgumentException if a value is invalid; no sequence is used
    */
+  public NumberedBatch assignIds(long siteId, RecordBatch records) {
+    Columns columns = records.getColumns();
+    SendException invalid = checkRecords(columns, 0, columns.getRowCount());
+    if (invalid != null) {
+      throw new IllegalArgumentException(invalid.getMessage());
+    }
+    return new NumberedBatch(
+        numberFrames(siteId, Frame.encodeFrames(siteId, ownStreamId, 0, columns)));
+  }
+
+  /**
+   * Sends {@code batch}. Repeating the call, as after a timeout or an interrupt, is safe.
+   *
+   * @return a future that completes once all records are durable, or fails with {@link
+   *     SendException}
+   */
+  public CompletableFuture<@Nullable Void> sendRecords(NumberedBatch batch)
+      throws InterruptedException {
+    return sendFrames(batch.frames());
+  }
+
+  /**
+   * Assigns ids to new records, and sends them.
+   *
+   * @deprecated Repeating this call bills the records again. Call {@link #assignIds} once, and then
+   *     {@link #sendRecords(NumberedBatch)}.
+   */
+  @Deprecated(since = "0.4.0")
   public CompletableFuture<@Nullable Void> sendRecords(long siteId, RecordBatch records)
       throws InterruptedException {
     return sendNewRecords(siteId, records.getColumns(), null);
   }
 
   /**
-   * Like {@link #sendRecords(long, RecordBatch)}, and stores {@code cursor} with the records: after
-   * any crash the spool has both or neither. The batch may be empty.
+   * Assigns ids to new records, and stores them with the next cursor: after any crash the spool has
+   * both or neither. The batch may be empty. The send fails unless it continues from the spool's
+   * latest cursor, so it can neither repeat an accepted send nor pass a failed one.
    *
-   * @param cursor the position in the records' source that follows them; see {@link #findCursor}
+   * @throws IllegalArgumentException if there are records, but {@code cursor} does not change
    * @throws IllegalStateException if the client has no spool
    */
   public CompletableFuture<@Nullable Void> sendRecords(
-      long siteId, RecordBatch records, String cursor) throws InterruptedException {
-    checkCursor(cursor);
-    return new CursorFuture(
-        sendNewRecords(siteId, records.getColumns(), cursor), this::unblockCursor);
+      long siteId, RecordBatch records, CursorUpdate cursor) throws InterruptedException {
+    requireSpool();
+    if (records.getColumns().getRowCount() > 0 && cursor.next().equals(cursor.previous())) {
+      throw new IllegalArgumentException(
+          "the next cursor=%s must differ from the previous one in a send with records"
+              .formatted(cursor.next()));
+    }
+    return sendNewRecords(siteId, records.getColumns(), cursor);
   }
 
   /** Sends records under explicit ids. Sending them again, even after a restart, is safe. */
@@ -206,13 +235,11 @@ public final class TallyClient implements AutoCloseable {
     return scheduleSend(frames, null, send -> submitFrames(frames, null, send));
   }
 
-  /** Like {@link #sendRecords(long, RecordBatch, String)}, for frames of any sites. */
-  public CompletableFuture<@Nullable Void> sendFrames(List<Frame> frames, String cursor)
+  /** Like {@link #sendRecords(long, RecordBatch, CursorUpdate)}, for frames of any sites. */
+  public CompletableFuture<@Nullable Void> sendFrames(List<Frame> frames, CursorUpdate cursor)
       throws InterruptedException {
-    checkCursor(cursor);
-    return new CursorFuture(
-        scheduleSend(frames, cursor, send -> submitFrames(frames, cursor, send)),
-        this::unblockCursor);
+    requireSpool();
+    return scheduleSend(frames, cursor, send -> submitFrames(frames, cursor, send));
   }
 
   /**
@@ -275,15 +302,9 @@ public final class TallyClient implements AutoCloseable {
   }
 
   private CompletableFuture<@Nullable Void> sendNewRecords(
-      long siteId, Columns records, @Nullable String cursor) throws InterruptedException {
+      long siteId, Columns records, @Nullable CursorUpdate cursor) throws InterruptedException {
     SendException invalid = checkRecords(records, 0, records.getRowCount());
     if (invalid != null) {
-      if (cursor != null && terminalFailure == null) {
-        Thread sendingThread = Thread.currentThread();
-        environment
-            .getEventLoop()
-            .execute(() -> requireSpool().blockCursor(invalid, sendingThread));
-      }
       return failSend(invalid);
     }
     List<Frame> frames = Frame.encodeFrames(siteId, ownStreamId, 0, records);
@@ -292,28 +313,48 @@ public final class TallyClient implements AutoCloseable {
 
   /** Numbers the frames on the event loop, so that they are sent in order and leave no gap. */
   private void submitNewFrames(
-      long siteId, List<Frame> frames, @Nullable String cursor, PendingSend send) {
-    long nextSequence = nextSequencesBySite.getOrDefault(siteId, 0L);
-    List<Frame> numberedFrames = new ArrayList<>(frames.size());
-    for (Frame frame : frames) {
-      numberedFrames.add(
-          new Frame(siteId, ownStreamId, nextSequence, frame.recordCount(), frame.body()));
-      nextSequence += frame.recordCount();
+      long siteId, List<Frame> frames, @Nullable CursorUpdate cursor, PendingSend send) {
+    synchronized (nextSequencesBySite) {
+      long firstSequence = nextSequencesBySite.getOrDefault(siteId, 0L);
+      if (!submitFrames(numberFrames(siteId, frames), cursor, send)) {
+        // The failure's callbacks have run, and may have assigned further ids.
+        nextSequencesBySite.replace(siteId, firstSequence + countRecords(frames), firstSequence);
+      }
     }
-    if (submitFrames(numberedFrames, cursor, send)) {
-      nextSequencesBySite.put(siteId, nextSequence);
+  }
+
+  /** Moves {@code frames}, whose sequences start at 0, to the site's next sequences. */
+  private List<Frame> numberFrames(long siteId, List<Frame> frames) {
+    long firstSequence;
+    synchronized (nextSequencesBySite) {
+      firstSequence = nextSequencesBySite.getOrDefault(siteId, 0L);
+      nextSequencesBySite.put(siteId, firstSequence + countRecords(frames));
     }
+    return frames.stream()
+        .map(
+            frame ->
+                new Frame(
+                    siteId,
+                    ownStreamId,
+                    firstSequence + frame.firstSequence(),
+                    frame.recordCount(),
+                    frame.body()))
+        .toList();
+  }
+
+  private static long countRecords(List<Frame> frames) {
+    return frames.stream().mapToLong(Frame::recordCount).sum();
   }
 
   /** Reserves the memory of {@code frames}, and runs {@code submission} on the event loop. */
   private CompletableFuture<@Nullable Void> scheduleSend(
-      List<Frame> frames, @Nullable String cursor, Consumer<PendingSend> submission)
+      List<Frame> frames, @Nullable CursorUpdate cursor, Consumer<PendingSend> submission)
       throws InterruptedException {
     if (frames.isEmpty() && cursor == null) {
       return CompletableFuture.completedFuture(null);
     }
     // A send without frames holds its cursor.
-    long byteCount = frames.isEmpty() ? MAX_CURSOR_LENGTH : estimateMemoryBytes(frames);
+    long byteCount = frames.isEmpty() ? CursorUpdate.MAX_LENGTH : estimateMemoryBytes(frames);
     PendingSend send =
         new PendingSend(
             spool == null ? frames.size() : 1, (int) Math.min(maxPendingBytes, byteCount), true);
@@ -328,12 +369,6 @@ public final class TallyClient implements AutoCloseable {
     return send.outcome;
   }
 
-  private void unblockCursor(SendException failure) {
-    if (terminalFailure == null) {
-      environment.getEventLoop().execute(() -> requireSpool().unblockCursor(failure));
-    }
-  }
-
   private Spool requireSpool() {
     if (spool == null) {
       throw new IllegalStateException("the client has no spool; connect with SpoolOptions");
@@ -342,9 +377,10 @@ public final class TallyClient implements AutoCloseable {
   }
 
   /** Returns false if the spool refuses the frames. */
-  private boolean submitFrames(List<Frame> frames, @Nullable String cursor, PendingSend send) {
+  private boolean submitFrames(
+      List<Frame> frames, @Nullable CursorUpdate cursor, PendingSend send) {
     if (spool != null) {
-      return spool.storeFrames(frames, cursor, send, send.sendingThread);
+      return spool.storeFrames(frames, cursor, send);
     }
     // The semaphore has applied the bound on the sending thread.
     frames.forEach(frame -> client.queueFrame(frame, send));
@@ -358,14 +394,6 @@ public final class TallyClient implements AutoCloseable {
       send.handleFailure(failure);
     } else {
       environment.getEventLoop().execute(action);
-    }
-  }
-
-  private void checkCursor(String cursor) {
-    requireSpool();
-    if (cursor.length() > MAX_CURSOR_LENGTH) {
-      throw new IllegalArgumentException(
-          "cursor length=%d must be at most %d".formatted(cursor.length(), MAX_CURSOR_LENGTH));
     }
   }
 
@@ -408,7 +436,6 @@ public final class TallyClient implements AutoCloseable {
     /** Completes after the dependents of {@link #outcome}, which include the caller's future. */
     private final CompletableFuture<@Nullable Void> completionSignal = new CompletableFuture<>();
 
-    private final Thread sendingThread = Thread.currentThread();
     private final int reservedBytes;
     private final boolean failsLaterFlushes;
     private int remainingFrameCount;

@@ -15,13 +15,11 @@ import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
 import io.tallystream.protocol.site.SiteMessage.SiteLimited;
 import io.tallystream.runtime.Endpoint;
-import io.tallystream.runtime.Network;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -314,13 +312,6 @@ class SiteClientTest {
   }
 
   @Test
-  void fallsBackToVersion1() {
-    receivers.forEach(receiver -> receiver.maxVersion = 1);
-    sendEverySecond(List.of(createClient(0, options -> options)), 2);
-    assertThat(countFrames()).containsExactly(2, 0, 0);
-  }
-
-  @Test
   void sendsNothingToAnotherClusterAndWaitsForItsOwn() {
     receivers.forEach(receiver -> receiver.clusterId = "staging");
     SiteClient client = createClient(0, options -> options.withClusterId("billing"));
@@ -353,58 +344,31 @@ class SiteClientTest {
   }
 
   @Test
-  void acceptsAWorkerWithoutClusterIdOnlyUntilOneHasNamedTheCluster() {
-    receivers.get(1).maxVersion = 1;
-    receivers.get(2).maxVersion = 2;
-    List<SiteClient> clients =
-        IntStream.range(0, 3)
-            .mapToObj(
-                affinity -> createClient(affinity, options -> options.withClusterId("billing")))
-            .toList();
-    sendEverySecond(clients, 1);
-    assertThat(countFrames()).containsExactly(1, 1, 1);
+  void sendsNothingUntilAWorkerSpeaksVersion3() {
+    receivers.forEach(receiver -> receiver.maxVersion = 2);
+    receivers.get(0).maxVersion = 1;
+    SiteClient client = createClient(0, options -> options);
+    sendEverySecond(List.of(client), 5);
+    assertThat(countFrames()).containsExactly(0, 0, 0);
+    assertThat(client.getLastProblem()).contains("does not speak site protocol version=3");
 
-    hosts.get(0).cutPower();
-    sendEverySecond(clients.subList(0, 1), 10);
-    assertThat(countFrames()).containsExactly(1, 1, 1);
+    receivers.get(1).maxVersion = 3;
+    simulator.runFor(60_000);
+    assertThat(countFrames()).containsExactly(0, 5, 0);
+    assertThat(failures).isEmpty();
   }
 
   @Test
-  void sendsLengthClassesOnlyInVersion2() {
+  void encodesFramesWithLengthClasses() {
     Columns records = new Columns(FakeReceiver.SCHEMA, 0);
     for (int index = records.addRows(500); index < 500; index++) {
       records.setLong(0, index, 10_000 + index);
       records.setLong(1, index, index == 7 ? 1_000 : index % 4);
     }
     Frame frame = Frame.encodeFrames(1, 1, 0, records).get(0);
-    Frame placeholder = Frame.createEmptyRange(1, 1, 500, 100);
-    receivers.get(1).maxVersion = 1;
-    for (int affinity = 0; affinity < 2; affinity++) {
-      SiteClient client = createClient(affinity, options -> options);
-      sendFrame(client, frame);
-      sendFrame(client, placeholder);
-    }
-    simulator.runFor(1_000);
 
-    byte[] plainBody = PackedRows.encodeRows(records).bytes().toByteArray();
-    assertThat(receivers.get(0).frames.get(0).body().length()).isLessThan(plainBody.length * 4 / 5);
-    assertThat(receivers.get(1).frames)
-        .map(received -> received.body().toByteArray())
-        .containsExactly(plainBody, placeholder.body().toByteArray());
-  }
-
-  @Test
-  void framesOfLargeInputAlsoFitWithoutLengthClasses() {
-    Schema schema =
-        new Schema(IntStream.range(0, 20).mapToObj(index -> Field.ofInteger("f" + index)).toList());
-    Columns records = new Columns(schema, 0);
-    records.addRows(SiteMessage.MAX_FRAME_RECORDS);
-    IntStream.range(0, 20).forEach(field -> records.setLong(field, 1, 1L << 50));
-
-    for (Frame frame : Frame.encodeFrames(1, 1, 0, records)) {
-      PackedRows plain = new PackedRows(frame.recordCount(), frame.body()).toPlainLayout(schema);
-      assertThat(plain.bytes().length()).isLessThan(Network.Audience.SITES.getMaxMessageBytes());
-    }
+    assertThat(frame.body().length())
+        .isLessThan(PackedRows.encodeRows(records).bytes().length() * 4 / 5);
   }
 
   @Test

@@ -113,14 +113,14 @@ class SpoolAccidentTest {
       if (deletedPrefix.isEmpty()) {
         Files.delete(directory);
       }
-      assertThatThrownBy(() -> client.sendRecords(7, createBatch()).join())
+      assertThatThrownBy(() -> client.sendRecords(client.assignIds(7, createBatch())).join())
           .hasMessageContaining("deleted or replaced");
       acceptFrames();
       assertThatThrownBy(() -> client.flush(TIMEOUT)).hasMessageContaining("connect again");
       assertThat(acknowledgedIds).hasSize(SEND_COUNT);
     }
     try (TallyClient client = openClient()) {
-      client.sendRecords(7, createBatch()).join();
+      client.sendRecords(client.assignIds(7, createBatch())).join();
       await().atMost(TIMEOUT).until(() -> acknowledgedIds.size() == SEND_COUNT + 1);
     }
   }
@@ -159,6 +159,7 @@ class SpoolAccidentTest {
   }
 
   @Test
+  @SuppressWarnings("deprecation")
   void storesNoFrameOfOversizedSend() throws Exception {
     RecordBatch batch = new RecordBatch(FakeReceiver.SCHEMA);
     for (int index = 0; index <= SiteMessage.MAX_FRAME_RECORDS; index++) {
@@ -168,7 +169,7 @@ class SpoolAccidentTest {
     try (TallyClient client = openClient()) {
       assertThatThrownBy(() -> client.sendRecords(7, batch).join())
           .hasMessageContaining("maxBytes");
-      client.sendRecords(7, createBatch()).join();
+      client.sendRecords(client.assignIds(7, createBatch())).join();
       assertThatThrownBy(() -> client.flush(TIMEOUT)).hasMessageContaining("maxBytes");
       assertThat(acknowledgedIds).containsExactly(List.of(client.getStreamId(), 0L));
     }
@@ -183,122 +184,57 @@ class SpoolAccidentTest {
     }
     failing.getColumns().setLong(1, 0, oversized ? 5 : -5);
     try (TallyClient client = openClient()) {
-      client.sendRecords(7, createBatch(), "1").join();
-      var unused = client.sendRecords(7, failing, "2");
-      assertThatThrownBy(() -> client.sendRecords(7, createBatch(), "3").join())
-          .hasMessageContaining("continue from findCursor()");
+      sendRecord(client, null, "1").join();
+      var unused = client.sendRecords(7, failing, new CursorUpdate("1", "2"));
+      assertCursorRefused(sendRecord(client, "2", "3"));
       assertThat(client.findCursor()).contains("1");
+      assertCursorRefused(sendRecord(client, "2", "3"));
+      assertCursorRefused(sendRecord(client, "3", "4"));
 
-      client.sendRecords(7, createBatch(), "2").join();
+      sendRecord(client, "1", "2").join();
       assertThat(client.findCursor()).contains("2");
+      acceptFrames();
+      assertThatThrownBy(() -> client.flush(TIMEOUT)).isInstanceOf(SendException.class);
+      assertThat(acknowledgedIds).map(id -> id.get(1)).containsExactlyInAnyOrder(0L, 1L);
     }
   }
 
   @Test
-  void acceptsARetryOnceTheSendingThreadHasReceivedTheFailure() throws Exception {
+  void cursorDoesNotPassAFailedSendOfAnotherThread() throws Exception {
+    String oversizedCursor = "1".repeat(65_536);
     try (TallyClient client = openClient()) {
-      CompletableFuture<?> oversized = client.sendRecords(7, createBatch(), "3".repeat(65_536));
-      FutureTask<?> otherThreadWait = new FutureTask<>(oversized::join);
-      new Thread(otherThreadWait).start();
-      assertThatThrownBy(otherThreadWait::get).hasMessageContaining("maxBytes");
-      assertThatThrownBy(client.sendRecords(7, createBatch(), "4")::join)
-          .hasMessageContaining("continue from findCursor()");
-
-      assertThatThrownBy(oversized::join).hasMessageContaining("maxBytes");
-      client.sendRecords(7, createBatch(), "1").join();
-      assertThat(client.findCursor()).contains("1");
-    }
-  }
-
-  @Test
-  void acceptsALaterCursorOnceTheSendingThreadHasReceivedTheFailure() throws Exception {
-    RecordBatch invalidBatch = createBatch();
-    invalidBatch.getColumns().setLong(1, 0, -5);
-    try (TallyClient client = openClient()) {
-      assertThatThrownBy(client.sendRecords(7, invalidBatch, "1")::join)
-          .hasCauseInstanceOf(SendException.class)
-          .hasMessageContaining("volume");
-
-      client.sendRecords(7, createBatch(), "2").join();
-      assertThat(client.findCursor()).contains("2");
-    }
-  }
-
-  @Test
-  void cursorDoesNotPassASendThatFailedAfterTheReceivedFailure() throws Exception {
-    try (TallyClient client = openClient()) {
-      CompletableFuture<?> oversized = client.sendRecords(7, createBatch(), "1".repeat(65_536));
-      var unused = client.sendRecords(7, createBatch(), "2");
-      assertThatThrownBy(oversized::join).hasMessageContaining("maxBytes");
-
-      assertThatThrownBy(client.sendRecords(7, createBatch(), "3")::join)
-          .hasMessageContaining("continue from findCursor()");
-    }
-  }
-
-  @Test
-  void cursorDoesNotPassAFailedSendAfterAnotherThreadHasReadIt() throws Exception {
-    try (TallyClient client = openClient()) {
-      var unused = client.sendRecords(7, createBatch(), "1".repeat(65_536));
-      FutureTask<?> cursorRead = new FutureTask<>(client::findCursor);
-      new Thread(cursorRead).start();
-      cursorRead.get();
-      assertThatThrownBy(client.sendRecords(7, createBatch(), "2")::join)
-          .hasMessageContaining("continue from findCursor()");
-
+      callOnNewThread(() -> sendRecord(client, null, oversizedCursor).isDone());
       assertThat(client.findCursor()).isEmpty();
-      FutureTask<?> retry =
-          new FutureTask<>(() -> client.sendRecords(7, createBatch(), "1").join());
-      new Thread(retry).start();
-      retry.get();
-      assertThat(client.findCursor()).contains("1");
-    }
-  }
+      assertCursorRefused(sendRecord(client, oversizedCursor, "2"));
 
-  @Test
-  void cursorDoesNotPassAFailedSendOfAnotherLiveThread() throws Exception {
-    try (TallyClient client = openClient()) {
-      var unused = client.sendRecords(7, createBatch(), "1".repeat(65_536));
-      callOnNewThread(client::findCursor);
-      assertThatThrownBy(
-              () -> callOnNewThread(() -> client.sendRecords(7, createBatch(), "2").join()))
-          .hasMessageContaining("continue from findCursor()");
-
-      callOnNewThread(
-          () -> client.sendRecords(7, createBatch(), client.findCursor().orElse("1")).join());
-      assertThat(client.findCursor()).contains("1");
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void cursorDoesNotPassAFailedSendOfATerminatedThread(boolean collectsGarbage) throws Exception {
-    try (TallyClient client = openClient()) {
-      callOnNewThread(() -> client.sendRecords(7, createBatch(), "1".repeat(65_536)).isDone());
-      assertThat(client.getStatus().pendingRecordCount()).isZero();
-      if (collectsGarbage) {
-        System.gc();
-      }
-      assertThat(client.findCursor()).isEmpty();
-      assertThatThrownBy(
-              () -> callOnNewThread(() -> client.sendRecords(7, createBatch(), "2").join()))
-          .hasMessageContaining("continue from findCursor(), called on the sending thread");
-
-      callOnNewThread(
-          () -> client.sendRecords(7, createBatch(), client.findCursor().orElse("1")).join());
-      assertThat(client.findCursor()).contains("1");
-      callOnNewThread(() -> client.sendRecords(7, createBatch(), "2").join());
+      callOnNewThread(() -> sendRecord(client, null, "2").join());
       assertThat(client.findCursor()).contains("2");
     }
   }
 
   @Test
-  void refusesTheCursorAfterAFailureWhileEarlierSendsWaitForSpace() throws Exception {
+  void refusesARepeatedSendWithACursorAlsoAfterARestart() throws Exception {
     try (TallyClient client = openClient()) {
-      client.sendRecords(7, createBatch(), "1".repeat(40_000)).join();
-      var unused = client.sendRecords(7, createBatch(), "2".repeat(40_000));
-      assertThat(client.sendRecords(7, createBatch(), "3".repeat(65_536))).failsWithin(TIMEOUT);
-      assertThatThrownBy(client::findCursor).hasMessageContaining("1 sends are not stored yet");
+      sendRecord(client, null, "1").join();
+      assertCursorRefused(sendRecord(client, null, "1"));
+      assertThatThrownBy(() -> sendRecord(client, "1", "1").join())
+          .hasMessageContaining("must differ");
+    }
+    try (TallyClient client = openClient()) {
+      assertCursorRefused(sendRecord(client, null, "1"));
+      assertThat(client.getStatus().pendingRecordCount()).isOne();
+    }
+  }
+
+  @Test
+  void refusesToContinueFromTheStoredCursorWhileALaterSendWaitsForSpace() throws Exception {
+    String firstCursor = "1".repeat(40_000);
+    try (TallyClient client = openClient()) {
+      sendRecord(client, null, firstCursor).join();
+      var unused = sendRecord(client, firstCursor, "2".repeat(40_000));
+
+      assertThat(client.findCursor()).contains(firstCursor);
+      assertCursorRefused(sendRecord(client, firstCursor, "2"));
     }
   }
 
@@ -360,7 +296,7 @@ class SpoolAccidentTest {
       List<RefusedFrame> notified = new CopyOnWriteArrayList<>();
       refusedFrames.setListener(notified::add);
       for (long siteId = 7; siteId <= 9; siteId++) {
-        client.sendRecords(siteId, createBatch()).join();
+        client.sendRecords(client.assignIds(siteId, createBatch())).join();
       }
       assertThatThrownBy(() -> client.flush(TIMEOUT)).hasMessageContaining("2 refused records");
       assertThat(notified).hasSize(2);
@@ -417,10 +353,20 @@ class SpoolAccidentTest {
   }
 
   private static void sendRecords(TallyClient client) throws InterruptedException {
+    CompletableFuture<?> lastSend = sendRecord(client, null, "1");
     for (int count = 1; count < SEND_COUNT; count++) {
-      var unused = client.sendRecords(7, createBatch(), Integer.toString(count));
+      lastSend = sendRecord(client, Integer.toString(count), Integer.toString(count + 1));
     }
-    client.sendRecords(7, createBatch(), Integer.toString(SEND_COUNT)).join();
+    lastSend.join();
+  }
+
+  private static CompletableFuture<?> sendRecord(
+      TallyClient client, String previousCursor, String nextCursor) throws InterruptedException {
+    return client.sendRecords(7, createBatch(), new CursorUpdate(previousCursor, nextCursor));
+  }
+
+  private static void assertCursorRefused(CompletableFuture<?> send) {
+    assertThatThrownBy(send::join).hasMessageContaining("continue from findCursor()");
   }
 
   private static RecordBatch createBatch() {

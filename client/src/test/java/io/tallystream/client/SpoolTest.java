@@ -2,7 +2,6 @@ package io.tallystream.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Field;
@@ -248,13 +247,12 @@ class SpoolTest {
   @Test
   void forgetsLearnedWorkersWithoutClusterIdEvenIfTheyIncludeTheNewReceivers() {
     Endpoint newEndpoint = new Endpoint("stopped", 7000);
-    receiver.maxVersion = 2;
+    receiver.clusterId = "";
     receiver.workers = List.of(ENDPOINT, newEndpoint);
     startHosts(1);
     simulator.createHost(newEndpoint.host());
     simulator.runFor(1000);
     site.killProcess();
-    receiver.maxVersion = SiteMessage.LATEST_VERSION;
     receiver.clusterId = "staging";
     configuredEndpoint = newEndpoint;
     restartSite();
@@ -282,31 +280,24 @@ class SpoolTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
-  void reachesALearnedWorkerOfAClusterWithoutId(int learnedVersion) {
-    receiver.maxVersion = 2;
-    FakeReceiver learnedReceiver = startHostsWithLearnedReceiver();
-    worker.killProcess();
-    learnedReceiver.maxVersion = learnedVersion;
-    storeFrames(1);
-    assertThat(drainSpool()).isCompleted();
-    assertThat(learnedReceiver.frames).hasSize(1);
-  }
-
-  /** Expected to fail; see "Known issues" in README.md. */
-  @Test
-  void sendsNothingToAnotherClusterWithoutAKnownClusterId() {
-    receiver.maxVersion = 2;
+  void sendsNothingToAnotherClusterWithoutAKnownClusterId(int learnedVersion) {
+    // The empty id gives the state that a client stored for workers of version 2.
+    receiver.clusterId = "";
     FakeReceiver learnedReceiver = startHostsWithLearnedReceiver();
     worker.killProcess();
     learnedReceiver.clusterId = "staging";
-    learnedReceiver.maxVersion = 2;
+    learnedReceiver.maxVersion = learnedVersion;
+    site.killProcess();
+    restartSite();
     storeFrames(1);
     simulator.runFor(120_000);
-
     assertThat(learnedReceiver.helloCount).isPositive();
-    assumeTrue(
-        learnedReceiver.frames.isEmpty(),
-        "failed as expected: a worker without a cluster id received the frame");
+    assertThat(learnedReceiver.frames).isEmpty();
+
+    receiver.clusterId = "billing";
+    worker.restartProcess();
+    assertThat(drainSpool()).isCompleted();
+    assertThat(receiver.frames).hasSize(1);
   }
 
   @Test
@@ -538,7 +529,10 @@ class SpoolTest {
         LongStream.of(2 * item, 2 * item + 1)
             .mapToObj(sequence -> new Frame(7, streamId, sequence, 1, createFrame(sequence).body()))
             .toList();
-    spool.storeFrames(frames, Long.toString(item + 1), new FutureListener(stored));
+    spool.storeFrames(
+        frames,
+        new CursorUpdate(item == 0 ? null : Long.toString(item), Long.toString(item + 1)),
+        new FutureListener(stored));
   }
 
   private void startHosts(long seed) {

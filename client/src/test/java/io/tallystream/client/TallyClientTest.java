@@ -51,9 +51,9 @@ class TallyClientTest {
     try (TallyClient client = TallyClient.connect(options);
         TallyClient restartedClient = TallyClient.connect(options)) {
       assertThat(client.getSchema(TIMEOUT)).isEqualTo(FakeReceiver.SCHEMA);
-      client.sendRecords(7, createBatch(3)).join();
+      client.sendRecords(client.assignIds(7, createBatch(3))).join();
       CompletableFuture<?> outcome =
-          client.sendRecords(7, createBatch(SiteMessage.MAX_FRAME_RECORDS + 1));
+          client.sendRecords(client.assignIds(7, createBatch(SiteMessage.MAX_FRAME_RECORDS + 1)));
       client.flush(TIMEOUT);
       assertThat(outcome).succeedsWithin(TIMEOUT);
       assertThat(receiver.frames)
@@ -68,7 +68,7 @@ class TallyClientTest {
   void completesEarlierFuturesBeforeFlushReturns() throws Exception {
     try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
       for (int index = 0; index < 2000; index++) {
-        CompletableFuture<?> outcome = client.sendRecords(7, createBatch(1));
+        CompletableFuture<?> outcome = client.sendRecords(client.assignIds(7, createBatch(1)));
         client.flush(TIMEOUT);
         assertThat(outcome.isDone()).as("send index=%d", index).isTrue();
       }
@@ -84,7 +84,7 @@ class TallyClientTest {
     long firstStreamId;
     try (TallyClient client = TallyClient.connect(withSchema, spool)) {
       firstStreamId = client.getStreamId();
-      assertThat(client.sendRecords(7, createBatch(3))).succeedsWithin(TIMEOUT);
+      assertThat(client.sendRecords(client.assignIds(7, createBatch(3)))).succeedsWithin(TIMEOUT);
       assertThatThrownBy(() -> client.flush(Duration.ofMillis(100)))
           .isInstanceOf(TimeoutException.class);
       assertThatThrownBy(() -> TallyClient.connect(withSchema, spool))
@@ -105,6 +105,46 @@ class TallyClientTest {
   }
 
   @Test
+  void repeatsANumberedBatchUnderItsIdsAfterATimeoutAndInAnotherClient() throws Exception {
+    receiver.responder = frame -> new RetryLater(frame.requestId(), 10, false, "", "disk is full");
+    RecordBatch records = createBatch(3);
+    NumberedBatch batch;
+    long streamId;
+    try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
+      streamId = client.getStreamId();
+      batch = client.assignIds(7, records);
+      records.getColumns().clear();
+      for (int attempt = 0; attempt < 2; attempt++) {
+        var unused = client.sendRecords(batch);
+        assertThatThrownBy(() -> client.flush(Duration.ZERO)).isInstanceOf(TimeoutException.class);
+      }
+      await().atMost(TIMEOUT).until(() -> receiver.frames.size() >= 2);
+    }
+    receiver.responder = FakeReceiver::acknowledgeFrame;
+    try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
+      client.sendRecords(batch).join();
+    }
+    assertThat(receiver.frames)
+        .extracting(DataFrame::streamId, DataFrame::firstSequence, DataFrame::recordCount)
+        .containsOnly(tuple(streamId, 0L, 3));
+  }
+
+  @Test
+  void assignsNoIdsToAnInvalidBatch() {
+    RecordBatch invalid = createBatch(2);
+    invalid.getColumns().setLong(1, 1, -5);
+    try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> client.assignIds(7, invalid))
+          .withMessageContaining("row 1: volume=-5");
+      assertThat(client.assignIds(7, createBatch(1)).frames())
+          .extracting(Frame::firstSequence)
+          .containsExactly(0L);
+    }
+  }
+
+  @Test
+  @SuppressWarnings("deprecation")
   void assignsNewIdsToAnUnchangedBatchAfterATimeout() throws Exception {
     receiver.responder = frame -> new RetryLater(frame.requestId(), 10, false, "", "disk is full");
     try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
@@ -122,6 +162,7 @@ class TallyClientTest {
   }
 
   @Test
+  @SuppressWarnings("deprecation")
   void interruptedSendUsesNoSequences() throws Exception {
     try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
       RecordBatch batch = createBatch(3);
@@ -138,7 +179,7 @@ class TallyClientTest {
     receiver.responder =
         frame -> new Refusal(frame.requestId(), RefusalCode.FORBIDDEN_SITE, "site_id=7");
     try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
-      assertThat(client.sendRecords(7, createBatch(1))).failsWithin(TIMEOUT);
+      assertThat(client.sendRecords(client.assignIds(7, createBatch(1)))).failsWithin(TIMEOUT);
       assertThatThrownBy(() -> client.flush(TIMEOUT))
           .isInstanceOf(SendException.class)
           .hasMessageContaining("site_id=7");
@@ -150,9 +191,9 @@ class TallyClientTest {
     receiver.responder = frame -> new RetryLater(frame.requestId(), 10, false, "", "disk is full");
     TallyClient client =
         TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA).withMaxPendingBytes(1));
-    CompletableFuture<?> first = client.sendRecords(7, createBatch(1));
+    CompletableFuture<?> first = client.sendRecords(client.assignIds(7, createBatch(1)));
     FutureTask<CompletableFuture<?>> second =
-        new FutureTask<>(() -> client.sendRecords(7, createBatch(1)));
+        new FutureTask<>(() -> client.sendRecords(client.assignIds(7, createBatch(1))));
     new Thread(second).start();
     await().atMost(TIMEOUT).until(() -> receiver.frames.size() >= 3);
     assertThat(second).isNotDone();

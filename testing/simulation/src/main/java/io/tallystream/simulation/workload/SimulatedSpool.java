@@ -1,6 +1,7 @@
 package io.tallystream.simulation.workload;
 
 import io.tallystream.client.ClientOptions;
+import io.tallystream.client.CursorUpdate;
 import io.tallystream.client.FrameListener;
 import io.tallystream.client.SendException;
 import io.tallystream.client.SiteClient;
@@ -92,7 +93,8 @@ final class SimulatedSpool {
       Objects.requireNonNull(spool)
           .storeFrames(
               List.of(RecordFrames.encodeFrame(records)),
-              Integer.toString(count),
+              new CursorUpdate(
+                  count == 1 ? null : Integer.toString(count - 1), Integer.toString(count)),
               createListener(
                   () -> {
                     storedCount = count;

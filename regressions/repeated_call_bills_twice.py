@@ -1,4 +1,4 @@
-"""A signal interrupts a send of the Python client. The program repeats the call, and the record is billed twice.
+"""A signal interrupts a send of the Python client. The program repeats the call, which is refused, and finishes the first send. The record is billed once.
 
 --control lets the first call finish."""
 import signal
@@ -7,7 +7,7 @@ import sys
 from harness import IS_CONTROL, START_MILLIS, Cluster, report_result, run_isolated
 
 sys.path.insert(0, "examples/python")
-from tally_client import TallyClient  # noqa: E402
+from tally_client import TallyClient, UnfinishedSendError  # noqa: E402
 
 
 def run_case(work_directory):
@@ -31,7 +31,10 @@ def run_case(work_directory):
     try:
         client.send_records(records)
     except KeyboardInterrupt:
-        client.send_records(records)
+        try:
+            client.send_records(records)
+        except UnfinishedSendError as error:
+            client.send_batch(error.batch)
     cluster.require_outcomes(2)
     cluster.wait_for_outcomes(3, timeout=5)
     billed_count = cluster.read_audit_totals()["billed"]
