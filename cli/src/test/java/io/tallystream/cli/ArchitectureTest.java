@@ -27,9 +27,11 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchitectureTest {
   private static final String METERING_ADMIN_PACKAGE = "io.tallystream.metering.admin..";
+  private static final String METADATA_PACKAGE = "io.tallystream.coordinator.metadata..";
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -76,11 +78,6 @@ class ArchitectureTest {
   }
 
   @Test
-  void clusterPackagesHaveNoCycle() {
-    slices().matching("io.tallystream.cluster.(**)").should().beFreeOfCycles().check(CLASSES);
-  }
-
-  @Test
   void onlyBenchFeedAndDemoUseTheBenchmarks() {
     noClasses()
         .that()
@@ -124,10 +121,10 @@ class ArchitectureTest {
   }
 
   @Test
-  void leaderStateAndPoliciesHaveNoClockAndNoIo() {
+  void stateAndPoliciesHaveNoClockAndNoIo() {
     noClasses()
         .that()
-        .resideInAPackage("..leader.state..")
+        .resideInAnyPackage(METADATA_PACKAGE, "..leader.state..")
         .or()
         .implement(Policy.class)
         .should()
@@ -175,9 +172,70 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"api", "benchmarks", "client", "cluster", "engine", "metering", "worker"})
+  void packagesHaveNoCycle(String module) {
+    slices()
+        .matching("io.tallystream.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES.that(JavaClass.Predicates.resideInAnyPackage(toPackages(module))));
+  }
+
+  /** Every coordinator must derive the same state from the same log entries. */
   @Test
-  void leaderPackagesHaveNoCycle() {
-    slices().matching("..coordinator.leader.(*)..").should().beFreeOfCycles().check(CLASSES);
+  void replicatedStateDependsOnNoOtherPartOfTheCoordinator() {
+    noClasses()
+        .that()
+        .resideInAPackage(METADATA_PACKAGE)
+        .should()
+        .dependOnClassesThat(
+            JavaClass.Predicates.resideInAPackage("..coordinator..")
+                .and(JavaClass.Predicates.resideOutsideOfPackage(METADATA_PACKAGE)))
+        .check(CLASSES);
+  }
+
+  /**
+   * This list may only shrink. A new class takes the state and the functions that it needs, or is a
+   * {@link Policy}, so that its test needs no clock, messenger or log.
+   */
+  @Test
+  void onlyListedClassesUseLeaderContext() {
+    List<String> users =
+        CLASSES.get(LeaderContext.class).getDirectDependenciesToSelf().stream()
+            .map(dependency -> dependency.getOriginClass().getName().replaceAll(".*\\.|\\$.*", ""))
+            .toList();
+    assertThat(users)
+        .containsOnly(
+            "AdmissionController",
+            "BatchPlanner",
+            "CommandExecutor",
+            "Coordinator",
+            "ForkDetector",
+            "ForkResolver",
+            "HealthTracker",
+            "IndexGuard",
+            "InventoryReconciler",
+            "Leader",
+            "LogCopier",
+            "MapLauncher",
+            "MembershipManager",
+            "MemoryGuard",
+            "PlanMemoryGuard",
+            "PoisonSearch",
+            "Publisher",
+            "RegisteredHolds",
+            "ReplanProposer",
+            "ResendVerifier",
+            "ShardAlarms",
+            "ShardRegistry",
+            "StartVerifier",
+            "StatusReporter",
+            "TimePlanner",
+            "UncopiedInputMonitor",
+            "WaitingSenders",
+            "WorkerClocks",
+            "WorkerPoller");
   }
 
   @Test
