@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The workers as the metadata log has them, and whether this one may acknowledge input. */
 public final class WorkerMembership {
-  /** The obstacle of every worker between its start and the confirmation of its membership. */
+  /**
+   * The blocking reason of every worker between its start and the confirmation of its membership.
+   */
   public static final String UNCONFIRMED =
       "this worker's membership is not confirmed yet; that needs a majority of the coordinators or another running worker";
 
