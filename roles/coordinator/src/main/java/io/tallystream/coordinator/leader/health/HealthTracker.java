@@ -50,7 +50,7 @@ public final class HealthTracker {
 
   /** What is known of one node. */
   private final class Node {
-    final Suspicion suspicion = new Suspicion(slowMillis);
+    final DegradationBackoff backoff = new DegradationBackoff(slowMillis);
     HealthReport report = HealthReport.getDefaultInstance();
     long heardMillis = Long.MIN_VALUE / 2;
     long returnMillis = Long.MIN_VALUE / 2;
@@ -108,7 +108,7 @@ public final class HealthTracker {
     }
     Node node = getNode(worker.name);
     if (worker.getAnsweredPollNumber() == 0 && report.getHealth().hasDegradation()) {
-      node.suspicion.adoptDegradation(
+      node.backoff.adoptDegradation(
           report.getHealth().getDegradation(), context.getMonotonicMillis());
     }
     node.report = report.getHealth();
@@ -174,7 +174,7 @@ public final class HealthTracker {
     shard.setBesideDegradedWorker(hasDegradedWorkerOnHost(shard.name));
     Node node = getNode(shard.name);
     node.recordContact(shard.getStatusMillis());
-    shard.setDegraded(node.suspicion.isDegraded());
+    shard.setDegraded(node.backoff.isDegraded());
     Long startNonce = shard.getStatus().getStartNonce();
     if (!startNonce.equals(node.startNoncesByShard.put(shard.index, startNonce))) {
       node.resumedMillis = node.heardMillis;
@@ -204,7 +204,7 @@ public final class HealthTracker {
       if (!node.isPresent(nowMillis)) {
         continue;
       }
-      boolean suspected = node.suspicion.isDegraded();
+      boolean suspected = node.backoff.isDegraded();
       present.add(
           new HealthPolicy.Worker(
               worker.name,
@@ -215,7 +215,7 @@ public final class HealthTracker {
         Node peer = nodesByName.get(wait.getPeer());
         if (peer != null
             && peer.isPresent(nowMillis)
-            && !(suspected && peer.suspicion.isDegraded())) {
+            && !(suspected && peer.backoff.isDegraded())) {
           // The time for which the peer was silent or paused is the failure detector's subject.
           long waitMillis = wait.getWaitMillis() - (nowMillis - peer.heardMillis);
           waitMillis =
@@ -242,7 +242,7 @@ public final class HealthTracker {
         silenceReports.keySet().stream()
             .filter(link -> link.target().equals(coordinator))
             .map(Link::source)
-            .filter(peer -> !getNode(peer).suspicion.isDegraded())
+            .filter(peer -> !getNode(peer).backoff.isDegraded())
             .toList();
     return peers.isEmpty() || nowMillis - node.resumedMillis < 3 * slowMillis
         ? null
@@ -251,7 +251,7 @@ public final class HealthTracker {
 
   /** The links of a coordinator or ledger node stay under measurement, so it needs no test. */
   private void advanceOtherNode(String name, @Nullable Degradation finding, long nowMillis) {
-    getNode(name).suspicion.advanceState(finding, true, nowMillis);
+    getNode(name).backoff.advanceState(finding, true, nowMillis);
     updateAlarms(name, "", nowMillis);
   }
 
@@ -260,14 +260,14 @@ public final class HealthTracker {
     LoadTest test = node.loadTest;
     // A test that fills a slow link also delays the polls, but a crash closes the connection.
     boolean silenced = test != null && !worker.isLive() && !worker.isDisconnected();
-    node.suspicion.advanceState(
-        silenced ? node.suspicion.getDegradation() : finding,
+    node.backoff.advanceState(
+        silenced ? node.backoff.getDegradation() : finding,
         test != null && test.getId() == node.report.getLoadTestId() && node.isPresent(nowMillis),
         nowMillis);
-    if (node.suspicion.getState() != Suspicion.State.TESTING || !worker.isLive()) {
+    if (node.backoff.getState() != DegradationBackoff.State.TESTING || !worker.isLive()) {
       node.loadTest = null;
     } else if (node.loadTest == null) {
-      node.loadTest = createLoadTest(worker, node.suspicion.getDegradation());
+      node.loadTest = createLoadTest(worker, node.backoff.getDegradation());
     }
   }
 
@@ -304,23 +304,23 @@ public final class HealthTracker {
     Set<String> healthyDomains =
         state.workers.getWorkers().stream()
             .filter(worker -> worker.isLive() && !worker.isDraining())
-            .filter(worker -> !getNode(worker.name).suspicion.isDegraded())
+            .filter(worker -> !getNode(worker.name).backoff.isDegraded())
             .map(worker -> worker.domain)
             .collect(Collectors.toSet());
     for (WorkerView worker : state.workers.getWorkers()) {
-      Suspicion suspicion = getNode(worker.name).suspicion;
+      DegradationBackoff backoff = getNode(worker.name).backoff;
       boolean required =
-          suspicion.isDegraded()
+          backoff.isDegraded()
               && worker.isLive()
               && !worker.isDraining()
               && healthyDomains.size() < context.cluster.getDurableDomainCount()
               && healthyDomains.add(worker.domain);
-      boolean degraded = suspicion.isDegraded() && !required;
+      boolean degraded = backoff.isDegraded() && !required;
       boolean changed = degraded != worker.isDegraded();
-      state.workers.setDegradation(worker, degraded ? suspicion.getDegradation() : null, nowMillis);
+      state.workers.setDegradation(worker, degraded ? backoff.getDegradation() : null, nowMillis);
       if (changed) {
 
-        logChange(worker.name, degraded, suspicion.getDegradation());
+        logChange(worker.name, degraded, backoff.getDegradation());
       }
       updateAlarms(
           worker.name,
@@ -363,12 +363,12 @@ public final class HealthTracker {
   }
 
   private void updateAlarms(String name, String consequence, long nowMillis) {
-    Suspicion suspicion = getNode(name).suspicion;
-    if (!suspicion.isDegraded()) {
+    DegradationBackoff backoff = getNode(name).backoff;
+    if (!backoff.isDegraded()) {
       context.alarms.clearAlarm(SLOW_DISK, name);
       context.alarms.clearAlarm(SLOW_LINK, name);
-    } else if (suspicion.getSlowMillis(nowMillis) >= ALARM_DELAY_MILLIS) {
-      Degradation degradation = suspicion.getDegradation();
+    } else if (backoff.getSlowMillis(nowMillis) >= ALARM_DELAY_MILLIS) {
+      Degradation degradation = backoff.getDegradation();
       if (degradation.getDisk()) {
         context.alarms.raiseAlarm(
             SLOW_DISK, name, "The disk of %s is slow or hung.%s".formatted(name, consequence));

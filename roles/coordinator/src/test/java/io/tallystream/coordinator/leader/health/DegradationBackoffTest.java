@@ -6,10 +6,10 @@ import io.tallystream.protocol.proto.Degradation;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class SuspicionTest {
+class DegradationBackoffTest {
   private static final long STEP_MILLIS = 500;
 
-  private final Suspicion suspicion = new Suspicion(1_000);
+  private final DegradationBackoff backoff = new DegradationBackoff(1_000);
 
   /**
    * Each character is one step. An input is a slow disk (d), a slow link (l), no finding (.), or no
@@ -43,7 +43,7 @@ class SuspicionTest {
   @CsvSource({"llll..., 1500", "ll....??????, 500", "ll.....l...., 6000"})
   void countsTimeAfterLastFindingOnlyAfterFailedTest(String inputs, long expectedMillis) {
     listStates(inputs);
-    assertThat(suspicion.getSlowMillis(inputs.length() * STEP_MILLIS)).isEqualTo(expectedMillis);
+    assertThat(backoff.getSlowMillis(inputs.length() * STEP_MILLIS)).isEqualTo(expectedMillis);
   }
 
   private String listStates(String inputs) {
@@ -56,8 +56,8 @@ class SuspicionTest {
             case 'l' -> Degradation.newBuilder().addPeers("worker-1").build();
             default -> null;
           };
-      suspicion.advanceState(finding, input != '?', index * STEP_MILLIS);
-      states.append(suspicion.getState().name().charAt(0));
+      backoff.advanceState(finding, input != '?', index * STEP_MILLIS);
+      states.append(backoff.getState().name().charAt(0));
     }
     return states.toString();
   }

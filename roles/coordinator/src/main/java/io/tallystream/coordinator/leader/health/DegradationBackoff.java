@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * waits, so it returns only after it has passed a load test. The delay before a test doubles with
  * each failed test and each relapse.
  */
-final class Suspicion {
+final class DegradationBackoff {
   enum State {
     HEALTHY,
     /** Found slow, but not yet for long enough. */
@@ -41,7 +41,7 @@ final class Suspicion {
   private long testDelayMillis;
   private long testStartMillis;
 
-  Suspicion(long slowMillis) {
+  DegradationBackoff(long slowMillis) {
     this.slowMillis = slowMillis;
   }
 
