@@ -95,6 +95,13 @@ def create_records(first_sequence, end_sequence, site_id=1):
     return [(site_id, 1, sequence, 1000 + sequence % 20, START_MILLIS, 10, 100) for sequence in range(first_sequence, end_sequence)]
 
 
+def report_late_records(cluster, record_count, late_count):
+    """Checks that IntervalUsageJob has rejected late_count records as late, and counted all others."""
+    expected = (record_count - late_count, {"late": late_count} if late_count else {})
+    actual = (sum(row["record_count"] for row in cluster.read_rows("/v1/totals")), cluster.count_reject_reasons())
+    return report_result(expected, actual, actual == expected)
+
+
 def report_result(expected, actual, is_correct):
     print(f"expected: {expected}\ngot: {actual}")
     return is_correct

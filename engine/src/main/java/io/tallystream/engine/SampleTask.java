@@ -62,18 +62,8 @@ final class SampleTask implements OperatorContext {
     }
     Rejections rejections = new Rejections();
     RowCodec.appendRows(records, mapChain.getInput().getColumns());
-    mapChain.getInput().resetOrigins();
-    mapChain.run(this, rejections, origin -> {});
+    long digest = RowDigest.computeDigest(mapRecords(rejections));
 
-    Columns mapped = mapChain.getOutput().getColumns();
-    RowBatch shuffled = reduceChain.getInput();
-    RowBatch.appendProjection(
-        mapped,
-        Program.getFieldIndexes(mapped.getSchema(), program.shuffleSchema.fields()),
-        shuffled.getColumns());
-    System.arraycopy(
-        mapChain.getOutput().getOrigins(), 0, shuffled.getOrigins(), 0, mapped.getRowCount());
-    long digest = RowDigest.computeDigest(shuffled.getColumns());
     reduceChain.run(this, rejections, origin -> {});
 
     StateTables state = StateTables.createEmpty(program, 0);
@@ -90,6 +80,37 @@ final class SampleTask implements OperatorContext {
     digest = KeyHash.combineHash(digest, RowDigest.computeDigest(stateRows));
     digest = KeyHash.combineHash(digest, RowDigest.computeDigest(changes.getFinalOutput()));
     return KeyHash.combineHash(digest, rejections.computeDigest());
+  }
+
+  /** Returns the buffer for the records of the next {@link #computeKeyedRows}. */
+  Columns getInput() {
+    return mapChain.getInput().getColumns();
+  }
+
+  /** Consumes {@link #getInput}, and returns the rows that reach the keyed stage. */
+  Columns computeKeyedRows() {
+    Rejections rejections = new Rejections();
+    mapRecords(rejections);
+    reduceChain.run(this, rejections, origin -> {});
+    getInput().clear();
+    return reduceChain.getOutput().getColumns();
+  }
+
+  /** Returns the shuffled rows, which are the input of the reduce chain. */
+  private Columns mapRecords(Rejections rejections) {
+    mapChain.getInput().resetOrigins();
+    mapChain.run(this, rejections, origin -> {});
+
+    Columns mapped = mapChain.getOutput().getColumns();
+    RowBatch shuffled = reduceChain.getInput();
+    shuffled.getColumns().clear();
+    RowBatch.appendProjection(
+        mapped,
+        Program.getFieldIndexes(mapped.getSchema(), program.shuffleSchema.fields()),
+        shuffled.getColumns());
+    System.arraycopy(
+        mapChain.getOutput().getOrigins(), 0, shuffled.getOrigins(), 0, mapped.getRowCount());
+    return shuffled.getColumns();
   }
 
   @Override

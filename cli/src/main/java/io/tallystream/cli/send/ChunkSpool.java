@@ -76,6 +76,10 @@ final class ChunkSpool implements Closeable {
     return contentHash;
   }
 
+  StreamIdentity getAssignedStream() {
+    return assignedIds.stream();
+  }
+
   Schema getSchema() {
     return schema;
   }

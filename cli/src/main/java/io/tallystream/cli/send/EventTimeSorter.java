@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -42,14 +41,17 @@ final class EventTimeSorter implements Closeable {
   private final ChunkBuckets buckets;
   private final int timeField;
   private final int bucketRowCount;
+  private final long minValidMillis;
   private final long nowMillis;
   private final NavigableMap<Integer, Long> minTimesByBucket = new TreeMap<>();
   private int remainingExtraRunCount = MAX_EXTRA_RUN_COUNT;
 
   /** The schema of {@code source} must have an event time. */
-  EventTimeSorter(ChunkSpool source, int bucketRowCount, long nowMillis) throws IOException {
+  EventTimeSorter(ChunkSpool source, int bucketRowCount, long minValidMillis, long nowMillis)
+      throws IOException {
     this.source = source;
     this.bucketRowCount = bucketRowCount;
+    this.minValidMillis = minValidMillis;
     this.nowMillis = nowMillis;
     timeField = source.getSchema().findEventTimeIndex();
     buckets = new ChunkBuckets(source.getSchema(), bucketRowCount);
@@ -63,7 +65,7 @@ final class EventTimeSorter implements Closeable {
       Chunk chunk = source.readChunk();
       for (Map.Entry<Integer, List<Run>> bucket : splitRuns(chunk, boundaries).entrySet()) {
         Chunk part = buckets.addPart(bucket.getKey(), chunk.records(), bucket.getValue());
-        minTimesByBucket.merge(bucket.getKey(), summarizeTimes(part).getMin(), Math::min);
+        minTimesByBucket.merge(bucket.getKey(), findMinValidMillis(part), Math::min);
       }
     }
   }
@@ -72,14 +74,16 @@ final class EventTimeSorter implements Closeable {
     return buckets.hasNextChunk();
   }
 
-  /** Returns a lower bound of the event times that are left, while {@link #hasNextChunk}. */
+  /** Returns a lower bound of the valid event times that are left, while {@link #hasNextChunk}. */
   long findMinRemainingMillis() {
     return Collections.min(minTimesByBucket.tailMap(buckets.getNextBucket()).values());
   }
 
-  LongSummaryStatistics summarizeTimes(Chunk chunk) {
+  private long findMinValidMillis(Chunk chunk) {
     return Arrays.stream(chunk.records().getColumn(timeField), 0, chunk.records().getRowCount())
-        .summaryStatistics();
+        .filter(timeMillis -> timeMillis >= minValidMillis)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns the next bucket, or a part of one that is too large, grouped by stream. */

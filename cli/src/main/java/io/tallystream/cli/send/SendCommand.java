@@ -2,7 +2,6 @@ package io.tallystream.cli.send;
 
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
-import io.tallystream.api.job.Pipeline;
 import io.tallystream.cli.DirectoryOption;
 import io.tallystream.cli.ExitCode;
 import io.tallystream.cli.SenderOptions;
@@ -14,15 +13,14 @@ import io.tallystream.client.ClientOptions;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.job.EarlierInput;
-import io.tallystream.cluster.admin.job.SourceBacklogClient;
 import io.tallystream.cluster.admin.sources.SourceRegistryClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobLoader;
+import io.tallystream.cluster.job.LoadedJob;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.recovery.ClusterRecovery;
 import io.tallystream.cluster.recovery.RecordExporter;
-import io.tallystream.cluster.routes.TimeRoutes.ReportResponse;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Lines;
 import io.tallystream.protocol.sources.SourceStore;
@@ -135,15 +133,15 @@ public final class SendCommand implements Callable<Integer> {
     ClusterConfig config =
         (checkOnly ? directoryOption.openCluster() : directoryOption.openRunningCluster())
             .getConfig();
-    Pipeline pipeline = JobLoader.loadJob(config.job()).pipeline();
-    Schema schema = pipeline.getSchemas().inputSchema();
+    LoadedJob job = JobLoader.loadJob(config.job());
+    Schema schema = job.getSchemas().inputSchema();
     try (ChunkSpool spool = new ChunkSpool(schema);
         FileRows fileRows = new FileRows(spool)) {
       OptionalLong duplicateCount = OptionalLong.empty();
       if (checkOnly) {
         checkFile(file, schema, spool, fileRows, new CorrectionCheck(ids -> OptionalLong.empty()));
       } else {
-        duplicateCount = sendFile(file, config, pipeline, spool, fileRows);
+        duplicateCount = sendFile(file, config, job, spool, fileRows);
         if (!keepHold && RecordExporter.isRecordsFile(file)) {
           endHold(config, /* keepsWindowsOpen= */ false);
         }
@@ -152,13 +150,13 @@ public final class SendCommand implements Callable<Integer> {
           spool.getRecordCount(), duplicateCount, Duration.ofNanos(System.nanoTime() - startNanos));
     }
     if (!checkOnly && RecordExporter.isRecordsFile(file)) {
-      sendConflicts(config, pipeline);
+      sendConflicts(config, job);
     }
     return ExitCode.SUCCESS;
   }
 
   /** Sends the export's conflicts, or says how to send them once their originals are accepted. */
-  private void sendConflicts(ClusterConfig config, Pipeline pipeline)
+  private void sendConflicts(ClusterConfig config, LoadedJob job)
       throws IOException, InterruptedException {
     Path conflictsFile = file.resolveSibling(RecordExporter.CONFLICTS_FILE);
     if (!Files.exists(conflictsFile)) {
@@ -169,9 +167,9 @@ public final class SendCommand implements Callable<Integer> {
       errors.printf("Send %s after the hold has ended.%n", conflictsFile);
       return;
     }
-    try (ChunkSpool spool = new ChunkSpool(pipeline.getSchemas().inputSchema());
+    try (ChunkSpool spool = new ChunkSpool(job.getSchemas().inputSchema());
         FileRows fileRows = new FileRows(spool)) {
-      sendFile(conflictsFile, config, pipeline, spool, fileRows);
+      sendFile(conflictsFile, config, job, spool, fileRows);
       errors.printf(
           "%s: %d records acknowledged, which become rejects again.%n",
           conflictsFile, spool.getRecordCount());
@@ -218,13 +216,13 @@ public final class SendCommand implements Callable<Integer> {
 
   /** Returns the number of records whose ids the cluster already had, if a leader answered. */
   private OptionalLong sendFile(
-      Path path, ClusterConfig config, Pipeline pipeline, ChunkSpool spool, FileRows fileRows)
+      Path path, ClusterConfig config, LoadedJob job, ChunkSpool spool, FileRows fileRows)
       throws IOException, InterruptedException {
     ClientOptions options = senderOptions.createClientOptions(config);
     AcceptedIds acceptedIds = new AcceptedIds(config, options.credential());
     checkFile(
         path,
-        pipeline.getSchemas().inputSchema(),
+        job.getSchemas().inputSchema(),
         spool,
         fileRows,
         new CorrectionCheck(ids -> acceptedIds.countIds(ids, Duration.ZERO)));
@@ -241,7 +239,13 @@ public final class SendCommand implements Callable<Integer> {
     }
     NodeHttpClient httpClient =
         new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential());
-    SourceBacklogClient backlogClient = new SourceBacklogClient(config, httpClient);
+    HoldPlan.Target target =
+        new HoldPlan.Target(
+            config,
+            job,
+            options.credential(),
+            timeout,
+            runs -> acceptedIds.countAccepted(runs, Duration.ZERO).orElse(0));
     SourceStore registry = new SourceRegistryClient(config, httpClient, timeout);
     FileRegistrar registrar =
         new FileRegistrar(
@@ -259,12 +263,12 @@ public final class SendCommand implements Callable<Integer> {
         sendCorrectedIds(config, sender, acceptedIds);
       }
       Registration registration;
-      double holdMemoryShare;
+      Optional<HoldPlan> holdPlan;
       do {
         registration = prepareRegistration(path, registrar);
         spool.startReading(registration.ids());
         // The entry of a refused file would cause the refusal of its sorted version.
-        holdMemoryShare = checkHoldMemory(path, pipeline, spool, backlogClient, acceptedIds);
+        holdPlan = planHold(path, spool, target);
       } while (!registration.commitUpdate(registry));
       AssignedIds ids = registration.ids();
       spool.startReading(ids);
@@ -272,37 +276,15 @@ public final class SendCommand implements Callable<Integer> {
       spool.startReading(ids);
       // The wait lets a send that follows at once count these records as duplicates.
       acceptedIds.waitUntilAccepted(
-          sender.sendRecords(
-              pipeline.window().isPresent() ? backlogClient : null,
-              duplicateCount.orElse(0),
-              holdMemoryShare),
-          MAX_PLANNING_WAIT);
+          sender.sendRecords(job.pipeline().window().isPresent(), holdPlan), MAX_PLANNING_WAIT);
       return duplicateCount.stream().map(count -> count + ids.skippedCount()).findAny();
     }
   }
 
-  /** An export is never refused, because a recovery depends on it. */
-  private static double checkHoldMemory(
-      Path path,
-      Pipeline pipeline,
-      ChunkSpool spool,
-      SourceBacklogClient backlogClient,
-      AcceptedIds acceptedIds)
+  private static Optional<HoldPlan> planHold(Path path, ChunkSpool spool, HoldPlan.Target target)
       throws IOException {
-    boolean isExempt =
-        pipeline.window().isEmpty()
-            || spool.getRecordCount() <= SpoolSender.computeBucketRowCount(spool)
-            || RecordExporter.isRecordsFile(path)
-            || RecordExporter.isConflictsFile(path);
-    Optional<ReportResponse> memory = isExempt ? Optional.empty() : backlogClient.readStateMemory();
     try {
-      return memory.isEmpty()
-          ? WatermarkHold.FREE_MEMORY_SHARE
-          : HoldMemoryCheck.selectMemoryShare(
-              pipeline,
-              spool,
-              memory.get(),
-              runs -> acceptedIds.countAccepted(runs, Duration.ZERO).orElse(0));
+      return HoldPlan.planHold(path, spool, target);
     } catch (MalformedDataException refusal) {
       throw createRefusal(path, String.valueOf(refusal.getMessage()), refusal);
     }

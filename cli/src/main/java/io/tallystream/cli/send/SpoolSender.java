@@ -5,7 +5,6 @@ import io.tallystream.client.ClientOptions;
 import io.tallystream.client.Frame;
 import io.tallystream.client.TallyClient;
 import io.tallystream.cluster.admin.ClusterException;
-import io.tallystream.cluster.admin.job.SourceBacklogClient;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
 import java.io.IOException;
@@ -14,12 +13,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
 
 /** Sends a spool with at most two chunks in flight, and waits for every acknowledgement. */
 final class SpoolSender implements AutoCloseable {
@@ -34,7 +33,6 @@ final class SpoolSender implements AutoCloseable {
   private final ProgressBar progress;
   private final Deque<PendingRun> pendingRuns = new ArrayDeque<>();
   private long acknowledgedCount;
-  private long duplicateCount;
 
   /** Fails once no record has been acknowledged for {@code timeout}. */
   SpoolSender(ClientOptions options, ChunkSpool spool, Duration timeout, ProgressBar progress) {
@@ -48,34 +46,21 @@ final class SpoolSender implements AutoCloseable {
   /**
    * Sends the spool, and returns the runs of its last chunk.
    *
-   * @param backlogClient for a job with windows, whose records are also sent in order of event time
-   * @param duplicateCount the number of records that an earlier send may have sent
-   * @param holdMemoryShare the result of {@link HoldMemoryCheck}
+   * @param hasWindows whether the job has windows, so that each stream's first record goes first
    */
-  List<Run> sendRecords(
-      @Nullable SourceBacklogClient backlogClient, long duplicateCount, double holdMemoryShare)
+  List<Run> sendRecords(boolean hasWindows, Optional<HoldPlan> holdPlan)
       throws IOException, InterruptedException {
-    this.duplicateCount = duplicateCount;
-    // The rows of a small file arrive together.
-    if (backlogClient == null
-        || (spool.getRecordCount() <= SpoolWriter.MAX_RUN_LENGTH && spool.getChunkCount() <= 1)) {
-      return sendChunks(backlogClient != null, null);
+    if (holdPlan.isEmpty()) {
+      return sendChunks(hasWindows, Long.MIN_VALUE, minMillis -> {});
     }
-    // A repeated send replaces the report of one that was interrupted.
-    UUID sourceId = new UUID(spool.getRecordCount(), spool.getContentHash());
-    try (WatermarkHold hold =
-        new WatermarkHold(
-            ageMillis -> backlogClient.sendReport(sourceId, ageMillis),
-            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-            holdMemoryShare)) {
-      List<Run> lastRuns = sendChunks(true, hold);
-      hold.reportFinished();
-      if (hold.mayHaveLateRows()) {
-        progress.printLine(
-            "warning: the watermark stopped waiting for this file to protect the workers' memory, so rows that are out of time order may be rejected as late; check the rejects, and sort later files by event time (%s)"
-                .formatted(HoldMemoryCheck.SORTED_IDS_ADVICE));
-      }
+    WatermarkHolder holder = holdPlan.get().createHolder();
+    try (holder) {
+      holder.startChunk(holdPlan.get().minMillis());
+      List<Run> lastRuns = sendChunks(true, holdPlan.get().minValidMillis(), holder::startChunk);
+      holder.removeHold();
       return lastRuns;
+    } catch (ClusterException failure) {
+      throw holder.addNextStep(failure);
     }
   }
 
@@ -87,35 +72,30 @@ final class SpoolSender implements AutoCloseable {
         : MAX_BUCKET_ROW_COUNT;
   }
 
-  private List<Run> sendChunks(boolean holdsWatermark, @Nullable WatermarkHold hold)
+  /** {@code onProgress} receives the earliest valid event time of the unacknowledged rows. */
+  private List<Run> sendChunks(boolean hasWindows, long minValidMillis, LongConsumer onProgress)
       throws IOException, InterruptedException {
     List<Run> lastRuns = List.of();
     int bucketRowCount = computeBucketRowCount(spool);
-    if (hold != null
-        && spool.getRecordCount() > bucketRowCount
-        && spool.getSchema().findEventTimeIndex() >= 0) {
+    if (hasWindows && spool.getRecordCount() > bucketRowCount) {
       try (EventTimeSorter sorter =
-          new EventTimeSorter(spool, bucketRowCount, System.currentTimeMillis())) {
+          new EventTimeSorter(spool, bucketRowCount, minValidMillis, System.currentTimeMillis())) {
         sorter.distributeRecords();
         while (sorter.hasNextChunk()) {
-          long minUnsentMillis = sorter.findMinRemainingMillis();
-          Chunk chunk = sorter.readChunk();
-          hold.startChunk(minUnsentMillis, sorter.summarizeTimes(chunk).getMax(), isResending());
-          lastRuns = sendChunk(chunk, true);
+          onProgress.accept(sorter.findMinRemainingMillis());
+          lastRuns = sendChunk(sorter.readChunk(), true);
         }
       }
     } else if (spool.getChunkCount() > 1 && spool.getGapCount() >= IdSorter.MIN_GAP_COUNT) {
-      holdWholeFile(hold);
       try (IdSorter sorter = new IdSorter(spool, bucketRowCount)) {
         sorter.distributeRecords();
         while (sorter.hasNextChunk()) {
-          lastRuns = sendChunk(sorter.readChunk(), holdsWatermark);
+          lastRuns = sendChunk(sorter.readChunk(), hasWindows);
         }
       }
     } else {
-      holdWholeFile(hold);
       while (spool.hasNextChunk()) {
-        lastRuns = sendChunk(spool.readChunk(), holdsWatermark);
+        lastRuns = sendChunk(spool.readChunk(), hasWindows);
       }
     }
     awaitAcknowledgements(0);
@@ -141,20 +121,14 @@ final class SpoolSender implements AutoCloseable {
     client.close();
   }
 
-  private boolean isResending() {
-    return acknowledgedCount < duplicateCount && duplicateCount < spool.getRecordCount();
-  }
-
-  private void holdWholeFile(@Nullable WatermarkHold hold) {
-    if (hold != null) {
-      hold.startChunk(Long.MIN_VALUE, Long.MAX_VALUE, isResending());
-    }
-  }
-
-  private List<Run> sendChunk(Chunk chunk, boolean holdsWatermark) throws InterruptedException {
-    if (holdsWatermark) {
+  private List<Run> sendChunk(Chunk chunk, boolean hasWindows) throws InterruptedException {
+    if (hasWindows) {
       WatermarkOrder order = WatermarkOrder.splitChunk(chunk);
-      for (List<Run> runs : List.of(order.firstRecords(), order.remainingRuns())) {
+      // A single run stays one frame, whose rows are planned together.
+      for (List<Run> runs :
+          chunk.runs().size() == 1
+              ? List.of(chunk.runs())
+              : List.of(order.firstRecords(), order.remainingRuns())) {
         sendRuns(chunk, runs);
         awaitAcknowledgements(0);
       }

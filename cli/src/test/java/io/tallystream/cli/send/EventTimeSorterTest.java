@@ -101,7 +101,7 @@ class EventTimeSorterTest {
             TextFormat.CSV, new ByteArrayInputStream(file.toString().getBytes(UTF_8)), SCHEMA);
     List<Chunk> chunks = new ArrayList<>();
     try (ChunkSpool spool = new ChunkSpool(SCHEMA);
-        EventTimeSorter sorter = new EventTimeSorter(spool, 200, 2_000)) {
+        EventTimeSorter sorter = new EventTimeSorter(spool, 200, 0, 2_000)) {
       while (spool.getRecordCount() < 3_000) {
         spool.writeChunk(reader.readChunk(700, 50));
       }

@@ -1,6 +1,6 @@
 package io.tallystream.cli.send;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.Field;
@@ -9,6 +9,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.RecordStream;
+import io.tallystream.api.job.TimeOptions;
 import io.tallystream.api.job.Window;
 import io.tallystream.cluster.routes.TimeRoutes.ReportResponse;
 import io.tallystream.formats.RecordReader;
@@ -32,10 +33,11 @@ class HoldMemoryCheckTest {
   private Field keyField = KEY;
   private String keyPrefix = "";
   private long acceptedCount;
+  private double memoryUsage;
 
   @Test
   void refusesFileWhoseWindowsExceedHalfOfTheCapacity() {
-    assertThatThrownBy(() -> selectShare(this::computeUnorderedTime, ROW_COUNT, 8 << 20))
+    assertThatThrownBy(() -> checkMemory(this::computeUnorderedTime, ROW_COUNT, 8 << 20))
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining(
             "allow a file 4 MiB; add workers or heap, or sort the unsent rows by event time")
@@ -43,68 +45,115 @@ class HoldMemoryCheckTest {
   }
 
   @Test
-  void omitsAcceptedRowsFromTheEstimate() throws IOException {
+  void omitsAcceptedRowsFromTheEstimate() {
     LongUnaryOperator timeByIndex =
         index -> START_MILLIS + (index >= 390_000 && index % 2 == 0 ? 0 : index);
-    assertThatThrownBy(() -> selectShare(timeByIndex, ROW_COUNT, 8 << 20))
+    assertThatThrownBy(() -> checkMemory(timeByIndex, ROW_COUNT, 8 << 20))
         .isInstanceOf(MalformedDataException.class);
 
     acceptedCount = 390_000;
-    assertThat(selectShare(timeByIndex, ROW_COUNT, 8 << 20)).isPositive();
+    assertThatNoException().isThrownBy(() -> checkMemory(timeByIndex, ROW_COUNT, 8 << 20));
   }
 
   @Test
   void refusesUnorderedRowsAfterFewAcceptedRows() {
     acceptedCount = 1_000;
-    assertThatThrownBy(() -> selectShare(this::computeUnorderedTime, ROW_COUNT, 8 << 20))
+    assertThatThrownBy(() -> checkMemory(this::computeUnorderedTime, ROW_COUNT, 8 << 20))
         .isInstanceOf(MalformedDataException.class);
   }
 
   @Test
-  void countsTheBytesOfStringKeys() throws IOException {
+  void countsTheBytesOfStringKeys() {
     keyField = Field.ofString("key");
     source = Pipeline.readFrom(Schema.of(TIME, keyField));
-    assertThat(selectShare(this::computeUnorderedTime, ROW_COUNT, 40 << 20))
-        .isEqualTo(HoldMemoryCheck.ESTIMATED_MEMORY_SHARE);
+    assertThatNoException()
+        .isThrownBy(() -> checkMemory(this::computeUnorderedTime, ROW_COUNT, 40 << 20));
 
     keyPrefix = "k".repeat(80);
-    assertThatThrownBy(() -> selectShare(this::computeUnorderedTime, ROW_COUNT, 40 << 20))
+    assertThatThrownBy(() -> checkMemory(this::computeUnorderedTime, ROW_COUNT, 40 << 20))
         .isInstanceOf(MalformedDataException.class);
   }
 
   @Test
-  void extendsHoldIfTheWindowsFit() throws IOException {
-    assertThat(selectShare(this::computeUnorderedTime, 997, 8 << 20))
-        .isEqualTo(HoldMemoryCheck.ESTIMATED_MEMORY_SHARE);
+  void acceptsFileWhoseWindowsFit() {
+    assertThatNoException().isThrownBy(() -> checkMemory(this::computeUnorderedTime, 997, 8 << 20));
   }
 
   @Test
-  void acceptsOrderedFileWithImplausibleTimes() throws IOException {
-    assertThat(selectShare(index -> index % 10 == 0 ? 1 : START_MILLIS + index, ROW_COUNT, 1 << 20))
-        .isEqualTo(WatermarkHold.FREE_MEMORY_SHARE);
+  void acceptsOrderedFileWithImplausibleTimes() {
+    assertThatNoException()
+        .isThrownBy(
+            () ->
+                checkMemory(
+                    index -> index % 10 == 0 ? 1 : START_MILLIS + index, ROW_COUNT, 1 << 20));
   }
 
   @Test
-  void acceptsFileWhoseRowsTheJobMayFilter() throws IOException {
+  void acceptsFileWhoseRowsTheJobFilters() {
     source = source.filter(row -> row.getLong(KEY) == 0);
 
-    assertThat(selectShare(this::computeUnorderedTime, ROW_COUNT, 8 << 20))
-        .isEqualTo(WatermarkHold.FREE_MEMORY_SHARE);
+    assertThatNoException()
+        .isThrownBy(() -> checkMemory(this::computeUnorderedTime, ROW_COUNT, 8 << 20));
   }
 
   @Test
-  void extendsHoldIfTheWindowsFitEvenWithoutTheJobsFilter() throws IOException {
+  void acceptsFileWhoseWindowsFitEvenWithoutTheJobsFilter() {
     source = source.filter(row -> row.getLong(KEY) != 0);
 
-    assertThat(selectShare(this::computeUnorderedTime, 997, 8 << 20))
-        .isEqualTo(HoldMemoryCheck.ESTIMATED_MEMORY_SHARE);
+    assertThatNoException().isThrownBy(() -> checkMemory(this::computeUnorderedTime, 997, 8 << 20));
+  }
+
+  @Test
+  void refusesFileWhoseRowsTheFilterKeeps() {
+    source = source.filter(row -> row.getLong(KEY) != 0);
+
+    assertThatThrownBy(() -> checkMemory(this::computeUnorderedTime, ROW_COUNT, 8 << 20))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
+  @Test
+  void countsTheKeysThatTheJobComputes() {
+    source =
+        source.flatMap(
+            SCHEMA,
+            (row, emitter) -> {
+              for (int index = 0; index < 4; index++) {
+                emitter
+                    .addRow()
+                    .setLong(TIME, row.getLong(TIME))
+                    .setLong(KEY, 4 * row.getLong(KEY) + index);
+              }
+            });
+
+    assertThatNoException().isThrownBy(() -> checkMemory(this::computeUnorderedTime, 199, 8 << 20));
+    assertThatThrownBy(() -> checkMemory(this::computeUnorderedTime, 997, 8 << 20))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
+  @Test
+  void refusesFileIfOtherStateLeavesTooLittleMemory() {
+    memoryUsage = 0.75;
+
+    assertThatThrownBy(() -> checkMemory(this::computeUnorderedTime, 997, 8 << 20))
+        .hasMessageContaining("allow a file 1 MiB");
+  }
+
+  @Test
+  void acceptsFileWithAPoisonRecord() {
+    source =
+        source.filter(
+            row -> {
+              throw new StackOverflowError();
+            });
+
+    assertThatNoException().isThrownBy(() -> checkMemory(this::computeUnorderedTime, 997, 8 << 20));
   }
 
   private long computeUnorderedTime(long index) {
     return START_MILLIS + index * 611_953 % ROW_COUNT;
   }
 
-  private double selectShare(LongUnaryOperator timeByIndex, int keyCount, long capacityBytes)
+  private void checkMemory(LongUnaryOperator timeByIndex, int keyCount, long capacityBytes)
       throws IOException {
     StringBuilder file = new StringBuilder("site_id,stream_id,sequence,time,key\n");
     for (int index = 0; index < ROW_COUNT; index++) {
@@ -134,10 +183,11 @@ class HoldMemoryCheckTest {
       while (spool.getRecordCount() < ROW_COUNT) {
         spool.writeChunk(reader.readChunk(50_000, SpoolWriter.MAX_RUN_LENGTH));
       }
-      return HoldMemoryCheck.selectMemoryShare(
+      HoldMemoryCheck.checkMemory(
           pipeline,
           spool,
-          new ReportResponse(0, 0, capacityBytes),
+          new ReportResponse(memoryUsage, 0, capacityBytes, null),
+          TimeOptions.DEFAULTS.minEventTimeMillis(),
           runs -> runs.stream().mapToLong(this::countAcceptedIds).sum());
     }
   }

@@ -12,10 +12,12 @@ import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ControlCommand;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@code GET /v1/time} and {@code POST /v1/time/accept}, whose body is a {@link
@@ -23,8 +25,15 @@ import java.util.OptionalLong;
  * /v1/time/sources/ID} is the age of a source's backlog in milliseconds, or {@value #FINISHED}.
  */
 public final class TimeRoutes {
-  /** The leader's response to a source's report. Input is refused at a usage of 1. */
-  public record ReportResponse(double stateMemoryUsage, long stateBytes, long stateCapacityBytes) {}
+  /**
+   * The leader's response to a source's report. Input is refused at a usage of 1. The least valid
+   * event time is null before the first batch.
+   */
+  public record ReportResponse(
+      double stateMemoryUsage,
+      long stateBytes,
+      long stateCapacityBytes,
+      @Nullable Long minEventTimeMillis) {}
 
   public static final String TIME_PATH = "/v1/time";
   public static final String ACCEPT_PATH = "/v1/time/accept";
@@ -90,8 +99,14 @@ public final class TimeRoutes {
                     new ReportResponse(
                         coordinator.getJobs().computeStateMemoryUsage(),
                         coordinator.getJobs().getStateBytes(),
-                        coordinator.getJobs().computeStateCapacityBytes())))
+                        coordinator.getJobs().computeStateCapacityBytes(),
+                        findMinEventTimeMillis())))
             : HttpResponse.createUnavailable(UNAVAILABLE));
+  }
+
+  private @Nullable Long findMinEventTimeMillis() {
+    BatchHeader header = coordinator.getMetadata().getLastHeader();
+    return header.hasTimes() ? Long.valueOf(header.getTimes().getMinEventTimeMillis()) : null;
   }
 
   private void acceptClocks(HttpRequest request, HttpResponder responder) {

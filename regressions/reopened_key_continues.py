@@ -1,4 +1,4 @@
-"""More final keys leave a partition than its tombstones hold. An upgrade reopens one of them, and a record replaces its total.
+"""An upgrade finalizes 20,000 keys, and the next one reopens one of them. A record continues its total.
 
 --control has few keys."""
 from harness import Cluster, IS_CONTROL, format_job_configuration, report_result, run_isolated
@@ -21,7 +21,7 @@ def run_case(work_directory):
     cluster.post_records(f"{HEADER}1,3,0,{REOPENED_SESSION},5\n")
     cluster.require_outcomes(SESSION_COUNT + sweep_batch_count + 1)
     amount, reasons = cluster.read_rows(f"/v1/totals?session={REOPENED_SESSION}")[0]["amount"], cluster.count_reject_reasons()
-    return report_result("amount=105, or a reject", f"amount={amount} rejects={reasons}", amount == (100 if reasons else 105))
+    return report_result("amount=105 rejects={}", f"amount={amount} rejects={reasons}", amount == 105 and not reasons)
 
 
 run_isolated(run_case)

@@ -1,9 +1,10 @@
-"""One record of a stream's ordered backlog is misdated to the present. The following records are rejected as late.
+"""One record of a stream's ordered backlog is misdated to the present. As docs/time.md defines, the records of the following
+requests are rejected as late.
 
 --control dates it correctly."""
 import time
 
-from harness import Cluster, IS_CONTROL, START_MILLIS, format_job_configuration, report_result, run_isolated
+from harness import Cluster, IS_CONTROL, START_MILLIS, format_job_configuration, report_late_records, run_isolated
 
 RECORD_COUNT, REQUEST_RECORD_COUNT, MISDATED_SEQUENCE = 80, 20, 10
 
@@ -20,8 +21,7 @@ def run_case(work_directory):
         cluster.post_records("site_id,stream_id,sequence,subscriber,event_time,bytes\n" + "".join(map(format_record, range(start, start + REQUEST_RECORD_COUNT))))
         cluster.require_outcomes(start + REQUEST_RECORD_COUNT)
         time.sleep(1)
-    reasons = cluster.count_reject_reasons()
-    return report_result("rejects={}", f"rejects={reasons}", not reasons)
+    return report_late_records(cluster, RECORD_COUNT, 0 if IS_CONTROL else RECORD_COUNT - REQUEST_RECORD_COUNT)
 
 
 run_isolated(run_case)

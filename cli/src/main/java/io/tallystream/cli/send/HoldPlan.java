@@ -1,0 +1,136 @@
+package io.tallystream.cli.send;
+
+import io.tallystream.api.data.KeyHash;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.job.TimeOptions;
+import io.tallystream.cluster.admin.ClusterException;
+import io.tallystream.cluster.admin.NodeHttpClient;
+import io.tallystream.cluster.admin.Polling;
+import io.tallystream.cluster.admin.job.SourceBacklogClient;
+import io.tallystream.cluster.admin.sources.SourceRegistryClient;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.job.LoadedJob;
+import io.tallystream.cluster.routes.TimeRoutes.ReportResponse;
+import io.tallystream.formats.RecordReader.Run;
+import io.tallystream.protocol.sources.SourceStore;
+import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.security.Credential;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The watermark hold that keeps the rows of one file from making each other late.
+ *
+ * @param minValidMillis the job's {@code min_event_time}
+ * @param minMillis the earliest valid event time of the file
+ */
+record HoldPlan(
+    SourceStore registry, UUID holdId, String description, long minValidMillis, long minMillis) {
+  /** The cluster that a file goes to. {@code acceptedIdCounter} counts the ids that it has. */
+  record Target(
+      ClusterConfig config,
+      LoadedJob job,
+      @Nullable Credential credential,
+      Duration timeout,
+      ToLongFunction<List<Run>> acceptedIdCounter) {}
+
+  /** A run with more text than this may be divided into several frames. */
+  private static final int MAX_FRAME_STRING_BYTES = 128 << 10;
+
+  /**
+   * Returns the hold that {@code spool} needs, if any. It changes nothing in the cluster.
+   *
+   * @throws MalformedDataException if rows could become late, because no such hold is possible
+   */
+  static Optional<HoldPlan> planHold(Path path, ChunkSpool spool, Target target)
+      throws IOException {
+    LoadedJob job = target.job();
+    if (job.pipeline().window().isEmpty()) {
+      return Optional.empty();
+    }
+    long latenessMillis = job.pipeline().window().get().latenessMillis();
+    long configuredMinMillis = TimeOptions.parseOptions(job.parameters()).minEventTimeMillis();
+    EventTimeOrder order = EventTimeOrder.scanSpool(spool, configuredMinMillis);
+    boolean isOneFrame =
+        order.runCount() <= 1 && spool.getStringByteCount() <= MAX_FRAME_STRING_BYTES;
+    if (isOneFrame
+        || (order.spanMillis() <= latenessMillis && order.minMillis() != Long.MAX_VALUE)) {
+      return Optional.empty();
+    }
+    if (isSiteCredential(target.credential())) {
+      checkStreamsAreOrdered(order, latenessMillis);
+      return Optional.empty();
+    }
+    NodeHttpClient httpClient =
+        new NodeHttpClient(target.config(), Principal.Kind.GATEWAY, target.credential());
+    ReportResponse limits =
+        readLimits(new SourceBacklogClient(target.config(), httpClient), target.timeout());
+    long minValidMillis =
+        limits.minEventTimeMillis() == null ? configuredMinMillis : limits.minEventTimeMillis();
+    if (minValidMillis != configuredMinMillis) {
+      order = EventTimeOrder.scanSpool(spool, minValidMillis);
+    }
+    HoldMemoryCheck.checkMemory(
+        job.pipeline(), spool, limits, minValidMillis, target.acceptedIdCounter());
+    return Optional.of(
+        new HoldPlan(
+            new SourceRegistryClient(target.config(), httpClient, target.timeout()),
+            computeHoldId(spool),
+            "tally send " + path.getFileName(),
+            minValidMillis,
+            order.minMillis()));
+  }
+
+  WatermarkHolder createHolder() {
+    return new WatermarkHolder(registry, holdId, description);
+  }
+
+  /** Each stream holds the watermark from its first record on, which suffices if it is ordered. */
+  private static void checkStreamsAreOrdered(EventTimeOrder order, long latenessMillis) {
+    if (order.streamDisorderMillis() > latenessMillis) {
+      throw new MalformedDataException(
+          "a stream's rows are up to %d ms out of time order, the job's windows allow %d ms, and a site's credential cannot hold the watermark; use a gateway's credential"
+              .formatted(order.streamDisorderMillis(), latenessMillis));
+    }
+  }
+
+  private static boolean isSiteCredential(@Nullable Credential credential) throws IOException {
+    try {
+      return credential != null && credential.getPrincipal().kind() == Principal.Kind.SITE;
+    } catch (GeneralSecurityException invalid) {
+      throw new IOException("the credential is invalid: " + invalid.getMessage(), invalid);
+    }
+  }
+
+  private static ReportResponse readLimits(SourceBacklogClient client, Duration timeout) {
+    List<ReportResponse> responses = new ArrayList<>();
+    if (!Polling.waitUntil(
+        timeout,
+        () ->
+            client
+                .readStateMemory()
+                .filter(response -> response.stateCapacityBytes() > 0)
+                .map(responses::add)
+                .isPresent())) {
+      throw new ClusterException(
+          "no leader answered within %d s, and without its hold on the watermark rows of this file could be rejected as late; see 'tally cluster status' (nothing was sent)"
+              .formatted(timeout.toSeconds()));
+    }
+    return responses.get(0);
+  }
+
+  /** Only sends of the same records under the same ids share a hold. */
+  private static UUID computeHoldId(ChunkSpool spool) {
+    return new UUID(
+        KeyHash.combineHash(spool.getRecordCount(), spool.getAssignedStream().streamId()),
+        spool.getContentHash());
+  }
+}
