@@ -31,12 +31,16 @@ final class JobClientOptions {
   @Option(names = "--json", description = "Print the result as JSON.")
   private boolean json;
 
+  ClusterConfig getConfig() {
+    return directoryOption.openRunningCluster().getConfig();
+  }
+
   JobClient createClient() {
-    return new JobClient(directoryOption.openRunningCluster().getConfig(), timeout);
+    return new JobClient(getConfig(), timeout);
   }
 
   SourceStore createSourceStore() {
-    ClusterConfig config = directoryOption.openRunningCluster().getConfig();
+    ClusterConfig config = getConfig();
     return new SourceRegistryClient(
         config, new NodeHttpClient(config, Principal.Kind.ADMIN), timeout);
   }

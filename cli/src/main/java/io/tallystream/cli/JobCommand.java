@@ -3,7 +3,9 @@ package io.tallystream.cli;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.KeyBound;
 import io.tallystream.cli.send.InputFile;
+import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.cluster.admin.job.LookupTableReader;
 import io.tallystream.cluster.admin.job.LookupTableUpload;
@@ -38,7 +40,8 @@ import picocli.CommandLine.Parameters;
       JobCommand.Status.class,
       JobCommand.Upgrade.class,
       JobCommand.Load.class,
-      JobCommand.Export.class
+      JobCommand.Export.class,
+      SealKeysCommand.class
     })
 final class JobCommand {
   private JobCommand() {}
@@ -123,6 +126,12 @@ final class JobCommand {
         throw new ConfigurationException("give --job-jar, --job, --job-option or --drop-table");
       }
       JobClient client = options.createClient();
+      if (parameterChanges.containsKey(KeyBound.CLOSED_THROUGH)
+          && !client.waitUntilInputIsPlanned()) {
+        throw new ClusterException(
+            "acknowledged records may still be without a batch, and %s could reject them; see 'tally cluster status', or raise --timeout (nothing was changed)"
+                .formatted(KeyBound.CLOSED_THROUGH));
+      }
       client.waitForUpgrade(
           client.upgradeJob(
               client.getStatus(), jobName, jarFile, parameterChanges, droppedTableNames));

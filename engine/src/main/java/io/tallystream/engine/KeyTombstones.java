@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the final keys that have left a partition, because a later predicate, or the same one
- * at an earlier time, need not match them. Only a replay of plan version 3 adds tombstones, but
- * every later batch rejects the keys that they cover.
+ * at an earlier time, need not match them. Only {@link SealedKeys} and a replay of plan version 3
+ * add tombstones, but every later batch rejects the keys that they cover.
  *
  * <p>The first keys are stored exactly. To bound memory, later keys share one tombstone if they
  * agree in the fields that the predicate read; it has the minimum and maximum of each other field.
@@ -63,6 +63,11 @@ final class KeyTombstones {
     for (int field = 0; field < keyFields.size(); field++) {
       keys.copyCell(field, targetRow, rows, field, rowIndex);
     }
+  }
+
+  /** Returns the change that stores each of {@code keys} exactly, without a limit on memory. */
+  LookupChange createExactChange(Columns keys) {
+    return createMerge(TABLE_PREFIX + ALL_FIELDS, projectKeys(ALL_FIELDS, keys), keyFields.size());
   }
 
   /** Returns the changes of {@code lookups} that store the keys added since the last call. */

@@ -38,7 +38,7 @@ public final class LookupChunks {
         throw new MalformedDataException(
             "partition=%d lists a key twice".formatted(part.getPartition()));
       }
-      if (IntStream.of(computePartitions(table, rows, partitionCount))
+      if (IntStream.of(computePartitions(table.keyFields().size(), rows, partitionCount))
           .anyMatch(partition -> partition != part.getPartition())) {
         throw new MalformedDataException(
             "partition=%d has a key of another one".formatted(part.getPartition()));
@@ -57,15 +57,20 @@ public final class LookupChunks {
       throw new MalformedDataException(
           "rows do not have the schema of lookup table \"%s\"".formatted(table.name()));
     }
+    return groupRows(rows, table.keyFields().size(), partitionCount).setTableName(table.name());
+  }
+
+  /** Returns a chunk of {@code rows}, grouped by the partition of their first fields. */
+  static LookupChunk.Builder groupRows(Columns rows, int partitionFieldCount, int partitionCount) {
     int rowCount = rows.getRowCount();
-    int[] partitions = computePartitions(table, rows, partitionCount);
+    int[] partitions = computePartitions(partitionFieldCount, rows, partitionCount);
     SortedMap<Integer, Columns> rowsByPartition = new TreeMap<>();
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       rowsByPartition
           .computeIfAbsent(partitions[rowIndex], partition -> new Columns(rows.getSchema(), 0))
           .appendRow(rows, rowIndex);
     }
-    LookupChunk.Builder chunk = LookupChunk.newBuilder().setTableName(table.name());
+    LookupChunk.Builder chunk = LookupChunk.newBuilder();
     rowsByPartition.forEach(
         (partition, partitionRows) ->
             chunk.addPartitions(
@@ -75,9 +80,10 @@ public final class LookupChunks {
     return chunk;
   }
 
-  private static int[] computePartitions(LookupTable table, Columns rows, int partitionCount) {
+  private static int[] computePartitions(
+      int partitionFieldCount, Columns rows, int partitionCount) {
     int rowCount = rows.getRowCount();
-    int[] keyFields = IntStream.range(0, table.keyFields().size()).toArray();
+    int[] keyFields = IntStream.range(0, partitionFieldCount).toArray();
     int[] partitions = new int[rowCount];
     KeyHash.computePartitions(
         rows, keyFields, 0, rowCount, partitionCount, new long[rowCount], partitions);

@@ -104,6 +104,7 @@ final class StateTables {
         applyChange(LookupChange.newBuilder().setTableName(name).build(), changes);
       }
     }
+    SealedKeys.createChanges(program, this, header).forEach(change -> applyChange(change, changes));
     for (LookupTable definition : program.lookupTables) {
       if (!lookups.getTables().containsKey(definition.name())) {
         applyChange(createChange(definition).build(), changes);

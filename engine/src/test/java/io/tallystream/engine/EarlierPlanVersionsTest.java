@@ -19,10 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/**
- * What the batches of earlier releases leave behind. Each test passes its case with plan version 3,
- * and is then expected to fail; see "Known issues" in README.md.
- */
+/** What the batches of earlier releases leave behind. */
 class EarlierPlanVersionsTest {
   private static final Field KEY = Field.ofInteger("key");
   private static final Schema SCHEMA = Schema.of(KEY);
@@ -34,7 +31,7 @@ class EarlierPlanVersionsTest {
     Pipeline pipeline = COUNTS.expireAfter(Duration.ofSeconds(1));
 
     assertThat(isTotalRestarted(3, pipeline, pipeline)).isFalse();
-    assumeFalse(isTotalRestarted(0, pipeline, pipeline), "failed as expected: count=2 became 1");
+    assertThat(isTotalRestarted(0, pipeline, pipeline)).isFalse();
   }
 
   @Test
@@ -42,7 +39,7 @@ class EarlierPlanVersionsTest {
     Pipeline pipeline = COUNTS.finalizeWhen(row -> row.getLong(KEY) == 1);
 
     assertThat(isTotalRestarted(3, COUNTS, pipeline)).isFalse();
-    assumeFalse(isTotalRestarted(2, COUNTS, pipeline), "failed as expected: count=2 became 1");
+    assertThat(isTotalRestarted(2, COUNTS, pipeline)).isFalse();
   }
 
   @Test
@@ -52,7 +49,8 @@ class EarlierPlanVersionsTest {
   }
 
   /**
-   * Key 1 has two records, is idle under {@code upgraded}, and has a third under plan version 3.
+   * Key 1 has two records, is idle under {@code upgraded}, and has a third under plan version 4,
+   * after the upgrade step that seals evicted keys.
    */
   private static boolean isTotalRestarted(int planVersion, Pipeline initial, Pipeline upgraded) {
     LocalRunner runner =
@@ -62,7 +60,14 @@ class EarlierPlanVersionsTest {
             1);
     runBatch(runner, planVersion, 0, 1, 1);
     runBatch(runner, planVersion, 1, 2);
-    PartitionOutput output = runBatch(runner, 3, 2, 1).get(0);
+    Columns ledgerKeys = new Columns(SCHEMA, 0);
+    ledgerKeys.setLong(0, ledgerKeys.addRows(1), 1);
+    runner.runBatch(
+        createHeader(runner, 4, 1)
+            .addCommands(SealedKeys.createCommand("seal", 1, COUNTS.getSchemas(), ledgerKeys, 1))
+            .build(),
+        List.of());
+    PartitionOutput output = runBatch(runner, 4, 2, 1).get(0);
     if (output.getTotals().getRejected() == 1) {
       return false;
     }
@@ -103,13 +108,17 @@ class EarlierPlanVersionsTest {
       records.setLong(0, records.addRows(1), key);
     }
     return runner.runBatch(
-        BatchHeader.newBuilder()
-            .setBatch(batch)
-            .setRangeCount(1)
-            .setPlanVersion(planVersion)
-            .setJobVersion(JobVersion.newBuilder().setNumber(jobVersionNumber))
-            .setCutTimeMillis(10_000 * batch)
-            .build(),
+        createHeader(runner, planVersion, jobVersionNumber).setRangeCount(1).build(),
         List.of(TestRange.encodeRange(0, 1, 10 * batch, records, 10)));
+  }
+
+  private static BatchHeader.Builder createHeader(
+      LocalRunner runner, int planVersion, int jobVersionNumber) {
+    long batch = runner.getStates().get(0).getBatch() + 1;
+    return BatchHeader.newBuilder()
+        .setBatch(batch)
+        .setPlanVersion(planVersion)
+        .setJobVersion(JobVersion.newBuilder().setNumber(jobVersionNumber))
+        .setCutTimeMillis(10_000 * batch);
   }
 }

@@ -76,10 +76,6 @@ final class ChunkSpool implements Closeable {
     return contentHash;
   }
 
-  StreamIdentity getAssignedStream() {
-    return assignedIds.stream();
-  }
-
   Schema getSchema() {
     return schema;
   }

@@ -1,8 +1,9 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.formats.ContentHash.StreamIdentity;
+import io.tallystream.api.data.KeyHash;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
+import io.tallystream.protocol.StreamKey;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,8 +14,10 @@ import java.util.Map;
  * @param minMillis the earliest time, or {@link Long#MAX_VALUE} if there is none
  * @param spanMillis the difference between the latest time and the earliest
  * @param streamDisorderMillis how far a row can be behind one of its stream that is sent before it
+ * @param idHash identifies the rows that are sent, with their assigned ids
  */
-record EventTimeOrder(long minMillis, long spanMillis, long streamDisorderMillis, long runCount) {
+record EventTimeOrder(
+    long minMillis, long spanMillis, long streamDisorderMillis, long runCount, long idHash) {
   /** Bounds the heap. A spool with more streams counts as unordered. */
   private static final int MAX_STREAM_COUNT = 100_000;
 
@@ -22,17 +25,18 @@ record EventTimeOrder(long minMillis, long spanMillis, long streamDisorderMillis
 
   static EventTimeOrder scanSpool(ChunkSpool spool, long minValidMillis) throws IOException {
     int timeField = spool.getSchema().findEventTimeIndex();
-    Map<StreamIdentity, StreamEnd> endsByStream = new HashMap<>();
+    Map<StreamKey, StreamEnd> endsByStream = new HashMap<>();
     long minMillis = Long.MAX_VALUE;
     long maxMillis = minValidMillis;
     long disorderMillis = 0;
     long runCount = 0;
+    long idHash = 0;
     boolean hasOrderedIds = true;
     spool.restartReading();
     while (spool.hasNextChunk()) {
       Chunk chunk = spool.readChunk();
       for (Run run : chunk.runs()) {
-        StreamIdentity stream = new StreamIdentity(run.siteId(), run.streamId());
+        StreamKey stream = new StreamKey(run.siteId(), run.streamId());
         StreamEnd end = endsByStream.getOrDefault(stream, new StreamEnd(-1, minValidMillis));
         long latestMillis = end.latestMillis();
         for (int row = run.firstRow(); row < run.firstRow() + run.rowCount(); row++) {
@@ -51,10 +55,12 @@ record EventTimeOrder(long minMillis, long spanMillis, long streamDisorderMillis
               stream, new StreamEnd(run.firstSequence() + run.rowCount() - 1, latestMillis));
         }
         runCount++;
+        idHash =
+            KeyHash.combineHash(KeyHash.combineHash(idHash, run.streamId()), run.firstSequence());
       }
     }
     long spanMillis = minMillis > maxMillis ? 0 : maxMillis - minMillis;
     return new EventTimeOrder(
-        minMillis, spanMillis, hasOrderedIds ? disorderMillis : spanMillis, runCount);
+        minMillis, spanMillis, hasOrderedIds ? disorderMillis : spanMillis, runCount, idHash);
   }
 }

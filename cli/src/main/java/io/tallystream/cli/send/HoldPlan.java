@@ -1,6 +1,5 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.cluster.admin.ClusterException;
@@ -83,7 +82,7 @@ record HoldPlan(
     return Optional.of(
         new HoldPlan(
             new SourceRegistryClient(target.config(), httpClient, target.timeout()),
-            computeHoldId(spool),
+            computeHoldId(spool, order),
             "tally send " + path.getFileName(),
             minValidMillis,
             order.minMillis()));
@@ -128,9 +127,7 @@ record HoldPlan(
   }
 
   /** Only sends of the same records under the same ids share a hold. */
-  private static UUID computeHoldId(ChunkSpool spool) {
-    return new UUID(
-        KeyHash.combineHash(spool.getRecordCount(), spool.getAssignedStream().streamId()),
-        spool.getContentHash());
+  private static UUID computeHoldId(ChunkSpool spool, EventTimeOrder order) {
+    return new UUID(order.idHash(), spool.getContentHash());
   }
 }

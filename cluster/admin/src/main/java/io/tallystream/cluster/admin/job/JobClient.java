@@ -118,11 +118,16 @@ public final class JobClient {
       }
       return;
     }
-    if (!EarlierInput.waitUntilPlanned(config, timeout, this::readPlanningDelayMillis)) {
+    if (!waitUntilInputIsPlanned()) {
       throw new ClusterException(
           "acknowledged records may still be without a batch after %d s, and the final totals would lack them; see 'tally cluster status', raise --timeout, or make them adjustments with --skip-pending (nothing was closed)"
               .formatted(timeout.toSeconds()));
     }
+  }
+
+  /** Returns whether all input that is acknowledged by now was planned within the timeout. */
+  public boolean waitUntilInputIsPlanned() {
+    return EarlierInput.waitUntilPlanned(config, timeout, this::readPlanningDelayMillis);
   }
 
   /** Unlike the delay of the {@link TimeStatus}, this one covers unreported input. */

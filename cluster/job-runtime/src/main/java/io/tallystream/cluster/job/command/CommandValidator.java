@@ -9,6 +9,7 @@ import io.tallystream.cluster.job.LoadedJob;
 import io.tallystream.cluster.job.analysis.DeterminismScanner;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.LookupChunks;
+import io.tallystream.engine.SealedKeys;
 import io.tallystream.metering.PeriodTotalsJob;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
@@ -46,10 +47,13 @@ public final class CommandValidator {
     }
     return switch (command.getType()) {
       case JobCommands.UPGRADE -> JobCommands.parseUpgrade(command).getVersion().getNumber() - 1;
-      case JobCommands.LOOKUP_TABLE -> JobCommands.parseLookupChunk(command).getJobVersionNumber();
+      case JobCommands.LOOKUP_TABLE, SealedKeys.COMMAND_TYPE ->
+          JobCommands.parseLookupChunk(command).getJobVersionNumber();
       default ->
           throw new MalformedDataException(
-              "type must be %s or %s".formatted(JobCommands.UPGRADE, JobCommands.LOOKUP_TABLE));
+              "type must be %s, %s or %s"
+                  .formatted(
+                      JobCommands.UPGRADE, JobCommands.LOOKUP_TABLE, SealedKeys.COMMAND_TYPE));
     };
   }
 
@@ -69,6 +73,10 @@ public final class CommandValidator {
       return command.toBuilder()
           .setPayload(validateUpgrade(upgrade, current, jar, loadedTables).toByteString())
           .build();
+    }
+    if (command.getType().equals(SealedKeys.COMMAND_TYPE)) {
+      SealedKeys.checkCommand(command, current.pipeline());
+      return command;
     }
     LookupChunk chunk = JobCommands.parseLookupChunk(command);
     List<LookupTable> tables = current.pipeline().getLookupTables();

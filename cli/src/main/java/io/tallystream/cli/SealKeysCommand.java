@@ -1,0 +1,88 @@
+package io.tallystream.cli;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.cluster.admin.job.JobClient;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.job.JobLoader;
+import io.tallystream.engine.SealedKeys;
+import java.io.IOException;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code tally job seal-keys}. */
+@Command(
+    name = "seal-keys",
+    description =
+        "Reject all later records of the keys that an earlier release evicted, so that none replaces a total. This cannot be undone, and does not suit a job that calls restartState.",
+    footer = "  tally job seal-keys --directory my-cluster")
+final class SealKeysCommand implements Callable<Integer> {
+  /** The output of {@code --json}. */
+  record Result(long ledgerKeyCount, long batch) {}
+
+  @Mixin private JobClientOptions options;
+
+  @Override
+  public Integer call() throws IOException {
+    KeyUpload upload = new KeyUpload(options.getConfig(), options.createClient());
+    options.createTotalsReader().readTotals(upload::addRows);
+    Result result = upload.finishUpload();
+    options.printResult(
+        result,
+        "Those of the ledger's %d keys that the workers lack are sealed as of batch %d."
+            .formatted(result.ledgerKeyCount(), result.batch()));
+    return ExitCode.SUCCESS;
+  }
+
+  private static final class KeyUpload {
+    private static final int MAX_COMMAND_BYTES = 1 << 20;
+
+    private final JobClient client;
+    private final JobSchemas schemas;
+    private final int partitionCount;
+    private final long versionNumber;
+    private final Columns keys;
+    private long keyCount;
+
+    KeyUpload(ClusterConfig config, JobClient client) {
+      this.client = client;
+      schemas = JobLoader.loadJob(config.job()).getSchemas();
+      partitionCount = config.spec().partitionCount();
+      versionNumber = client.getStatus().version();
+      keys = new Columns(schemas.getKeySchema(), 0);
+    }
+
+    void addRows(Columns totals) {
+      for (int row = 0; row < totals.getRowCount(); row++) {
+        int keyRow = keys.addRows(1);
+        for (int field = 0; field < schemas.keyFieldCount(); field++) {
+          keys.copyCell(field, keyRow, totals, field, row);
+        }
+        long byteCount =
+            (long) Long.BYTES * schemas.keyFieldCount() * keys.getRowCount()
+                + keys.getStringByteCount();
+        if (byteCount >= MAX_COMMAND_BYTES || keys.getRowCount() == SealedKeys.MAX_KEY_COUNT) {
+          submitKeys();
+        }
+      }
+    }
+
+    Result finishUpload() {
+      long batch = submitKeys();
+      client.waitUntilVisible(batch);
+      return new Result(keyCount, batch);
+    }
+
+    private long submitKeys() {
+      long batch =
+          client.submitCommand(
+              SealedKeys.createCommand(
+                  UUID.randomUUID().toString(), versionNumber, schemas, keys, partitionCount));
+      keyCount += keys.getRowCount();
+      keys.clear();
+      return batch;
+    }
+  }
+}

@@ -1,0 +1,51 @@
+# Finality, expiry and watermark holds
+
+Three inferences gave wrong totals or late records. Each is now a logged fact or a refusal.
+
+## Eviction
+
+A worker cannot tell an evicted key from a new one. Tombstones were limited to 128 KiB per partition, so a reopened total of 105 became 5, and their ranges rejected new keys.
+
+| Option | Result |
+|---|---|
+| More tombstones | Exact ones cost nearly as much as the keys. Not built. |
+| `finalizeWhen` evicts no output; `closeBy` evicts by an increasing bound | Chosen. The bound is a job option, so it is already in every plan, and the upgrade check keeps it increasing. The total is 105. |
+| `tally period close` for every job | Not built: it cannot know when a user's period ends. |
+
+A job that freed memory with `finalizeWhen` now grows until it declares `closeBy`.
+
+Keys that earlier releases evicted exist only in the ledger. `tally job seal-keys` sends the ledger's keys through plans, and each partition keeps those that it lacks. Restoring their rows was rejected, because their private fields are gone. The step is not automatic, because a row does not say whether `restartState` evicted it on purpose.
+
+## Expiry
+
+`expireAfter(duration)` reset every private field, and a guard guessed which writes restarted a total. A cumulative counter of 3,500 was billed as 6,500. The job now names the fields. Each field has its own horizon in the state: with one for all, an upgrade that named another field would reset it only in the keys that no sweep had reached. Event-time stamps are offset by 2^56 in the row status, so an upgrade between the clocks expires nothing early and needs no new column.
+
+Expiry by event time evicts nothing. Evicting by the watermark would make a delayed record late, or restart its key.
+
+For a site that its limits refused, expiry stopped for `watermark_max_lag`, and then only that site's keys were kept, until memory grew or another site used them. Stopping expiry time without a limit was the first idea, but that clock also ends idle streams, so one site would have kept every window open. The plan now logs a pause that applies only to keys. The cost: a site that is limited for long lets the state of a job with plan-time expiry reach `state_memory_full`.
+
+## Holds
+
+A sender's report lived in the leader's memory and ended after a timeout. A hold is now an entry of the source registry. `send` logs an event time, which needs no reports; Kafka does not know the times of unread messages, so its entry makes every leader await its reports. The cost is two published batches per send, in jobs with windows only.
+
+`send` used to end its hold under memory pressure. It now refuses first, and runs the job's steps for the estimate. Sorting a stream in random order fully was rejected: each row would open a sequence gap.
+
+## Determinism
+
+`ThreadCounterAnalysis` is deleted, and the other bytecode analyses are frozen: a list in a `ThreadLocal` already evaded it, and the question is undecidable.
+
+## Replaced tests
+
+| Before | Now |
+|---|---|
+| `private_total_restarts.py` | `expiry_names_its_fields.py`: the same totals, a cumulative counter, and both refusals |
+| `reopened_key_restarts.py` | `reopened_key_continues.py`, which no longer accepts a reject |
+| `limited_site_shifts_expiry.py` | `limited_site_keeps_sessions.py`: 1 and 61 by event time; no early reset by plan time |
+| `unordered_file_exceeds_hold.py` | `unordered_file_is_refused.py`: the same file is refused with no row sent, and billed in full once sorted |
+| `send_without_watermark_hold.py`, `WatermarkHoldTest` | `send_holds_watermark.py`, which also kills `send` and the leader; `WatermarkHoldsTest` |
+| `backfill_by_stream_is_late.py`, `misdated_record_closes_windows.py`, `hidden_counter_publishes.py` | The same triggers assert the documented behaviour. |
+| Expected failures in `FinalTotalsTest` | They assert continued totals. Its tombstone tests are `StoredTombstonesTest`. |
+| Two in `EarlierPlanVersionsTest` | They seal the keys first. |
+| `SourceBacklogsTest.waitsForASourceThatDiesWithAShortBacklog` | Its source is registered. |
+| `WaitingSitesTest`, `ThreadCounterAnalysisTest` | Deleted with their classes. |
+| `Version2ReplayTest` | `StoredPlanReplayTest`, with three hashes that the build of 0.3.0 computed. |
