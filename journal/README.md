@@ -9,6 +9,9 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 |---|---|
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | Nothing measurable in the reference workload, 3 to 14% more CPU with 300 workers, and a second without input after a restart of all nodes. |
 | [Finality, expiry and watermark holds](finality-and-expiry.md) | A logged bound evicts keys, expiry names its fields, and a logged hold keeps our own senders from making records late. |
+| [Possible losses](possible-loss.md) | A logged version of each worker's directory shows when two domains have lost data together. |
+| [Deleting the worker fence](worker-fence-removal.md) | Time waits after a restart beside a dead worker, because no file that can be rolled back proves that it need not. |
+| [Untrue alarms and status](untrue-status.md) | Four claims that the leader inferred are now reported by the node that knows, or called unknown. |
 | [Under overload the sites wait](admission.md) | The leader limits input to the measured rate of publication and waits for a silent worker as long as its replay would cost, which turned a collapse into a level rate. |
 | [Keeping rejects until they are resolved](open-rejects.md) | Whether a reject is open follows from the accepted ids and logged filters, and the open ones are carried forward in the audit trail, so nothing is kept per reject in memory. |
 | [Plan time, the watermark and wrong event times](plan-time.md) | A majority of clocks gives plan time, a separate clock that stops in a stall expires state, and the watermark waits for the slowest stream and for unplanned input. |

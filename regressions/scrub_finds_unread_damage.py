@@ -28,6 +28,7 @@ def run_case(work_directory):
     cluster.post_records(format_records(create_records(0, 1000)))
     cluster.require_outcomes(1000)
     require_condition(wait_until(lambda: cluster.get_leader_status().get("lineage_batch_count") == 0, 60) and cluster.wait_for_replication(), "no release")
+    time.sleep(2)  # The end marker of an idle log rewrites its last page from memory, which would undo the damage.
     damage_time = time.monotonic()
     for path in [] if IS_CONTROL else glob.glob(f"{cluster.directory}/data/worker-0/*.log"):
         damage_file(path)

@@ -23,6 +23,7 @@ import picocli.CommandLine.Command;
       ClusterResolveForkCommand.class,
       ClusterEndHoldCommand.class,
       ClusterScrubCommand.class,
+      ClusterDismissLossCommand.class,
       ClusterExportRecordsCommand.class,
     })
 final class ClusterCommand {}

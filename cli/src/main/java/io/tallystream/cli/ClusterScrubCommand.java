@@ -1,6 +1,6 @@
 package io.tallystream.cli;
 
-import io.tallystream.cluster.recovery.ClusterRecovery;
+import io.tallystream.cluster.admin.disks.DiskClient;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -27,7 +27,7 @@ final class ClusterScrubCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    new ClusterRecovery(directoryOption.openRunningCluster().getConfig()).scrubWorkers(timeout);
+    new DiskClient(directoryOption.openRunningCluster().getConfig()).scrubWorkers(timeout);
     command
         .commandLine()
         .getErr()

@@ -37,7 +37,15 @@ class DashboardIT {
             .mapToObj(
                 index ->
                     new WorkerStatus(
-                        "worker-" + index, "rack", index != 987, false, 1, 1, 5, Optional.empty()))
+                        "worker-" + index,
+                        "rack",
+                        index != 987,
+                        false,
+                        1,
+                        1,
+                        5,
+                        Optional.empty(),
+                        false))
             .toList();
     BatchTimeline running = new BatchTimeline(8, 1000, 50, 0, 5, 40, -1, -1, -1, 2, 1);
     LeaderStatus leader =
@@ -95,7 +103,7 @@ class DashboardIT {
 
   private static Optional<LeaderStatus> createLeader(List<String> alarms) {
     WorkerStatus worker =
-        new WorkerStatus("worker-0", "rack", true, true, 500, 333, 5, Optional.empty());
+        new WorkerStatus("worker-0", "rack", true, true, 500, 333, 5, Optional.empty(), false);
     RecordFlow flow = new RecordFlow(0, false, Optional.empty(), Optional.of(60L));
     return Optional.of(
         new LeaderStatus(

@@ -8,6 +8,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.cli.ExitCode;
 import io.tallystream.ledger.read.AuditReader;
 import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.protocol.InputAlarms;
 import io.tallystream.protocol.config.Role;
 import java.io.IOException;
 import java.util.Arrays;
@@ -77,6 +78,9 @@ final class AuditReconcileCommand extends ReadCommand {
       EncodedRowsCodec.appendValues(rows, totals);
     }
     printTable(batch, rows);
+    for (JsonNode alarm : pending.path("alarms")) {
+      printNote(alarm.path("cause").asText() + " " + alarm.path("next_step").asText());
+    }
 
     long difference = totals[RECEIVED] - LongStream.of(totals).skip(1).sum();
     long negativeSiteCount =
@@ -98,6 +102,15 @@ final class AuditReconcileCommand extends ReadCommand {
         printNote(
             "If release 0.1.0 ran a job with a flatMap here, billed and rejected are unreliable: it counted a record once for each partition that rejected it. The totals are not affected by that.");
       }
+      return ExitCode.FAILURE;
+    }
+    if (pending
+        .path("alarms")
+        .findValuesAsText("code")
+        .contains(InputAlarms.INPUT_POSSIBLY_LOST.code())) {
+      printNote(
+          "POSSIBLY INCOMPLETE as of batch %d: the counts add up, but lost records are in none of them."
+              .formatted(batch));
       return ExitCode.FAILURE;
     }
     printNote("Balanced as of batch " + batch + ".");

@@ -1,7 +1,5 @@
 package io.tallystream.protocol;
 
-import io.tallystream.protocol.proto.Alarm;
-import io.tallystream.protocol.proto.WorkerReport;
 import java.util.List;
 
 /** The alarm about acknowledged input that both the leader and the workers raise. */
@@ -12,13 +10,14 @@ public final class InputAlarms {
           "input_unreported",
           "Start or reconnect the unreachable workers. If they are lost for good, run 'tally cluster remove-worker --accept-loss NAME' for each.");
 
-  private InputAlarms() {}
+  /** Its subject is the number of the loss. */
+  public static final AlarmType INPUT_POSSIBLY_LOST =
+      new AlarmType(
+          "input_possibly_lost",
+          "Start any of these workers on its former disk, or make the senders resend that period; duplicates are not billed. Then run 'tally cluster dismiss-loss NUMBER'.");
 
-  /** Returns the workers for which {@code report} raises {@link #INPUT_UNREPORTED}. */
-  public static List<String> listHolderNames(WorkerReport report) {
-    return report.getAlarmsList().stream()
-        .filter(alarm -> alarm.getCode().equals(INPUT_UNREPORTED.code()))
-        .map(Alarm::getSubject)
-        .toList();
-  }
+  public static final List<String> CODES =
+      List.of(INPUT_UNREPORTED.code(), INPUT_POSSIBLY_LOST.code());
+
+  private InputAlarms() {}
 }

@@ -10,12 +10,10 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.runtime.Principal;
-import io.tallystream.worker.context.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** The operator's ways out of a missing coordinator and of a fork. Each can be repeated. */
 public final class ClusterRecovery {
@@ -27,12 +25,10 @@ public final class ClusterRecovery {
   private final List<NodeSpec> coordinators;
   private final NodeHttpClient client;
   private final HistoryClient history;
-  private final boolean scrubEnabled;
 
   public ClusterRecovery(ClusterConfig config) {
     coordinators = config.spec().getNodes(Role.COORDINATOR);
     client = new NodeHttpClient(config, Principal.Kind.ADMIN);
-    scrubEnabled = config.spec().getSetting(StorageSettings.SCRUB_BYTES_PER_SECOND) > 0;
     history = new HistoryClient(config, Principal.Kind.ADMIN);
   }
 
@@ -156,24 +152,6 @@ public final class ClusterRecovery {
     if (!Polling.waitUntil(REPORT_TIMEOUT, history::requestMissingIdsSkip)) {
       throw new ClusterException(
           "no leader confirmed the skip within %d s".formatted(REPORT_TIMEOUT.toSeconds()));
-    }
-  }
-
-  /** Returns once every worker has reread its unreleased data, and repair has finished. */
-  public void scrubWorkers(Duration timeout) {
-    if (!scrubEnabled) {
-      throw new ConfigurationException("scrub_bytes_per_second=0 disables the scrub");
-    }
-    String path = "/v1/scrubs/" + ThreadLocalRandom.current().nextLong(1, 1L << 59);
-    if (!Polling.waitUntil(
-        timeout,
-        () ->
-            client.startUploads(coordinators, path, "{}").stream()
-                .flatMap(upload -> upload.join().stream())
-                .anyMatch(NodeHttpClient.Response::isOk))) {
-      throw new ClusterException(
-          "the cluster was not scrubbed and fully replicated within %d s; see 'tally cluster status', and discard no disk"
-              .formatted(timeout.toSeconds()));
     }
   }
 

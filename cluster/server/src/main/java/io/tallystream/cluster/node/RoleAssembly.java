@@ -8,6 +8,7 @@ import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.monitor.CoordinatorMonitor;
 import io.tallystream.cluster.monitor.DashboardAssets;
 import io.tallystream.cluster.routes.AcceptedIdsRoute;
+import io.tallystream.cluster.routes.DiskRoutes;
 import io.tallystream.cluster.routes.DismissalRoute;
 import io.tallystream.cluster.routes.HistoryRoutes;
 import io.tallystream.cluster.routes.JobRoutes;
@@ -62,6 +63,7 @@ final class RoleAssembly {
     PendingRoute.addRoute(context, coordinator);
     DismissalRoute.addRoute(context, coordinator);
     MembershipRoutes.addRoutes(context, coordinator);
+    DiskRoutes.addRoutes(context, coordinator);
     JobRoutes.addRoutes(context, coordinator);
     HistoryRoutes.addRoutes(context, coordinator);
     TimeRoutes.addRoutes(context, coordinator);

@@ -88,13 +88,6 @@ public final class HistoryRoutes {
     addRoute(
         context,
         "PUT",
-        "/v1/scrubs/{id}",
-        Access.ADMIN,
-        (request, responder) ->
-            responder.sendResponse(requestScrub(coordinator, request.getPathParameter("id"))));
-    addRoute(
-        context,
-        "PUT",
         "/v1/absent-coordinators/{names}",
         Access.ADMIN,
         (request, responder) ->
@@ -117,17 +110,6 @@ public final class HistoryRoutes {
                     ? createResponse(Map.of())
                     : HttpResponse.createUnavailable(
                         "this coordinator is not a leader that has ended the hold")));
-  }
-
-  private static HttpResponse requestScrub(Coordinator coordinator, String id) {
-    if (!id.matches("[1-9][0-9]{0,17}")) {
-      return HttpResponse.createError(
-          400, "id=%s is not a positive integer of at most 18 digits".formatted(id));
-    }
-    return coordinator.requestScrub(Long.parseLong(id))
-        ? createResponse(Map.of())
-        : HttpResponse.createUnavailable(
-            "this coordinator does not lead a scrubbed and fully replicated cluster");
   }
 
   private static HttpResponse resolveFork(

@@ -3,18 +3,20 @@ package io.tallystream.cluster.routes;
 import io.tallystream.cluster.context.NodeContext;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.status.ClusterStatus.AlarmStatus;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.runtime.NodeEnvironment;
+import java.util.List;
 import java.util.Map;
 
 /**
  * {@code GET /v1/pending} on the leader: the records per site that are stored and not yet visible.
  */
 public final class PendingRoute {
-  record Body(long publishedBatch, Map<Long, Long> sites) {}
+  record Body(long publishedBatch, Map<Long, Long> sites, List<AlarmStatus> alarms) {}
 
   private PendingRoute() {}
 
@@ -42,7 +44,10 @@ public final class PendingRoute {
                     .submitTask(
                         () ->
                             Json.formatJson(
-                                new Body(pending.publishedBatch(), pending.countBySite())),
+                                new Body(
+                                    pending.publishedBatch(),
+                                    pending.countBySite(),
+                                    pending.alarms())),
                         json -> responder.sendResponse(HttpResponse.createJson(200, json)),
                         failure ->
                             responder.sendResponse(

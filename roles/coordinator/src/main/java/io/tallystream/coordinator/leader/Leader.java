@@ -10,6 +10,7 @@ import io.tallystream.coordinator.leader.balancing.SiteMovePolicy;
 import io.tallystream.coordinator.leader.commit.PublicationPolicy;
 import io.tallystream.coordinator.leader.commit.Publisher;
 import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.leader.disks.DiskLossDetector;
 import io.tallystream.coordinator.leader.health.HealthTracker;
 import io.tallystream.coordinator.leader.jobs.ControlCommandQueue;
 import io.tallystream.coordinator.leader.jobs.JobController;
@@ -47,7 +48,6 @@ import io.tallystream.coordinator.leader.timelines.LogCopier;
 import io.tallystream.coordinator.leader.timelines.TimelineController;
 import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.status.PendingRecords;
-import io.tallystream.protocol.InputAlarms;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.ResendReport;
@@ -79,6 +79,7 @@ public final class Leader {
   private final MapLauncher mapLauncher;
   private final MemoryGuard memory;
   private final IndexGuard index;
+  private final DiskLossDetector diskLosses;
   private final InventoryReconciler inventories;
   private final WorkerPoller poller;
   private final SourceController sources;
@@ -119,7 +120,8 @@ public final class Leader {
     admission = new AdmissionController(context, state);
     health = new HealthTracker(context, state);
     PoisonSearch poisonSearch = new PoisonSearch(context, state, executor::executeCommand);
-    inventories = new InventoryReconciler(context, state);
+    diskLosses = new DiskLossDetector(context, state);
+    inventories = new InventoryReconciler(context, state, diskLosses);
     poller =
         new WorkerPoller(
             context,
@@ -200,6 +202,10 @@ public final class Leader {
     return timelines;
   }
 
+  public DiskLossDetector getDiskLosses() {
+    return diskLosses;
+  }
+
   public MemoryGuard getMemory() {
     return memory;
   }
@@ -255,9 +261,6 @@ public final class Leader {
           worker.name,
           "A task of the job failed on %s with %s.".formatted(worker.name, report.getJobError()));
     }
-    InputAlarms.listHolderNames(previous).stream()
-        .filter(name -> !InputAlarms.listHolderNames(report).contains(name))
-        .forEach(name -> context.alarms.clearAlarm(InputAlarms.INPUT_UNREPORTED, name));
     report.getAlarmsList().forEach(context.alarms::raiseAlarm);
     if (ClusterState.isFirstReport(previous, report)) {
       admission.handleFirstReport(report);
@@ -313,6 +316,7 @@ public final class Leader {
       runBackgroundRound(nowMillis);
     }
     members.reconcileMembers();
+    diskLosses.checkDisks();
     inventories.reconcileInventories();
     timePlanner.observeAvailability(context.getMonotonicMillis());
     verifier.advanceRound();

@@ -18,6 +18,7 @@ import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.status.ClusterStatus.RecordFlow;
 import io.tallystream.coordinator.status.ClusterStatus.WorkerStatus;
 import io.tallystream.coordinator.status.PendingRecords;
+import io.tallystream.protocol.InputAlarms;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.ShardStatus;
@@ -62,6 +63,7 @@ record StatusReporter(
             && context.getLogStatus().laggingMembers().isEmpty()
             && state.workers.getWorkers().stream().allMatch(WorkerView::isReconciled)
             && state.workers.getWorkers().stream().noneMatch(WorkerView::hasBadSector)
+            && state.workers.getWorkers().stream().noneMatch(WorkerView::hasLostData)
             && hasAllPartitions()
             && !forks.isForked();
     Map<String, Integer> partitionCounts = new HashMap<>();
@@ -81,7 +83,8 @@ record StatusReporter(
                         worker.attempts.size(),
                         partitionCounts.getOrDefault(worker.name, 0),
                         worker.getReport().getStorage().getLogUsagePercent(),
-                        findScrubAgeMillis(worker)))
+                        findScrubAgeMillis(worker),
+                        worker.hasBadSector()))
             .toList();
     return new LeaderStatus(
         context.epoch,
@@ -183,7 +186,10 @@ record StatusReporter(
     return new PendingRecords(
         publishedBatch,
         encodedRuns,
-        List.copyOf(context.metadata.getExcludedRecords().getPending().getRanges()));
+        List.copyOf(context.metadata.getExcludedRecords().getPending().getRanges()),
+        context.alarms.listAlarms().stream()
+            .filter(alarm -> InputAlarms.CODES.contains(alarm.code()))
+            .toList());
   }
 
   /**

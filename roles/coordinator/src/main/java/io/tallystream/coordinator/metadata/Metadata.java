@@ -2,6 +2,7 @@ package io.tallystream.coordinator.metadata;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.coordinator.metadata.disks.WorkerDiskState;
 import io.tallystream.coordinator.metadata.ids.AcceptedIdState;
 import io.tallystream.coordinator.metadata.ids.SequenceIndex;
 import io.tallystream.coordinator.metadata.jobs.JobRegistry;
@@ -61,6 +62,7 @@ public final class Metadata {
   private final JobRegistry jobRegistry = new JobRegistry();
   private final PlannedCommands commands = new PlannedCommands();
   private final MembershipState members = new MembershipState();
+  private final WorkerDiskState disks = new WorkerDiskState();
   private final PlacementState placement = new PlacementState();
   private final HistoryChain history = new HistoryChain();
   private final SourceRegistry sources = new SourceRegistry(ids::findLastSequences);
@@ -115,7 +117,11 @@ public final class Metadata {
       case PUBLISH_INTENT -> plans.applyIntent(entry);
       case RELEASE -> plans.applyRelease(entry.getRelease()).ifPresent(this::releasePlans);
       case IDLE_EXPIRY_TIME_MILLIS -> time.applyIdleExpiryTime(entry.getIdleExpiryTimeMillis());
-      case WORKER_CHANGE -> members.applyWorkerChange(entry.getWorkerChange());
+      case WORKER_CHANGE -> {
+        members.applyWorkerChange(entry.getWorkerChange());
+        disks.forgetRemovedWorkers(getMembership());
+      }
+      case WORKER_DISKS -> disks.applyChange(entry.getWorkerDisks(), getMembership());
       case MEMBERSHIP -> members.applyMembership(entry.getMembership());
       case LEDGER_PROCESS -> placement.applyProcess(entry.getLedgerProcess());
       case SHARD_HOLDER -> placement.applyHolder(entry.getShardHolder());
@@ -156,6 +162,10 @@ public final class Metadata {
 
   public Membership getMembership() {
     return members.getMembership();
+  }
+
+  public WorkerDiskState getWorkerDisks() {
+    return disks;
   }
 
   public LedgerView getLedgerView() {
@@ -246,6 +256,7 @@ public final class Metadata {
     snapshot.setJobRegistry(jobRegistry.writeSnapshot());
     commands.writeSnapshot(snapshot);
     members.writeSnapshot(snapshot);
+    disks.writeSnapshot(snapshot);
     placement.writeSnapshot(snapshot);
     history.writeSnapshot(snapshot);
     List<FrameRange> pending = new ArrayList<>(excludedRecords.getPending().getRanges());
@@ -283,6 +294,7 @@ public final class Metadata {
     jobRegistry.readSnapshot(snapshot.getJobRegistry());
     commands.readSnapshot(snapshot);
     members.readSnapshot(snapshot);
+    disks.readSnapshot(snapshot);
     placement.readSnapshot(snapshot);
     history.readSnapshot(snapshot, getPlannedBatch());
   }

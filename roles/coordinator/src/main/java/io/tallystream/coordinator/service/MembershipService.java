@@ -37,13 +37,24 @@ public final class MembershipService {
     changeMembership(current -> current.removeWorker(name, /* acceptLoss= */ true), onResult);
   }
 
+  /** Ends the alarm of the possible loss {@code number}. The result is pending on a follower. */
+  public void dismissLoss(int number, Consumer<MembershipResult> onResult) {
+    confirmResult(
+        context.findLeader().map(leader -> leader.getDiskLosses().dismissLoss(number)), onResult);
+  }
+
+  private void changeMembership(
+      Function<MembershipManager, MembershipResult> change, Consumer<MembershipResult> onResult) {
+    confirmResult(findController().map(change), onResult);
+  }
+
   /**
    * Passes a final result to {@code onResult} only after a quorum has confirmed this leader,
    * because a deposed one may not know of later changes.
    */
-  private void changeMembership(
-      Function<MembershipManager, MembershipResult> change, Consumer<MembershipResult> onResult) {
-    MembershipResult result = findController().map(change).orElse(MembershipResult.PENDING);
+  private void confirmResult(
+      Optional<MembershipResult> leaderResult, Consumer<MembershipResult> onResult) {
+    MembershipResult result = leaderResult.orElse(MembershipResult.PENDING);
     if (result.equals(MembershipResult.PENDING)) {
       onResult.accept(result);
     } else {

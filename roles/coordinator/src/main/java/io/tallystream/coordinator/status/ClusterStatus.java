@@ -84,7 +84,8 @@ public record ClusterStatus(
       int attemptCount,
       int partitionCount,
       int logUsagePercent,
-      Optional<Long> scrubAgeMillis) {}
+      Optional<Long> scrubAgeMillis,
+      boolean badSector) {}
 
   /**
    * When a batch passed each stage, in milliseconds after its allocation; -1 if it has not. The map

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.status;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.coordinator.status.ClusterStatus.AlarmStatus;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
 import java.util.List;
@@ -10,9 +11,14 @@ import java.util.TreeMap;
 /**
  * The stored records, resends included, that the leader knows of and that no batch up to {@code
  * publishedBatch} covers. Immutable, so it can be counted off the event loop.
+ *
+ * @param alarms those about acknowledged records that these may omit
  */
 public record PendingRecords(
-    long publishedBatch, List<ByteString> encodedRuns, List<FrameRange> resends) {
+    long publishedBatch,
+    List<ByteString> encodedRuns,
+    List<FrameRange> resends,
+    List<AlarmStatus> alarms) {
   public SortedMap<Long, Long> countBySite() {
     SortedMap<Long, Long> counts = new TreeMap<>();
     for (ByteString encoded : encodedRuns) {

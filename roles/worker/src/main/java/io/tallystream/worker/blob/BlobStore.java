@@ -93,6 +93,7 @@ public final class BlobStore {
   private final Map<StoredBlob, String> readErrors = new LinkedHashMap<>();
 
   private final Optional<String> scanError;
+  private final boolean recoveredDamagedFile;
   private final Set<String> missingMarkerNames;
   private final Metric readErrorCount;
   private final Metric damageCount;
@@ -145,6 +146,7 @@ public final class BlobStore {
             recovery);
     recovery.deleteUnusedSummaries();
     scanError = recovery.findScanError();
+    recoveredDamagedFile = recovery.hasDamagedFile();
     missingMarkerNames = recovery.listMissingMarkers();
     log.listFileIds().forEach(files::addFile);
   }
@@ -170,6 +172,11 @@ public final class BlobStore {
   /** Returns the error that kept the recovery from reading a whole file, if any did. */
   public Optional<String> findScanError() {
     return scanError;
+  }
+
+  /** Returns whether the recovery found synced records destroyed, and not merely unreadable. */
+  public boolean hasRecoveredDamagedFile() {
+    return recoveredDamagedFile;
   }
 
   /** Returns whether a bad sector may hide records that repair has not replaced. */

@@ -29,6 +29,7 @@ final class FileIndexRecovery implements RecordLog.Visitor {
   private final Metric summaryCount;
   private final Set<String> usedSummaryNames = new TreeSet<>();
   private final Set<String> missingMarkerNames = new TreeSet<>();
+  private final Set<Long> damagedFileIds = new TreeSet<>();
   private @Nullable String scanError;
 
   FileIndexRecovery(
@@ -71,6 +72,7 @@ final class FileIndexRecovery implements RecordLog.Visitor {
   @Override
   public void handleDamage(RecordLog.Damage damage) {
     damageCount.increment();
+    damagedFileIds.add(damage.fileId());
     LOGGER.warn("The {} log lost {}; repair will restore it", logName, damage);
   }
 
@@ -78,6 +80,7 @@ final class FileIndexRecovery implements RecordLog.Visitor {
   public void handleBadSector(long fileId, UnreadableDataException failure) {
     LOGGER.warn("The {} log has a bad sector: {}", logName, failure.getMessage());
     files.pinFile(fileId);
+    damagedFileIds.remove(fileId);
     scanError = failure.getMessage();
     String markerName = FileSummary.getNamePrefix(logName) + fileId + "-repaired";
     usedSummaryNames.add(markerName);
@@ -88,6 +91,11 @@ final class FileIndexRecovery implements RecordLog.Visitor {
   Set<String> listMissingMarkers() throws IOException {
     disk.listFiles().forEach(missingMarkerNames::remove);
     return missingMarkerNames;
+  }
+
+  /** Omits the files with a bad sector, whose records a later start may read. */
+  boolean hasDamagedFile() {
+    return !damagedFileIds.isEmpty();
   }
 
   Optional<String> findScanError() {

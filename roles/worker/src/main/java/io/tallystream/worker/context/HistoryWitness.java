@@ -47,7 +47,9 @@ public final class HistoryWitness {
   private long settledBatch;
   private boolean writing;
   private boolean verified;
-  private boolean startedEmpty;
+  private long directoryVersion;
+  private long syncedDirectoryVersion;
+  private boolean advancesDirectoryVersion;
 
   /** Whether no other node is ahead. That allows input, but is no evidence for other nodes. */
   private boolean hasCurrentDirectory;
@@ -67,7 +69,8 @@ public final class HistoryWitness {
     file = new TwoSlotFile(environment.getDisk(), FILE_NAME);
     stored = readFile(file);
     current = stored;
-    startedEmpty = stored.getStartedEmpty() || !stored.hasMark();
+    directoryVersion = stored.getDirectoryVersion();
+    syncedDirectoryVersion = directoryVersion;
     previousStoredBatch = getMark().getBatch();
     settledBatch = previousStoredBatch;
   }
@@ -81,13 +84,24 @@ public final class HistoryWitness {
     return current.getMark();
   }
 
-  /** Returns whether no reconciliation has followed a start on an empty data directory. */
-  public boolean hasStartedEmpty() {
-    return startedEmpty;
+  /** Returns a number that falls only if the data directory is emptied, rolled back or damaged. */
+  long getDirectoryVersion() {
+    return syncedDirectoryVersion;
   }
 
-  void clearStartedEmpty() {
-    startedEmpty = false;
+  /** Lets the version rise, from above {@code expectedVersion}. */
+  void advanceDirectoryVersion(long expectedVersion) {
+    advancesDirectoryVersion = true;
+    if (directoryVersion <= expectedVersion) {
+      directoryVersion = expectedVersion + 1;
+      setState(current.toBuilder());
+    }
+  }
+
+  void resetDirectoryVersion() {
+    advancesDirectoryVersion = false;
+    directoryVersion = 0;
+    syncedDirectoryVersion = 0;
     setState(current.toBuilder());
   }
 
@@ -157,6 +171,9 @@ public final class HistoryWitness {
     if (update.getForked()) {
       setState(current.toBuilder().setForked(true));
     } else if (extendsBranch || update.getComparedMark().equals(previous)) {
+      if (advancesDirectoryVersion && !next.equals(previous)) {
+        directoryVersion++;
+      }
       setState(
           HistoryUpdate.newBuilder()
               .setMark(next)
@@ -196,7 +213,7 @@ public final class HistoryWitness {
   }
 
   private void setState(HistoryUpdate.Builder state) {
-    current = state.setStartedEmpty(startedEmpty).build();
+    current = state.setDirectoryVersion(directoryVersion).build();
     writeIfChanged();
   }
 
@@ -215,6 +232,7 @@ public final class HistoryWitness {
           settledBatch = previousStoredBatch;
           previousStoredBatch = stored.getMark().getBatch();
           stored = written;
+          syncedDirectoryVersion = Math.min(directoryVersion, written.getDirectoryVersion());
           environment
               .getEventLoop()
               .schedule(

@@ -32,10 +32,16 @@ public final class InputReporter {
     reconciled = false;
   }
 
+  /** As {@link #recordLostBlock}, for a block that cannot become readable again. */
+  public void recordDamagedBlock() {
+    recordLostBlock();
+    history.resetDirectoryVersion();
+  }
+
   public void handlePoll(WorkerPoll poll) {
     reconciled |= poll.getReconciledInventoryId() == inventoryId;
-    if (reconciled && history.hasStartedEmpty()) {
-      history.clearStartedEmpty();
+    if (reconciled) {
+      history.advanceDirectoryVersion(poll.getExpectedDirectoryVersion());
     }
   }
 
@@ -43,6 +49,6 @@ public final class InputReporter {
     refusalReporter.accept(report);
     report
         .setUnreconciledInventoryId(reconciled ? 0 : inventoryId)
-        .setStartedEmpty(history.hasStartedEmpty());
+        .setDirectoryVersion(history.getDirectoryVersion());
   }
 }

@@ -67,6 +67,9 @@ final class BlockStore implements BlobStore.Owner {
     store = new BlobStore(context, "block", BlockKey.BYTES, syncDelayMillis, this);
     retainedBlocks = new RetainedBlocks(context, store);
     store.replayRecords();
+    if (store.hasRecoveredDamagedFile()) {
+      context.inputReporter().recordDamagedBlock();
+    }
     RetainedBlockList list = retainedBlocks.readList(context.environment().getDisk());
     long nowMillis = context.getMonotonicMillis();
     for (int index = 0; index < list.getBlocksCount(); index++) {
@@ -301,7 +304,7 @@ final class BlockStore implements BlobStore.Owner {
       removeBlocks(key.segment(), key.index(), key.index() + 1)
           .values()
           .forEach(store::deleteRecord);
-      context.inputReporter().recordLostBlock();
+      context.inputReporter().recordDamagedBlock();
     }
   }
 

@@ -11,6 +11,7 @@ import io.tallystream.simulation.workload.RecordHistory;
 import io.tallystream.worker.ingest.IngestSettings;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** An alarm is raised only after the fault that it describes. */
 record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) implements Invariant {
@@ -79,6 +80,18 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
     }
     if (alarm.startsWith("Windows stay open for")) {
       return hasOccurred(List.of("watermark_hold"));
+    }
+    if (alarm.startsWith("Possible loss")) {
+      return Stream.of(alarm.substring(alarm.indexOf('[') + 1, alarm.indexOf(']')).split(", ", -1))
+              .map(cluster::getNode)
+              .filter(
+                  node ->
+                      node.isLossAccepted()
+                          || cluster.getDamagedDomains().contains(node.getSpec().domain()))
+              .map(node -> node.getSpec().domain())
+              .distinct()
+              .count()
+          >= cluster.getSpec().getDurableDomainCount();
     }
     if (alarm.startsWith("Reads fail on")) {
       return hasOccurred(List.of("read_failure"));

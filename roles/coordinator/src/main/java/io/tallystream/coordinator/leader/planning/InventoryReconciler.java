@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader.planning;
 
 import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.leader.disks.DiskLossDetector;
 import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
 import io.tallystream.coordinator.leader.state.ClusterState;
@@ -32,6 +33,7 @@ public final class InventoryReconciler {
 
   private final LeaderContext context;
   private final ClusterState state;
+  private final DiskLossDetector diskLosses;
   private final UncopiedInputMonitor uncopiedInput;
   private final ReportTimes reportTimes = new ReportTimes();
   private final Map<String, Long> reconciledIdsByName = new HashMap<>();
@@ -47,9 +49,11 @@ public final class InventoryReconciler {
 
   private long completeMillis;
 
-  public InventoryReconciler(LeaderContext context, ClusterState state) {
+  public InventoryReconciler(
+      LeaderContext context, ClusterState state, DiskLossDetector diskLosses) {
     this.context = context;
     this.state = state;
+    this.diskLosses = diskLosses;
     uncopiedInput = new UncopiedInputMonitor(context, state.workers);
     completeMillis = state.startMillis;
   }
@@ -60,6 +64,9 @@ public final class InventoryReconciler {
   }
 
   public void addToPoll(WorkerView worker, WorkerPoll.Builder poll) {
+    if (worker.hasLostData()) {
+      poll.setExpectedDirectoryVersion(worker.getExpectedDirectoryVersion());
+    }
     if (!worker.isLive() || getPendingId(worker) != 0) {
       poll.setReconciledInventoryId(reconciledIdsByName.getOrDefault(worker.name, 0L));
     }
@@ -74,7 +81,9 @@ public final class InventoryReconciler {
     if (holders.isEmpty()) {
       completeMillis = nowMillis;
       context.alarms.clearAlarm(InputAlarms.INPUT_UNREPORTED, "");
-      advanceRound(nowMillis);
+      if (!diskLosses.hasUnloggedLoss()) {
+        advanceRound(nowMillis);
+      }
     } else if (context.metadata.getHistory().isForked()) {
       context.alarms.clearAlarm(InputAlarms.INPUT_UNREPORTED, "");
     } else if (nowMillis - completeMillis > Timeouts.LOSS_MILLIS) {

@@ -100,6 +100,7 @@ public final class ClusterState {
   public void discardInventory(WorkerView worker) {
     replaceInventory(worker, worker.report.getStorage(), StorageInventory.getDefaultInstance());
     worker.report = worker.report.toBuilder().clearStorage().build();
+    worker.inventoryDiscarded = true;
   }
 
   /** Derives the progress of the map and reduce stages from the latest reports. */

@@ -198,6 +198,8 @@ public final class WorkerRegistry {
     WorkerReport previous = worker.report;
     worker.report = report;
     worker.reportMillis = nowMillis;
+    worker.inventoryDiscarded = false;
+    worker.expectDirectoryVersion(report.getDirectoryVersion());
     worker.peakUtilization =
         Math.max(worker.peakUtilization, worker.findUtilizationSince(previous).orElse(0));
     worker.disconnected = false;
@@ -319,8 +321,8 @@ public final class WorkerRegistry {
 
   /**
    * Returns the number of domains in which read errors may hide a live worker's blocks. Beside an
-   * incomplete scan, an emptied worker counts too, since it may have held a hidden block's other
-   * copy.
+   * incomplete scan, a worker that has lost data counts too, since it may have held a hidden
+   * block's other copy.
    */
   public static int countUnreadableDomains(Collection<WorkerView> workers) {
     boolean anyScanIncomplete = workers.stream().anyMatch(WorkerRegistry::hasIncompleteScan);
@@ -330,7 +332,7 @@ public final class WorkerRegistry {
                 worker ->
                     worker.hasUnreadableBlocks()
                         || hasIncompleteScan(worker)
-                        || (anyScanIncomplete && worker.report.getStartedEmpty()))
+                        || (anyScanIncomplete && worker.hasLostData()))
             .toList());
   }
 

@@ -55,6 +55,12 @@ public final class WorkerView implements Comparable<WorkerView> {
   /** When {@link #isDegraded} last changed. */
   long healthChangeMillis = Long.MIN_VALUE;
 
+  /** The highest directory version that it has reported or that the log has. */
+  long expectedDirectoryVersion;
+
+  /** Whether an operator has given up its data since its last report. */
+  boolean inventoryDiscarded;
+
   long diskWaitMillis;
 
   /** The worker's count in its latest report or heartbeat. */
@@ -121,6 +127,21 @@ public final class WorkerView implements Comparable<WorkerView> {
   /** Returns whether a bad sector may hide blocks that no inventory has ever listed. */
   public boolean hasBadSector() {
     return report.getStorage().getUnreadable().getBadSector();
+  }
+
+  /** Returns whether its disk is empty, rolled back, damaged or given up, and not yet repaired. */
+  public boolean hasLostData() {
+    return inventoryDiscarded
+        || (report.getReportNumber() > 0
+            && report.getDirectoryVersion() < expectedDirectoryVersion);
+  }
+
+  public long getExpectedDirectoryVersion() {
+    return expectedDirectoryVersion;
+  }
+
+  public void expectDirectoryVersion(long version) {
+    expectedDirectoryVersion = Math.max(expectedDirectoryVersion, version);
   }
 
   public long getSentPollNumber() {

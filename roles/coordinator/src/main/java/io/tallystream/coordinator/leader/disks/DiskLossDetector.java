@@ -1,0 +1,174 @@
+package io.tallystream.coordinator.leader.disks;
+
+import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
+import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.coordinator.metadata.disks.WorkerDiskState;
+import io.tallystream.coordinator.status.MembershipResult;
+import io.tallystream.protocol.InputAlarms;
+import io.tallystream.protocol.proto.DirectoryVersion;
+import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.PossibleLoss;
+import io.tallystream.protocol.proto.WorkerDisks;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Logs the workers' directory versions, and a {@link PossibleLoss} when the workers that have lost
+ * data span enough failure domains to have held every copy of an acknowledged block. No other node
+ * need have seen such a block, so its alarm ends only by an operator's dismissal.
+ */
+public final class DiskLossDetector {
+  private static final int MAX_LISTED_WORKER_COUNT = 10;
+
+  private final LeaderContext context;
+  private final ClusterState state;
+  private final WorkerDiskState logged;
+  private long releasedBatchAtLastEntry;
+  private int alarmedLossNumber;
+  private boolean appending;
+
+  public DiskLossDetector(LeaderContext context, ClusterState state) {
+    this.context = context;
+    this.state = state;
+    logged = context.metadata.getWorkerDisks();
+    releasedBatchAtLastEntry = context.metadata.getReleasedBatch();
+  }
+
+  /** Called on every tick, before its polls. */
+  public void checkDisks() {
+    for (WorkerView worker : state.workers.getWorkers()) {
+      worker.expectDirectoryVersion(logged.getVersion(worker.name));
+    }
+    updateAlarm();
+    if (hasUnloggedLoss()) {
+      appendChange(WorkerDisks.newBuilder().setPossibleLoss(createLoss()));
+    } else if (streamChangedWorkers().anyMatch(this::isVersionDue)) {
+      appendChange(WorkerDisks.newBuilder());
+    }
+  }
+
+  /** While this holds, no inventory may be reconciled, since that would erase the evidence. */
+  public boolean hasUnloggedLoss() {
+    return isDamageBeyondFaultModel()
+        && !Set.copyOf(logged.getLatestLoss().getWorkersList())
+            .containsAll(WorkerDiskState.listVersions(indexVersions(streamDamagedWorkers())));
+  }
+
+  /** Ends the alarm of the loss {@code number}. The request is repeated until it is done. */
+  public MembershipResult dismissLoss(int number) {
+    int latestNumber = logged.getLatestLoss().getNumber();
+    if (number <= logged.getDismissedLossNumber() && !logged.hasOpenLoss()) {
+      updateAlarm();
+      return MembershipResult.DONE;
+    }
+    if (number != latestNumber) {
+      return MembershipResult.refuse(
+          logged.hasOpenLoss()
+              ? "number=%d is not the open possible loss, which is %d; see 'tally cluster status'"
+                  .formatted(number, latestNumber)
+              : "number=%d is unknown, and no possible loss is open".formatted(number));
+    }
+    if (isDamageBeyondFaultModel()) {
+      // Until then, a second loss of the same disks would leave no new evidence.
+      return MembershipResult.refuse(
+          "the repair after possible loss %d has not finished; see 'tally cluster status'"
+              .formatted(number));
+    }
+    appendChange(WorkerDisks.newBuilder().setDismissedLossNumber(number));
+    return MembershipResult.PENDING;
+  }
+
+  private boolean isDamageBeyondFaultModel() {
+    return WorkerRegistry.countDomains(streamDamagedWorkers().toList())
+        >= state.cluster.getDurableDomainCount();
+  }
+
+  /** Each entry raises the versions again, so those of running workers wait for a release. */
+  private boolean isVersionDue(WorkerView worker) {
+    return logged.getVersion(worker.name) == 0
+        || !worker.isReconciled()
+        || context.metadata.getReleasedBatch() != releasedBatchAtLastEntry;
+  }
+
+  private PossibleLoss.Builder createLoss() {
+    PossibleLoss previous = logged.getLatestLoss();
+    Map<String, Long> versions = indexVersions(streamDamagedWorkers());
+    long oldestBatch = Math.max(1, context.metadata.getReleasedBatch());
+    long startTimeMillis =
+        context.metadata.hasPlan(oldestBatch)
+            ? Math.max(
+                0, context.metadata.getHeader(oldestBatch).getTimes().getEarliestArrivalMillis())
+            : 0;
+    if (logged.hasOpenLoss()) {
+      previous
+          .getWorkersList()
+          .forEach(worker -> versions.putIfAbsent(worker.getWorkerName(), worker.getVersion()));
+      startTimeMillis = Math.min(startTimeMillis, previous.getStartTimeMillis());
+    }
+    return PossibleLoss.newBuilder()
+        .setNumber(previous.getNumber() + 1)
+        .addAllWorkers(WorkerDiskState.listVersions(versions))
+        .setStartTimeMillis(startTimeMillis)
+        .setDetectionTimeMillis(context.environment.getWallClockMillis());
+  }
+
+  private void appendChange(WorkerDisks.Builder change) {
+    if (!appending) {
+      appending = true;
+      releasedBatchAtLastEntry = context.metadata.getReleasedBatch();
+      change.addAllVersions(WorkerDiskState.listVersions(indexVersions(streamChangedWorkers())));
+      context.appendEntry(
+          MetadataEntry.newBuilder().setWorkerDisks(change), () -> appending = false);
+    }
+  }
+
+  private void updateAlarm() {
+    int openNumber = logged.hasOpenLoss() ? logged.getLatestLoss().getNumber() : 0;
+    if (alarmedLossNumber != openNumber) {
+      context.alarms.clearAlarm(
+          InputAlarms.INPUT_POSSIBLY_LOST, Integer.toString(alarmedLossNumber));
+      alarmedLossNumber = openNumber;
+    }
+    if (openNumber != 0) {
+      context.alarms.raiseAlarm(
+          InputAlarms.INPUT_POSSIBLY_LOST,
+          Integer.toString(openNumber),
+          describeLoss(logged.getLatestLoss()));
+    }
+  }
+
+  private static String describeLoss(PossibleLoss loss) {
+    return "Possible loss %d: the workers %s%s lost data at the same time. Records that were acknowledged between %s and their repair may be in no batch. It was detected at %s."
+        .formatted(
+            loss.getNumber(),
+            loss.getWorkersList().stream()
+                .map(DirectoryVersion::getWorkerName)
+                .limit(MAX_LISTED_WORKER_COUNT)
+                .toList(),
+            loss.getWorkersCount() > MAX_LISTED_WORKER_COUNT ? " and others" : "",
+            loss.getStartTimeMillis() == 0
+                ? "the cluster's first start"
+                : Instant.ofEpochMilli(loss.getStartTimeMillis()),
+            Instant.ofEpochMilli(loss.getDetectionTimeMillis()));
+  }
+
+  private Stream<WorkerView> streamDamagedWorkers() {
+    return state.workers.getWorkers().stream().filter(WorkerView::hasLostData);
+  }
+
+  private Stream<WorkerView> streamChangedWorkers() {
+    return state.workers.getWorkers().stream()
+        .filter(worker -> worker.getExpectedDirectoryVersion() > logged.getVersion(worker.name));
+  }
+
+  private static Map<String, Long> indexVersions(Stream<WorkerView> workers) {
+    Map<String, Long> versions = new TreeMap<>();
+    workers.forEach(worker -> versions.put(worker.name, worker.getExpectedDirectoryVersion()));
+    return versions;
+  }
+}

@@ -1,0 +1,78 @@
+package io.tallystream.coordinator.metadata.disks;
+
+import io.tallystream.protocol.config.Members;
+import io.tallystream.protocol.proto.DirectoryVersion;
+import io.tallystream.protocol.proto.Membership;
+import io.tallystream.protocol.proto.MetadataSnapshot;
+import io.tallystream.protocol.proto.PossibleLoss;
+import io.tallystream.protocol.proto.WorkerDisks;
+import io.tallystream.protocol.proto.WorkerMember;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The state that {@link WorkerDisks} entries change. Applying an entry twice has no effect. */
+public final class WorkerDiskState {
+  private final Map<String, Long> versionsByWorker = new TreeMap<>();
+  private PossibleLoss latestLoss = PossibleLoss.getDefaultInstance();
+  private int dismissedLossNumber;
+
+  /** Returns the logged directory version of {@code workerName}, or 0. */
+  public long getVersion(String workerName) {
+    return versionsByWorker.getOrDefault(workerName, 0L);
+  }
+
+  /** Returns a loss with the number 0 if none was logged. */
+  public PossibleLoss getLatestLoss() {
+    return latestLoss;
+  }
+
+  public int getDismissedLossNumber() {
+    return dismissedLossNumber;
+  }
+
+  public boolean hasOpenLoss() {
+    return latestLoss.getNumber() > dismissedLossNumber;
+  }
+
+  public void applyChange(WorkerDisks change, Membership membership) {
+    for (DirectoryVersion worker : change.getVersionsList()) {
+      versionsByWorker.merge(worker.getWorkerName(), worker.getVersion(), Math::max);
+    }
+    forgetRemovedWorkers(membership);
+    if (change.getPossibleLoss().getNumber() > latestLoss.getNumber()) {
+      latestLoss = change.getPossibleLoss();
+    }
+    dismissedLossNumber = Math.max(dismissedLossNumber, change.getDismissedLossNumber());
+  }
+
+  /** A removed worker may be added again on an empty data directory, which loses nothing. */
+  public void forgetRemovedWorkers(Membership membership) {
+    Members.indexMembers(membership).values().stream()
+        .filter(member -> member.getState() == WorkerMember.State.REMOVED)
+        .forEach(member -> versionsByWorker.remove(member.getName()));
+  }
+
+  public void writeSnapshot(MetadataSnapshot.Builder snapshot) {
+    snapshot.setWorkerDisks(
+        WorkerDisks.newBuilder()
+            .addAllVersions(listVersions(versionsByWorker))
+            .setPossibleLoss(latestLoss)
+            .setDismissedLossNumber(dismissedLossNumber));
+  }
+
+  public void readSnapshot(MetadataSnapshot snapshot) {
+    applyChange(snapshot.getWorkerDisks(), snapshot.getMembership());
+  }
+
+  public static List<DirectoryVersion> listVersions(Map<String, Long> versionsByWorker) {
+    return versionsByWorker.entrySet().stream()
+        .map(
+            entry ->
+                DirectoryVersion.newBuilder()
+                    .setWorkerName(entry.getKey())
+                    .setVersion(entry.getValue())
+                    .build())
+        .toList();
+  }
+}
