@@ -31,6 +31,8 @@ A leader confirms its quorum before it declares a fork, because a deposed leader
 
 ## The way out
 
+Replaced by [rolling forward](roll-forward.md). This section describes releases up to 0.3.0.
+
 Only the log's history can continue, because the id index exists nowhere else. It needs the checkpoints that its release names; once the workers have deleted
 them, the ledger cannot replace them, since it has no private fields. The command then refuses and names the alternatives.
 

@@ -194,12 +194,10 @@ class Cluster:
         self.start_cluster()
 
     def restore_coordinator_and_resolve_fork(self):
-        """Returns the path of the exported records."""
         self.stop_cluster()
         self.restore_data(f"{self.directory}-backup", *os.listdir(f"{self.directory}-backup"))
         self.start_cluster(check=False)
-        self.run_tally("cluster", "resolve-fork", "--yes", "--output", f"{self.directory}-abandoned", check=True)
-        return f"{self.directory}-abandoned/records.csv"
+        self.run_tally("cluster", "resolve-fork", "--yes", check=True)
 
     def send_request(self, name, path, body=None, timeout=5):
         """Returns (status, body). The status is 0 after a timeout or a connection error."""

@@ -40,10 +40,8 @@ final class ClusterExportRecordsCommand implements Callable<Integer> {
               + directoryOption.directory);
     }
     exportOptions.exportRecords(
-        cluster.getConfig(),
-        Optional.empty(),
-        Optional.ofNullable(afterBatch),
-        command.commandLine().getErr());
+        cluster.getConfig(), Optional.ofNullable(afterBatch), command.commandLine().getErr());
+
     return ExitCode.SUCCESS;
   }
 }

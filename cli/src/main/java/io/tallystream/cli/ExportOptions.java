@@ -3,11 +3,9 @@ package io.tallystream.cli;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.recovery.RecordExporter;
-import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.IntervalSet;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -27,13 +25,9 @@ final class ExportOptions {
       description = "Continue although some nodes' data directories are not on this machine.")
   private boolean skipMissing;
 
-  RecordExporter.Summary exportRecords(
-      ClusterConfig config,
-      Optional<HistoryStatus> leaderHistory,
-      Optional<Long> afterBatch,
-      PrintWriter progress)
+  void exportRecords(ClusterConfig config, Optional<Long> afterBatch, PrintWriter progress)
       throws IOException {
-    RecordExporter exporter = new RecordExporter(config, leaderHistory);
+    RecordExporter exporter = new RecordExporter(config);
     List<String> missingNodes = exporter.listMissingNodes();
     if (!missingNodes.isEmpty() && !skipMissing) {
       throw new ClusterException(
@@ -51,32 +45,21 @@ final class ExportOptions {
           "%s: %d records whose id another record has, or that were corrected or dismissed; do not send them.%n",
           outputDirectory.resolve(RecordExporter.EXCLUDED_FILE), summary.excludedCount());
     }
-    if (summary.conflictCount() > 0) {
-      progress.printf(
-          "%s: %d of those records that must become rejects again; sending %s sends this file too.%n",
-          outputDirectory.resolve(RecordExporter.CONFLICTS_FILE),
-          summary.conflictCount(),
-          RecordExporter.RECORDS_FILE);
-    }
+
     if (summary.abandonedIdCount() > 0 || summary.rejectCount() > 0) {
       progress.printf(
-          "%s: the ids of the %d records in abandoned batches; the senders must resend any that %s lacks.%n",
+          "%s: the ids of the %d records in later published batches; the senders must resend any that %s lacks.%n",
           outputDirectory.resolve(RecordExporter.IDS_FILE),
           summary.abandonedIdCount(),
           RecordExporter.RECORDS_FILE);
       progress.printf(
-          "%s: %d rejects of abandoned batches.%n",
+          "%s: %d rejects of those batches.%n",
           outputDirectory.resolve(RecordExporter.REJECTS_FILE), summary.rejectCount());
     }
-    Path correctedFile = outputDirectory.resolve(RecordExporter.CORRECTED_IDS_FILE);
-    if (Files.exists(correctedFile)) {
-      progress.printf(
-          "%s: corrected or dismissed rejects; if one is open after the export is sent, repeat its correction or dismissal.%n",
-          correctedFile);
-    }
+
     for (IntervalSet.Interval batches : summary.unlistedBatches()) {
       progress.printf(
-          "The export may be incomplete: no audit trail lists the abandoned batches %d to %d, and workers may have deleted their records. Every sender must resend %s.%n",
+          "The export may be incomplete: no audit trail or metadata log has the published batches %d to %d, and workers may have deleted their records. Every sender must resend %s.%n",
           batches.start(),
           batches.end() - 1,
           summary
@@ -84,6 +67,5 @@ final class ExportOptions {
               .map(time -> "all records that were not yet billed at " + time)
               .orElse("all records that are not billed"));
     }
-    return summary;
   }
 }

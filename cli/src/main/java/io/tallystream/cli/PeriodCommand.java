@@ -65,7 +65,7 @@ final class PeriodCommand {
           checkEnded(period, PeriodTotalsJob.getTimeZone(parameters), client.getTimeStatus());
         }
         if (!skipPending) {
-          client.waitForEarlierInput(period);
+          client.waitForEarlierInput();
         }
         lastClosedDay = period.toEpochDay();
         batch = BillingPeriods.closePeriods(client, status, period);

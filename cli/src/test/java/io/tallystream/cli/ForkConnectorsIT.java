@@ -21,7 +21,7 @@ class ForkConnectorsIT {
   @TempDir Path directory;
 
   @Test
-  void rebuildsTheDatabaseAndReadsTheAbandonedMessagesAgain() throws Exception {
+  void keepsTheDatabaseAndBillsEachMessageOnce() throws Exception {
     assumeTrue(TemporaryServer.isInstalled(), "the package postgresql is not installed");
     try (TemporaryServer server = TemporaryServer.createServer();
         KafkaFixture kafka = new KafkaFixture(directory)) {
@@ -38,16 +38,24 @@ class ForkConnectorsIT {
       kafka.runUntilCaughtUp("usage").requireSuccess();
       waitForSqlRecordCount(database, 5);
 
-      assertThat(restartAfterScript(cluster, "rm -r data && mv night data").errors())
+      assertThat(restartAfterScript(cluster, "mv data current && cp -a night data").errors())
           .contains("ledger-0 is ahead");
-      cluster
-          .runClusterCommand("resolve-fork", "--output", directory.resolve("abandoned"), "--yes")
-          .requireSuccess();
-      waitForSqlRecordCount(database, 2);
+      assertThat(cluster.runClusterCommand("resolve-fork", "--yes").errors())
+          .contains("No metadata log has the plan");
 
-      kafka.runUntilCaughtUp("usage").requireSuccess();
-      kafka.assertRecordCount("7", 5);
+      assertThat(
+              restartAfterScript(
+                      cluster,
+                      "rm -r data/ledger-* data/worker-* && mv current/ledger-* current/worker-* data")
+                  .errors())
+          .contains("has forked");
+      cluster.runClusterCommand("resolve-fork", "--yes").requireSuccess();
       waitForSqlRecordCount(database, 5);
+
+      kafka.sendRecords("usage", "7", 1);
+      kafka.runUntilCaughtUp("usage").requireSuccess();
+      kafka.assertRecordCount("7", 6);
+      waitForSqlRecordCount(database, 6);
     }
   }
 

@@ -13,8 +13,8 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The position of a change feed, in one history. A restore or a fork resolution uses batch numbers
- * again, so the cursor also has the plan time of a batch that is no earlier than any that was read.
+ * The position of a change feed, in one history. A restore uses batch numbers again, so the cursor
+ * also has the plan time of a batch that is no earlier than any that was read.
  */
 final class FeedCursor {
   /** The content of the file. */
@@ -52,7 +52,7 @@ final class FeedCursor {
     if (visibleBatch < anchorBatch
         || (!anchorTime.isEmpty() && !anchorTime.equals(readPlanTime(anchorBatch)))) {
       throw new ClusterException(
-          "batch=%d is no longer in the ledger's history, because the cluster was restored or a fork was resolved; start again with an export and a new cursor"
+          "batch=%d is no longer in the ledger's history, because the cluster was restored; start again with an export and a new cursor"
               .formatted(anchorBatch));
     }
     if (!visibleTime.isEmpty()) {

@@ -47,27 +47,19 @@ interface IdStore {
     return sequence < middle ? sequence : findUnusedSequence(stream, middle, end);
   }
 
-  /** Returns the ids of {@code ranges} that are not accepted. */
-  default List<IdRange> listMissingIds(List<IdRange> ranges) {
-    return bisectRanges(ranges, /* selectsAccepted= */ false);
-  }
-
   default List<IdRange> listAcceptedIds(List<IdRange> ranges) {
-    return bisectRanges(ranges, /* selectsAccepted= */ true);
-  }
 
-  private List<IdRange> bisectRanges(List<IdRange> ranges, boolean selectsAccepted) {
     long acceptedCount = countIds(ranges);
     if (acceptedCount == 0) {
-      return selectsAccepted ? List.of() : ranges;
+      return List.of();
     }
     if (acceptedCount == ranges.stream().mapToLong(IdRange::count).sum()) {
-      return selectsAccepted ? ranges : List.of();
+      return ranges;
     }
     List<IdRange> parts = ranges.size() == 1 ? ranges.get(0).splitRange() : ranges;
     int middleIndex = parts.size() / 2;
     return Stream.of(parts.subList(0, middleIndex), parts.subList(middleIndex, parts.size()))
-        .flatMap(half -> bisectRanges(half, selectsAccepted).stream())
+        .flatMap(half -> listAcceptedIds(half).stream())
         .toList();
   }
 }

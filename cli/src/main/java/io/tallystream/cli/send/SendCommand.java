@@ -8,29 +8,22 @@ import io.tallystream.cli.SenderOptions;
 import io.tallystream.cli.send.ChunkSpool.AssignedIds;
 import io.tallystream.cli.send.FileRegistrar.Declaration;
 import io.tallystream.cli.send.FileRegistrar.Registration;
-import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.client.ClientOptions;
-import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
-import io.tallystream.cluster.admin.job.EarlierInput;
 import io.tallystream.cluster.admin.sources.SourceRegistryClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.job.LoadedJob;
 import io.tallystream.cluster.process.Json;
-import io.tallystream.cluster.recovery.ClusterRecovery;
-import io.tallystream.cluster.recovery.RecordExporter;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Lines;
 import io.tallystream.protocol.sources.SourceStore;
 import io.tallystream.runtime.Principal;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -106,12 +99,6 @@ public final class SendCommand implements Callable<Integer> {
       description = "Fail after this long without an acknowledgement. Default: 60s.")
   private Duration timeout = Duration.ofMinutes(1);
 
-  @Option(
-      names = "--keep-hold",
-      description =
-          "After an export's records.csv, do not end the hold on billing that resolve-fork began.")
-  private boolean keepHold;
-
   @Mixin private SenderOptions senderOptions;
 
   @Option(names = "--json", description = "Print one JSON object.")
@@ -142,40 +129,12 @@ public final class SendCommand implements Callable<Integer> {
         checkFile(file, schema, spool, fileRows, new CorrectionCheck(ids -> OptionalLong.empty()));
       } else {
         duplicateCount = sendFile(file, config, job, spool, fileRows);
-        if (!keepHold && RecordExporter.isRecordsFile(file)) {
-          endHold(config, /* keepsWindowsOpen= */ false);
-        }
       }
       printResult(
           spool.getRecordCount(), duplicateCount, Duration.ofNanos(System.nanoTime() - startNanos));
     }
-    if (!checkOnly && RecordExporter.isRecordsFile(file)) {
-      sendConflicts(config, job);
-    }
-    return ExitCode.SUCCESS;
-  }
 
-  /** Sends the export's conflicts, or says how to send them once their originals are accepted. */
-  private void sendConflicts(ClusterConfig config, LoadedJob job)
-      throws IOException, InterruptedException {
-    Path conflictsFile = file.resolveSibling(RecordExporter.CONFLICTS_FILE);
-    if (!Files.exists(conflictsFile)) {
-      return;
-    }
-    PrintWriter errors = command.commandLine().getErr();
-    if (keepHold) {
-      errors.printf("Send %s after the hold has ended.%n", conflictsFile);
-      return;
-    }
-    try (ChunkSpool spool = new ChunkSpool(job.getSchemas().inputSchema());
-        FileRows fileRows = new FileRows(spool)) {
-      sendFile(conflictsFile, config, job, spool, fileRows);
-      errors.printf(
-          "%s: %d records acknowledged, which become rejects again.%n",
-          conflictsFile, spool.getRecordCount());
-    } catch (MalformedDataException refusal) {
-      errors.println(refusal.getMessage());
-    }
+    return ExitCode.SUCCESS;
   }
 
   /** Parses the file into {@code spool}, and adds its records without an id to {@code fileRows}. */
@@ -184,7 +143,7 @@ public final class SendCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     try (InputFile input = new InputFile(path);
         ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Checking");
-        SpoolWriter writer = new SpoolWriter(spool, schema, RecordExporter.isConflictsFile(path))) {
+        SpoolWriter writer = new SpoolWriter(spool, schema)) {
       RecordReader reader = new RecordReader(input.detectFormat(), input.getContent(), schema);
       if (assignIds) {
         reader.allowMissingIds(fileRows::addRow);
@@ -226,17 +185,7 @@ public final class SendCommand implements Callable<Integer> {
         spool,
         fileRows,
         new CorrectionCheck(ids -> acceptedIds.countIds(ids, Duration.ZERO)));
-    if (RecordExporter.isConflictsFile(path)) {
-      // A conflict that preceded its original would be billed instead of it.
-      EarlierInput.waitUntilPlanned(config, timeout, acceptedIds::readPlanningDelayMillis);
-      spool.startReading(AssignedIds.NONE);
-      long missingCount = spool.getRecordCount() - acceptedIds.countDuplicates(spool).orElse(0);
-      if (missingCount > 0) {
-        throw new MalformedDataException(
-            "%s: no leader has confirmed the original records of %d ids; send this file after %s and the senders' resends are billed (none of it was sent)"
-                .formatted(path, missingCount, RecordExporter.RECORDS_FILE));
-      }
-    }
+
     NodeHttpClient httpClient =
         new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential());
     HoldPlan.Target target =
@@ -253,15 +202,10 @@ public final class SendCommand implements Callable<Integer> {
             new ClusterIdStore(config, acceptedIds, timeout),
             fileRows,
             new Declaration(sourceName, billedRowCount));
-    if (!keepHold && RecordExporter.isRecordsFile(path)) {
-      // Only billing frees the log space that the export needs.
-      endHold(config, /* keepsWindowsOpen= */ true);
-    }
+
     try (ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Sending");
         SpoolSender sender = new SpoolSender(options, spool, timeout, progress)) {
-      if (RecordExporter.isRecordsFile(path)) {
-        sendCorrectedIds(config, sender, acceptedIds);
-      }
+
       Registration registration;
       Optional<HoldPlan> holdPlan;
       do {
@@ -290,61 +234,12 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  /** Rejects the corrected ids that the cluster lacks, so that they leave no gap. */
-  private void sendCorrectedIds(ClusterConfig config, SpoolSender sender, AcceptedIds acceptedIds)
-      throws IOException, InterruptedException {
-    List<IdRange> ranges =
-        CorrectedIdsFile.readIds(file.resolveSibling(RecordExporter.CORRECTED_IDS_FILE));
-    IdStore idStore = new ClusterIdStore(config, acceptedIds, timeout);
-    long idCount = ranges.stream().mapToLong(IdRange::count).sum();
-    if (idStore.countIds(ranges) == idCount) {
-      return;
-    }
-    // The reject would conflict with a stored original.
-    if (!waitForEarlierInput(config, acceptedIds)) {
-      throw new ClusterException(
-          "no leader planned the earlier input within %d s, so it is unknown which corrected ids the cluster has; repeat the command (nothing was sent)"
-              .formatted(timeout.toSeconds()));
-    }
-    sender.sendRejectedIds(
-        idStore.listMissingIds(ranges),
-        "corrected before a fork; " + RecordExporter.REJECTS_FILE + " has the original");
-  }
-
-  /** Returns whether the send may continue. Held input is not planned, however long this waits. */
-  private boolean waitForEarlierInput(ClusterConfig config, AcceptedIds acceptedIds) {
-    return EarlierInput.waitUntilPlanned(
-            config, keepHold ? MAX_PLANNING_WAIT : timeout, acceptedIds::readPlanningDelayMillis)
-        || keepHold;
-  }
-
   private static Registration prepareRegistration(Path path, FileRegistrar registrar)
       throws IOException {
     try {
       return registrar.prepareRegistration();
     } catch (MalformedDataException refusal) {
       throw createRefusal(path, String.valueOf(refusal.getMessage()), refusal);
-    }
-  }
-
-  /** A sender need not have the administrator's credential, so a failure is only reported. */
-  private void endHold(ClusterConfig config, boolean keepsWindowsOpen) {
-    try {
-      ClusterRecovery recovery = new ClusterRecovery(config);
-      Optional<String> closeDate = recovery.findAwaitedClose();
-      if (closeDate.isPresent()) {
-        throw new MalformedDataException(
-            "%s has records that followed the abandoned `period close %s`, and could change that period's totals; first repeat the commands that resolve-fork listed, or give them up with `tally cluster end-hold --keep-windows-open`"
-                .formatted(file, closeDate.get()));
-      }
-      recovery.endHold(keepsWindowsOpen);
-    } catch (ClusterException | ConfigurationException failure) {
-      command
-          .commandLine()
-          .getErr()
-          .printf(
-              "If billing is held, run `tally cluster end-hold%s`: %s%n",
-              keepsWindowsOpen ? " --keep-windows-open" : "", failure.getMessage());
     }
   }
 

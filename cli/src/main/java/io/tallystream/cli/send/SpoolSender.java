@@ -1,8 +1,6 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.client.ClientOptions;
-import io.tallystream.client.Frame;
 import io.tallystream.client.TallyClient;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.formats.RecordReader.Chunk;
@@ -100,20 +98,6 @@ final class SpoolSender implements AutoCloseable {
     }
     awaitAcknowledgements(0);
     return lastRuns;
-  }
-
-  /** Sends each id as a source error with {@code reason}, and waits for the acknowledgements. */
-  void sendRejectedIds(List<IdRange> ranges, String reason) throws InterruptedException {
-    for (IdRange range : ranges) {
-      for (long offset = 0; offset < range.count(); offset++) {
-        Frame frame =
-            Frame.createReject(
-                range.siteId(), range.streamId(), range.firstSequence() + offset, reason);
-        pendingRuns.addLast(new PendingRun(client.sendFrames(List.of(frame)), 0));
-        awaitAcknowledgements(MAX_PENDING_RUNS);
-      }
-    }
-    awaitAcknowledgements(0);
   }
 
   @Override

@@ -17,12 +17,12 @@ final class SpoolWriter implements AutoCloseable {
 
   private final ChunkSpool spool;
   private final Schema inputSchema;
-  private final boolean allowsReusedIds;
+
   private final ExecutorService executor = Executors.newSingleThreadExecutor();
   private Future<?> pendingWrite = CompletableFuture.completedFuture(null);
 
-  SpoolWriter(ChunkSpool spool, Schema inputSchema, boolean allowsReusedIds) {
-    this.allowsReusedIds = allowsReusedIds;
+  SpoolWriter(ChunkSpool spool, Schema inputSchema) {
+
     this.spool = spool;
     this.inputSchema = inputSchema;
   }
@@ -33,10 +33,7 @@ final class SpoolWriter implements AutoCloseable {
     pendingWrite =
         executor.submit(
             () -> {
-              spool.writeChunk(
-                  allowsReusedIds
-                      ? RunGrouper.groupRows(lines.rows(), inputSchema, MAX_RUN_LENGTH)
-                      : RunGrouper.groupLines(lines, inputSchema, MAX_RUN_LENGTH));
+              spool.writeChunk(RunGrouper.groupLines(lines, inputSchema, MAX_RUN_LENGTH));
               return null;
             });
   }

@@ -4,8 +4,6 @@ import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.HistoryBranch;
 import io.tallystream.protocol.proto.HistoryMark;
-import io.tallystream.protocol.proto.JobChanges;
-import io.tallystream.protocol.proto.LookupChunk;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -19,21 +17,6 @@ public final class HistoryMarks {
         .setBranchId(header.getBranchId())
         .setBatch(header.getBatch())
         .setPlanHash(header.getPlanHash())
-        .build();
-  }
-
-  public static JobChanges createJobChanges(BatchHeader header) {
-    boolean loadsTable =
-        header.getCommandsList().stream()
-            .anyMatch(command -> command.getType().equals(JobCommands.LOOKUP_TABLE));
-    List<LookupChunk> lastChunks = JobCommands.listLastChunks(header.getCommandsList());
-    return JobChanges.newBuilder()
-        .setVersionNumber(header.getJobVersion().getNumber())
-        .setTableLoadBatch(loadsTable ? header.getBatch() : 0)
-        .addAllCompletedTableNames(lastChunks.stream().map(LookupChunk::getTableName).toList())
-        .addAllCompletedLoadHashes(lastChunks.stream().map(LookupChunk::getContentHash).toList())
-        .setVersionHash(JobCommands.computeVersionHash(header.getJobVersion()))
-        .setClosedThrough(JobCommands.getClosedThrough(header.getJobVersion()))
         .build();
   }
 

@@ -3,10 +3,8 @@ package io.tallystream.protocol;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobUpgrade;
-import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.runtime.Checksums;
-import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -73,26 +71,8 @@ public final class JobCommands {
         .toList();
   }
 
-  /** Returns the last chunk of each load that {@code commands} complete. */
-  public static List<LookupChunk> listLastChunks(List<ControlCommand> commands) {
-    return commands.stream()
-        .filter(command -> command.getType().equals(LOOKUP_TABLE))
-        .map(JobCommands::parseLookupChunk)
-        .filter(LookupChunk::getLast)
-        .toList();
-  }
-
   public static boolean closesPeriod(ControlCommand command) {
     return command.getType().equals(UPGRADE) && parseUpgrade(command).getClosesPeriod();
-  }
-
-  /** Returns the ISO date of the latest period close, or the empty string. */
-  public static String getClosedThrough(JobVersion version) {
-    return version.getParametersList().stream()
-        .filter(parameter -> parameter.getName().equals(CLOSED_THROUGH))
-        .map(JobVersion.Parameter::getValue)
-        .findFirst()
-        .orElse("");
   }
 
   public static JobUpgrade parseUpgrade(ControlCommand command) {
@@ -110,15 +90,6 @@ public final class JobCommands {
   public static LookupChunk parseLookupChunk(ControlCommand command) {
     return ByteStrings.parseMessage(
         LookupChunk.parser(), ByteStrings.toSlice(command.getPayload()));
-  }
-
-  /** Hashes the code and the parameters of {@code version}. Version 0 has the hash 0. */
-  public static long computeVersionHash(JobVersion version) {
-    if (version.getNumber() == 0) {
-      return 0;
-    }
-    byte[] content = version.toBuilder().clearNumber().build().toByteArray();
-    return ByteBuffer.wrap(Checksums.computeSha256(ByteSlice.wrap(content))).getLong();
   }
 
   /** Returns the {@code jar_hash} of a JAR file's content. */

@@ -227,7 +227,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
 
   @Override
   public LogHistory createLogHistory() {
-    return timelines.createLogHistory();
+    return timelines.createLogHistory(() -> state);
   }
 
   @Override

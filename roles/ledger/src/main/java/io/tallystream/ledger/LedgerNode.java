@@ -38,6 +38,7 @@ public final class LedgerNode {
   private final QueryRouter router;
   private final LedgerReader reader;
   private final LogCopy logCopy;
+  private final boolean sharesSink;
   private boolean fenceReceived;
 
   private LedgerNode(
@@ -70,6 +71,7 @@ public final class LedgerNode {
             router,
             externalSinks,
             environment.getEventLoop().getMonotonicMillis());
+    sharesSink = externalSinks != null && nodeNames.size() > 1;
     logCopy = LogCopy.start(environment, messenger, context::sendStorageAlarm);
     specs.forEach(spec -> shards.add(new HostedShard(context, spec, this::handlePublished)));
     for (Envelope.BodyCase type :
@@ -168,6 +170,10 @@ public final class LedgerNode {
 
   private void handleWrite(String sender, Envelope envelope) {
     if (envelope.hasFence()) {
+      // A shared sink's shards would keep answering beside a failed disk, and never fail over.
+      if (sharesSink && logCopy.isStalled()) {
+        return;
+      }
       fenceReceived = true;
       router.handleFence(envelope.getFence());
     }

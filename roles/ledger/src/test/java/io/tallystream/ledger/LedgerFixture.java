@@ -3,6 +3,7 @@ package io.tallystream.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.Sink;
 import io.tallystream.ledger.read.BatchDetails;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.LedgerStatus;
@@ -47,6 +48,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shards and audit replicas in the simulator, with a scripted leader and worker in place of real
@@ -68,6 +70,10 @@ final class LedgerFixture {
   final int partitionCount;
   long epoch = 1;
   long loggedBatch;
+
+  /** Replaces the file sink from the next start of a node on. */
+  Sink.@Nullable Factory externalSinks;
+
   private final Map<String, SimulatedHost> hosts = new TreeMap<>();
   private final Map<String, Messenger> messengers = new TreeMap<>();
   private final Map<String, LedgerNode> shards = new TreeMap<>();
@@ -349,7 +355,7 @@ final class LedgerFixture {
     return fenceShard(shard);
   }
 
-  private void sendControl(int shard, Envelope.Builder envelope) {
+  void sendControl(int shard, Envelope.Builder envelope) {
     if (envelope.hasFence()) {
       envelope.setFence(
           envelope.getFence().toBuilder().setHolder(ShardHolder.newBuilder().setShardIndex(shard)));
@@ -400,7 +406,11 @@ final class LedgerFixture {
           switch (node.role()) {
             case LEDGER ->
                 shards.put(
-                    name, LedgerNode.start(environment, spec, name, messenger, JobModel.SCHEMAS));
+                    name,
+                    externalSinks == null
+                        ? LedgerNode.start(environment, spec, name, messenger, JobModel.SCHEMAS)
+                        : LedgerNode.start(
+                            environment, spec, name, messenger, JobModel.SCHEMAS, externalSinks));
             case COORDINATOR -> {
               AuditReplicaHost.start(environment, spec, name, messenger);
               messenger.setHandler(

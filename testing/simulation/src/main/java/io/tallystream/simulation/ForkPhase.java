@@ -1,5 +1,7 @@
 package io.tallystream.simulation;
 
+import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;
@@ -12,9 +14,11 @@ import java.util.Set;
 
 /**
  * Restores an earlier copy of the coordinators and the ledger, requires the workers to stop the
- * cluster, and then puts the right disks back.
+ * cluster, and then puts the right disks back. Or restores only the coordinators, and rolls
+ * forward.
  */
 record ForkPhase(SimulationRun run) {
+  private static final long COPY_TIMEOUT_MILLIS = 60_000;
   private static final long HISTORY_WRITE_MILLIS = 2_000;
 
   void runPhase() {
@@ -26,18 +30,94 @@ record ForkPhase(SimulationRun run) {
 
     Set<String> damagedDomains = new LinkedHashSet<>(cluster.getDamagedDomains());
     cluster.listNodes().forEach(node -> cluster.getDamagedDomains().add(node.getSpec().domain()));
-    Map<SimulatedNode, SimulatedDisk.Image> original = replaceDisks(backup);
+    // Earlier damage may have hit the only log copy.
+    if (damagedDomains.isEmpty() && run.getSimulator().drawChance(0.5)) {
+      backup.keySet().removeIf(node -> node.hasRole(Role.LEDGER));
+      waitForLogCopy();
+      replaceDisks(backup);
+      resolveFork();
+    } else {
+      Map<SimulatedNode, SimulatedDisk.Image> original = replaceDisks(backup);
+      waitForFork();
+      run.getSimulator().runFor(HISTORY_WRITE_MILLIS);
+      replaceDisks(original);
+    }
+    cluster.getDamagedDomains().retainAll(damagedDomains);
+  }
+
+  /** Returns at an instant at which the loss of all coordinators would lose no applied entry. */
+  void waitForLogCopy() {
+    SimulatedCluster cluster = run.getCluster();
+    long[] copiedCount = {0};
+    cluster
+        .getMessageFaults()
+        .addSendListener(
+            message ->
+                copiedCount[0] =
+                    Math.max(
+                        copiedCount[0],
+                        message
+                            .envelope()
+                            .getLogCopyResponse()
+                            .getStatus()
+                            .getEnd()
+                            .getTotalEntryCount()));
+    run.getSimulator()
+        .runUntil(
+            "a complete log copy",
+            COPY_TIMEOUT_MILLIS,
+            () ->
+                cluster.listNodes(Role.COORDINATOR).stream()
+                    .map(SimulatedNode::findCoordinator)
+                    .allMatch(
+                        role ->
+                            role == null
+                                || new HistoryView(role.getMetadata())
+                                        .getPosition()
+                                        .getTotalEntryCount()
+                                    <= copiedCount[0]));
+  }
+
+  /** Repeats the request as {@code tally cluster resolve-fork} does, until the fork has ended. */
+  void resolveFork() {
+    waitForFork();
+    run.getSimulator().countOccurrence("fork_resolution");
+    int historyNumber =
+        run.getCluster()
+            .findLeader()
+            .orElseThrow()
+            .node()
+            .callCoordinator(ForkPhase::getHistoryNumber);
+    run.waitUntil(
+        "the next timeline",
+        () ->
+            run.getCluster()
+                .findLeader()
+                .filter(
+                    leader ->
+                        leader
+                            .node()
+                            .callCoordinator(
+                                role -> {
+                                  role.getTimelines().resolveFork(historyNumber);
+                                  return getHistoryNumber(role) > historyNumber;
+                                }))
+                .isPresent());
+  }
+
+  private static int getHistoryNumber(Coordinator coordinator) {
+    return coordinator.getMetadata().getHistory().getResolution().getHistoryNumber();
+  }
+
+  private void waitForFork() {
     run.waitUntil(
         "the alarm history_forked",
         () ->
-            cluster
+            run.getCluster()
                 .findLeader()
                 .filter(
                     leader -> leader.node().callCoordinator(role -> role.getTimelines().isForked()))
                 .isPresent());
-    run.getSimulator().runFor(HISTORY_WRITE_MILLIS);
-    replaceDisks(original);
-    cluster.getDamagedDomains().retainAll(damagedDomains);
   }
 
   /**

@@ -2,14 +2,19 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.config.CoordinatorSettings;
+import io.tallystream.coordinator.log.MetadataLogSettings;
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BillingHold;
+import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ForkResolution;
-import io.tallystream.protocol.proto.HoldStage;
+import io.tallystream.protocol.proto.LogPage;
+import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.simulation.cluster.ClusterShape;
 import io.tallystream.simulation.cluster.LedgerRead;
 import io.tallystream.simulation.cluster.LedgerReader;
@@ -17,7 +22,9 @@ import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.invariant.PublishedPlansNeverChange;
 import io.tallystream.simulation.model.UsageTotalsModel;
+import io.tallystream.simulation.runtime.MessageFaults.Message;
 import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.simulation.workload.TrafficProfile;
@@ -28,8 +35,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * After a resolution the cluster bills exactly what the continuing history and the workers hold.
- * The invariants assume one history, so these tests count the totals themselves.
+ * Resolutions that may lose unpublished plans. Most invariants forbid that, so these tests count
+ * the totals themselves.
  */
 class ForkResolutionTest {
   private final ClusterShape shape =
@@ -40,30 +47,30 @@ class ForkResolutionTest {
   private Faults faults;
 
   @SeededTest
-  void abandonsLedgerThatIsAheadOfRestoredCoordinatorsAndWorkers(long seed) {
+  void keepsLedgerThatIsAheadOfRestoredCoordinatorsAndWorkers(long seed) {
     startCluster(seed, 1_000);
-    int backupCount = produceRecords();
+    produceRecords();
     var backup =
         ForkTest.copyDisks(
             cluster.listNodes().stream().filter(node -> !node.hasRole(Role.LEDGER)).toList());
-    int abandonedCount = produceRecords() - backupCount;
+    produceRecords();
     restoreDisks(backup);
     resolveFork();
-    assertBilled(produceRecords() - abandonedCount);
+    assertBilled(produceRecords());
   }
 
   @SeededTest
-  void endsConflictAlarmOfAbandonedBatch(long seed) {
+  void keepsConflictAlarmOfBatchAfterTheBackup(long seed) {
     startCluster(seed, 3_600_000);
-    resolveForkOfCoordinators(
-        () -> {
-          produceRecords();
-          causeConflict();
-        });
     produceRecords();
+    var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
     produceRecords();
-
-    assertThat(hasConflictAlarm()).isFalse();
+    causeConflict();
+    restoreDisks(backup);
+    waitForFork();
+    waitForResolution();
+    produceRecords();
+    assertThat(hasConflictAlarm()).isTrue();
   }
 
   @SeededTest
@@ -82,23 +89,27 @@ class ForkResolutionTest {
   }
 
   @SeededTest
-  void requiresResolutionAlthoughTheLedgerIsRestoredFromTheSameBackup(long seed) {
+  void refusesResolutionUntilTheLedgerThatWasSeenIsPutBack(long seed) {
     startCluster(seed, 1_000);
-    int backupCount = produceRecords();
+    produceRecords();
     var backup =
         ForkTest.copyDisks(
             cluster.listNodes().stream().filter(node -> !node.hasRole(Role.LEDGER)).toList());
     var ledgerBackup = ForkTest.copyDisks(cluster.listNodes(Role.LEDGER));
-    int abandonedCount = produceRecords() - backupCount;
+    produceRecords();
     restoreDisks(backup);
     faults.killNodes(List.of(waitForFork())).endFault();
+    var original = ForkTest.copyDisks(cluster.listNodes(Role.LEDGER));
     restoreDisks(ledgerBackup);
+    assertRefused();
+
+    restoreDisks(original);
     resolveFork();
-    assertBilled(produceRecords() - abandonedCount);
+    assertBilled(produceRecords());
   }
 
   @SeededTest
-  void replansBlocksAfterCoordinatorsAreRolledBackUnderRunningWorkers(long seed) {
+  void continuesAfterCoordinatorsAreRolledBackUnderRunningWorkers(long seed) {
     startCluster(seed, 3_600_000);
     simulator.runFor(3_000);
     var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
@@ -110,7 +121,7 @@ class ForkResolutionTest {
   }
 
   @SeededTest
-  void truncatesAuditReplicasThatAreAheadOfTheLog(long seed) {
+  void keepsAuditReplicasThatAreAheadOfTheLog(long seed) {
     startCluster(seed, 3_600_000);
     produceRecords();
     ActiveFault outage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
@@ -124,21 +135,108 @@ class ForkResolutionTest {
   }
 
   @SeededTest
-  void refusesToContinueHistoryWhoseCheckpointsAreDeleted(long seed) {
+  void continuesAlthoughTheRestoredLogsCheckpointsAreDeleted(long seed) {
     startCluster(seed, 1_000);
     produceRecords();
     var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
     produceRecords();
     restoreDisks(backup);
-    SimulatedNode leader = waitForFork();
-    leader.runOnCoordinator(role -> role.getTimelines().resolveFork(0));
-    simulator.runFor(2_000);
-    List<HistoryStatus> statuses = new ArrayList<>();
-    leader.runOnCoordinator(
-        role -> role.getTimelines().readHistory(status -> status.ifPresent(statuses::add)));
+    resolveFork();
+    assertBilled(produceRecords());
+  }
+
+  @SeededTest
+  void refusesResolutionIfOnlyWorkersSawTheBatchesAndFencesNothing(long seed) {
+    startCluster(seed, 3_600_000);
+    produceRecords();
+    List<SimulatedNode> nodes =
+        cluster.listNodes().stream().filter(node -> !node.hasRole(Role.WORKER)).toList();
+    var backup = ForkTest.copyDisks(nodes);
+    produceRecords();
+    var original = ForkTest.copyDisks(nodes);
+    faults.killNodes(cluster.listNodes(Role.WORKER)).endFault();
+    restoreDisks(backup);
+    assertRefused();
+
+    restoreDisks(original);
+    assertBilled(produceRecords());
+  }
+
+  @SeededTest
+  void continuesAfterCoordinatorsAreEmptiedAtAnyInstant(long seed) {
+    startUnderLoad(seed);
+    emptyCoordinators();
+    waitForFork();
+    waitForResolution();
+    assertBilled(produceRecords());
+  }
+
+  @SeededTest
+  void continuesIfTheCopiesLackPlansAndARelease(long seed) {
+    shape.setShardCount(1).useExternalSink();
+    startUnderLoad(seed);
+    ActiveFault delay = faults.withholdMessages(message -> message.envelope().hasLogCopyRequest());
+    simulator.runFor(10_000);
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.LEDGER));
+    emptyCoordinators();
+    delay.endFault();
     simulator.runFor(1_000);
-    assertThat(statuses.get(0).historyNumber()).isZero();
-    assertThat(statuses.get(0).obstacle()).contains("no worker has the checkpoint");
+    outage.endFault();
+    waitForFork();
+    waitForResolution();
+    assertBilled(produceRecords());
+  }
+
+  @SeededTest
+  void survivesPowerLossesDuringTheResolution(long seed) {
+    shape.putSetting(MetadataLogSettings.SNAPSHOT_INTERVAL_BYTES, 1024);
+    startUnderLoad(seed);
+    emptyCoordinators();
+    waitForFork();
+    for (int index = 0; index < 6; index++) {
+      SimulatedNode leader = cluster.findLeader().orElseThrow().node();
+      leader.runOnCoordinator(role -> role.getTimelines().resolveFork(0));
+      simulator.runFor(simulator.drawLogUniform(1, 100));
+      faults.cutPower(index % 2 == 0 ? List.of(leader) : cluster.listNodes()).endFault();
+      simulator.runFor(5_000);
+    }
+    waitForResolution();
+    assertBilled(produceRecords());
+    assertThat(cluster.isFullyReplicated()).isTrue();
+  }
+
+  @SeededTest
+  void letsAPausedFollowerApplyTheAdoption(long seed) {
+    shape.putSetting(MetadataLogSettings.SNAPSHOT_INTERVAL_BYTES, 1024);
+    startUnderLoad(seed);
+    emptyCoordinators();
+    SimulatedNode leader = waitForFork();
+    ActiveFault pause =
+        faults.pauseNode(
+            cluster.listNodes(Role.COORDINATOR).stream()
+                .filter(node -> !node.equals(leader))
+                .findFirst()
+                .orElseThrow());
+    waitForResolution();
+    produceRecords();
+    faults.killNodes(List.of(leader)).endFault();
+    pause.endFault();
+    assertBilled(produceRecords());
+    assertThat(cluster.isFullyReplicated()).isTrue();
+  }
+
+  @SeededTest
+  void stopsTheFormerQuorumWhateverItsTerm(long seed) {
+    startUnderLoad(seed);
+    var formerQuorum = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
+    emptyCoordinators();
+    waitForFork();
+    waitForResolution();
+    restoreDisks(formerQuorum);
+    raiseTerm();
+    waitForFork();
+    waitForResolution();
+    assertBilled(produceRecords());
   }
 
   @SeededTest
@@ -184,115 +282,6 @@ class ForkResolutionTest {
   }
 
   @SeededTest
-  void acceptsButPlansNoInputUntilTheHoldEnds(long seed) {
-    startCluster(seed, 3_600_000);
-    produceRecords();
-    var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
-    produceRecords();
-    restoreDisks(backup);
-    SimulatedNode forkedLeader = waitForFork();
-    long plannedBatch = forkedLeader.callCoordinator(role -> role.getMetadata().getPlannedBatch());
-    forkedLeader.runOnCoordinator(
-        role ->
-            role.getTimelines()
-                .resolveFork(
-                    0,
-                    ForkResolution.newBuilder().setHold(BillingHold.getDefaultInstance()).build()));
-    produceRecords();
-    faults.killNodes(cluster.listNodes()).endFault();
-    int acknowledgedCount = produceRecords();
-
-    SimulatedNode leader = cluster.findLeader().orElseThrow().node();
-    assertThat(leader.<Long>callCoordinator(role -> role.getMetadata().getPlannedBatch()))
-        .isEqualTo(plannedBatch);
-    leader.runOnCoordinator(role -> role.getTimelines().endHold());
-    assertBilled(acknowledgedCount);
-  }
-
-  @SeededTest
-  void keepsTheStagesOfAHoldAtASecondFork(long seed) {
-    startCluster(seed, 3_600_000);
-    produceRecords();
-    var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
-    produceRecords();
-    restoreDisks(backup);
-    BillingHold hold =
-        BillingHold.newBuilder()
-            .addStages(HoldStage.getDefaultInstance())
-            .addStages(HoldStage.newBuilder().setClosedThrough("2024-03-01"))
-            .setAwaitsCloses(true)
-            .build();
-    waitForFork()
-        .runOnCoordinator(
-            role ->
-                role.getTimelines()
-                    .resolveFork(0, ForkResolution.newBuilder().setHold(hold).build()));
-    produceRecords();
-    var backupDuringHold = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
-    faults.killNodes(cluster.listNodes()).endFault();
-    int acknowledgedCount = produceRecords();
-    restoreDisks(backupDuringHold);
-
-    waitForFork().runOnCoordinator(role -> role.getTimelines().resolveFork(1));
-    simulator.runFor(8_000);
-
-    SimulatedNode leader = cluster.findLeader().orElseThrow().node();
-    ForkResolution resolution =
-        leader.callCoordinator(role -> role.getMetadata().getHistory().getResolution());
-    assertThat(resolution.getHistoryNumber()).isEqualTo(2);
-    assertThat(resolution.getHold().getStagesList()).isEqualTo(hold.getStagesList());
-    leader.runOnCoordinator(role -> role.getTimelines().endHold());
-    assertBilled(acknowledgedCount);
-  }
-
-  @SeededTest
-  void billsInputUnderFixedWatermarkUntilTheHoldEnds(long seed) {
-    startCluster(seed, 3_600_000);
-    produceRecords();
-    long backupExpiryTimeMillis =
-        cluster
-            .findLeader()
-            .orElseThrow()
-            .node()
-            .callCoordinator(role -> role.getMetadata().getExpiryTimeMillis());
-    var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
-    produceRecords();
-    restoreDisks(backup);
-    SimulatedNode leader = waitForFork();
-    long restoredExpiryTimeMillis =
-        leader.callCoordinator(role -> role.getMetadata().getExpiryTimeMillis());
-    assertThat(restoredExpiryTimeMillis).isEqualTo(backupExpiryTimeMillis);
-    leader.runOnCoordinator(
-        role ->
-            role.getTimelines()
-                .resolveFork(
-                    0,
-                    ForkResolution.newBuilder().setHold(BillingHold.getDefaultInstance()).build()));
-    produceRecords();
-    BatchHeader before = getLastHeader();
-
-    cluster
-        .findLeader()
-        .orElseThrow()
-        .node()
-        .runOnCoordinator(role -> role.getTimelines().resumeBilling());
-    produceRecords();
-
-    assertThat(getLastHeader().getBatch()).isGreaterThan(before.getBatch());
-    assertThat(getLastHeader().getWatermarkMillis()).isEqualTo(before.getWatermarkMillis());
-    assertThat(getLastHeader().getTimes().getExpiryTimeMillis())
-        .isEqualTo(restoredExpiryTimeMillis);
-    cluster
-        .findLeader()
-        .orElseThrow()
-        .node()
-        .runOnCoordinator(role -> role.getTimelines().endHold());
-    int acknowledgedCount = produceRecords();
-    assertThat(getLastHeader().getWatermarkMillis()).isGreaterThan(before.getWatermarkMillis());
-    assertBilled(acknowledgedCount);
-  }
-
-  @SeededTest
   void removesWorkerWhoseRemovalWasAbandoned(long seed) {
     shape.setWorkerCount(4);
     startCluster(seed, 3_600_000);
@@ -311,6 +300,119 @@ class ForkResolutionTest {
     simulator.runFor(5_000);
 
     removeLastWorker();
+  }
+
+  @SeededTest
+  void opensStoredHoldAsAPauseOfBillingAndThenOfEventTime(long seed) {
+    startCluster(seed, 3_600_000);
+    produceRecords();
+    BatchHeader before = getLeaderMetadata().getLastHeader();
+    long expiryTimeMillis = getLeaderMetadata().getExpiryTimeMillis();
+    addHoldToFetchedLog();
+    emptyCoordinators();
+    waitForFork();
+    waitForResolution();
+    produceRecords();
+    faults.killNodes(cluster.listNodes()).endFault();
+    produceRecords();
+    assertThat(getLeaderMetadata().getPlannedBatch()).isEqualTo(before.getBatch());
+
+    cluster
+        .findLeader()
+        .orElseThrow()
+        .node()
+        .runOnCoordinator(role -> role.getTimelines().resumeBilling());
+    produceRecords();
+    BatchHeader resumed = getLeaderMetadata().getLastHeader();
+    assertThat(resumed.getBatch()).isGreaterThan(before.getBatch());
+    assertThat(resumed.getWatermarkMillis()).isEqualTo(before.getWatermarkMillis());
+    assertThat(resumed.getTimes().getExpiryTimeMillis()).isEqualTo(expiryTimeMillis);
+
+    cluster
+        .findLeader()
+        .orElseThrow()
+        .node()
+        .runOnCoordinator(role -> role.getTimelines().endHold());
+    int acknowledgedCount = produceRecords();
+    assertThat(getLeaderMetadata().getLastHeader().getWatermarkMillis())
+        .isGreaterThan(before.getWatermarkMillis());
+    assertBilled(acknowledgedCount);
+  }
+
+  /** Makes the next log copy that a leader reads end with a resolution of format 3. */
+  private void addHoldToFetchedLog() {
+    MetadataEntry entry =
+        MetadataEntry.newBuilder()
+            .setFormatVersion(3)
+            .setLink(getLeaderMetadata().getHistory().createLink(1))
+            .setForkResolution(
+                ForkResolution.newBuilder()
+                    .setHistoryNumber(1)
+                    .setHold(BillingHold.getDefaultInstance()))
+            .build();
+    LogPage page = LogPage.newBuilder().addEntries(entry.toByteString()).build();
+    cluster
+        .getMessageFaults()
+        .addInterceptor(
+            message -> {
+              if (message.envelope().getLogCopyResponse().getPagesCount() == 0) {
+                return false;
+              }
+              Envelope.Builder altered = message.envelope().toBuilder();
+              altered.setLogCopyResponse(altered.getLogCopyResponse().toBuilder().addPages(page));
+              cluster
+                  .getMessageFaults()
+                  .deliverMessage(
+                      new Message(message.sender(), message.recipient(), altered.build()));
+              return true;
+            });
+  }
+
+  private Metadata getLeaderMetadata() {
+    return cluster.findLeader().orElseThrow().node().callCoordinator(Coordinator::getMetadata);
+  }
+
+  private void startUnderLoad(long seed) {
+    startCluster(seed, 1_000);
+    simulator.runFor(8_000 + simulator.getRandom().nextInt(2_000));
+  }
+
+  private void emptyCoordinators() {
+    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
+    cluster.listNodes(Role.COORDINATOR).forEach(node -> node.getHost().getDisk().wipeDisk());
+    outage.endFault();
+  }
+
+  private void waitForResolution() {
+    cluster
+        .findLeader()
+        .orElseThrow()
+        .node()
+        .runOnCoordinator(role -> role.getTimelines().resolveFork(0));
+    simulator.runUntil(
+        "the resolution",
+        5_000,
+        () ->
+            cluster.listNodes(Role.COORDINATOR).stream()
+                .map(SimulatedNode::findCoordinator)
+                .anyMatch(
+                    role ->
+                        role != null
+                            && role.getMetadata().getHistory().getResolution().getHistoryNumber()
+                                > 0));
+  }
+
+  private void assertRefused() {
+    SimulatedNode leader = waitForFork();
+    leader.runOnCoordinator(role -> role.getTimelines().resolveFork(0));
+    simulator.runFor(2_000);
+    List<HistoryStatus> statuses = new ArrayList<>();
+    leader.runOnCoordinator(
+        role -> role.getTimelines().readHistory(status -> status.ifPresent(statuses::add)));
+    simulator.runFor(1_000);
+    assertThat(statuses.get(0).historyNumber()).isZero();
+    assertThat(statuses.get(0).obstacle())
+        .contains("No metadata log has the plan", "export-records");
   }
 
   private void causeConflict() {
@@ -336,14 +438,6 @@ class ForkResolutionTest {
       simulator.runFor(1_000);
     }
     assertThat(results).contains(MembershipResult.DONE);
-  }
-
-  private BatchHeader getLastHeader() {
-    return cluster
-        .findLeader()
-        .orElseThrow()
-        .node()
-        .callCoordinator(role -> role.getMetadata().getLastHeader());
   }
 
   /** Returns one coordinator's disk of the abandoned history. */
@@ -373,6 +467,7 @@ class ForkResolutionTest {
     cluster = new SimulatedCluster(simulator, shape.createSpec(), new UsageTotalsModel());
     workload = new Workload(cluster, new TrafficProfile(3, 30, 8, 100, 0, 0, 0, 0, false));
     faults = new Faults(cluster, workload.listHosts());
+    PublishedPlansNeverChange.checkCluster(cluster);
     cluster.startNodes();
   }
 

@@ -7,25 +7,17 @@ import io.tallystream.cluster.recovery.RecordIdSet.StreamKey;
 import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.engine.BlockRecords;
 import io.tallystream.formats.RowWriter;
-import io.tallystream.protocol.Block;
-import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.SegmentId;
-import io.tallystream.protocol.proto.BlockInterval;
-import io.tallystream.protocol.proto.DeferredBlock;
-import io.tallystream.protocol.proto.LateRuns;
-import io.tallystream.protocol.proto.MissedWindows;
 import io.tallystream.worker.storage.StoredBlocks;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ObjLongConsumer;
 
 /**
  * Exports the unpublished records of the workers' blocks, so that sending them bills each usage
@@ -34,6 +26,7 @@ import java.util.function.ObjLongConsumer;
  */
 final class BlockExporter {
   private static final String CORRECTED_REASON = "corrected";
+  private static final String PARTLY_CORRECTED_REASON = "partly_corrected";
   private static final String DISMISSED_REASON = "dismissed";
 
   // A candidate for a repeated id is the record's hash, with one of these ranks in its low bits.
@@ -56,11 +49,8 @@ final class BlockExporter {
   private final RecordIdSet repeatedIds = new RecordIdSet();
   private final RecordIdSet writtenRepeatedIds = new RecordIdSet();
   private final Map<StreamKey, Long2LongMap> candidatesByStream = new HashMap<>();
-  private final SegmentBlocks supersededBlocks = new SegmentBlocks();
-  private final RecordIdSet correctedIds = new RecordIdSet();
-  private final ConflictBlocks conflictBlocks = new ConflictBlocks();
-  private final List<DeferredBlock> deferredBlocks = new ArrayList<>();
-  private long conflictCount;
+  private final RecordIdSet dismissedIds;
+  private List<PartialCorrections> partialCorrections = List.of();
   private long recordCount;
   private long excludedCount;
 
@@ -73,98 +63,32 @@ final class BlockExporter {
     this.published = published;
     this.abandoned = abandoned;
     this.source = source;
+    dismissedIds = abandoned.collectDismissedIds();
   }
 
   long getRecordCount() {
     return recordCount;
   }
 
-  /** Returns the blocks with a conflict that could be billed if they were planned again. */
-  List<BlockInterval> listSupersededBlocks() {
-    return supersededBlocks.listBlocks();
-  }
-
-  List<DeferredBlock> getDeferredBlocks() {
-    return deferredBlocks;
-  }
-
   long getExcludedCount() {
     return excludedCount;
   }
 
-  long getConflictCount() {
-    return conflictCount;
-  }
-
-  /** Returns the ids of the stored records that a correction has replaced. */
-  Columns listCorrectedRuns() {
-    return correctedIds.listRuns();
-  }
-
-  /**
-   * Passes rows of the reject schema to the writers. Call it once.
-   *
-   * @param conflictWriter receives the excluded records that must be sent to be rejected again,
-   *     because their blocks are superseded
-   */
-  void exportRecords(RowWriter recordWriter, RowWriter excludedWriter, RowWriter conflictWriter)
-      throws IOException {
+  /** Passes rows of the reject schema to the writers. Call it once. */
+  void exportRecords(RowWriter recordWriter, RowWriter excludedWriter) throws IOException {
     visitDistinctBlocks(false, this::collectIds);
-    if (!repeatedIds.isEmpty()) {
+    partialCorrections =
+        List.of(new PartialCorrections(storedIds), new PartialCorrections(abandoned.getIds()));
+    if (repeatedIds.countIds() > 0) {
       visitDistinctBlocks(true, this::rankCandidates);
     }
     visitDistinctBlocks(
-        false,
-        (segment, index, block) ->
-            writeBlock(
-                new IntervalSet.Interval(index, index + 1).toBlockInterval(segment),
-                block,
-                recordWriter,
-                excludedWriter,
-                conflictWriter));
-    conflictBlocks.removeOrderedEntries().forEach(this::deferBlock);
-    for (ConflictBlocks.Entry entry : conflictBlocks.getRemainingEntries()) {
-      supersedeIfRejected(entry, conflictWriter);
-    }
+        false, (segment, index, block) -> writeBlock(block, recordWriter, excludedWriter));
   }
 
   /** Returns whether a correction replaces the whole record with this id. */
   boolean isCorrected(StreamKey stream, long sequence) {
     return !abandoned.isPartlyCounted(stream, sequence) && hasOrdinaryCorrection(stream, sequence);
-  }
-
-  /** Returns the partly counted records that must miss the same windows again. */
-  List<LateRuns> listLateRuns() {
-    PartialCorrections stored = new PartialCorrections(storedIds);
-    PartialCorrections listed = new PartialCorrections(abandoned.getIds());
-    Map<MissedWindows, RecordIdSet> idsByWindows =
-        abandoned.findClosedLateIds(
-            (stream, sequence) ->
-                hasOrdinaryCorrection(stream, sequence)
-                    || stored.findMissedWindowCount(stream, sequence).isPresent()
-                    || listed.findMissedWindowCount(stream, sequence).isPresent());
-    ObjLongConsumer<StreamKey> collector =
-        (stream, sequence) -> {
-          int windowCount = stored.findMissedWindowCount(stream, sequence).orElse(0);
-          if (windowCount > 0) {
-            idsByWindows
-                .computeIfAbsent(
-                    MissedWindows.newBuilder().setWindowCount(windowCount).build(),
-                    absent -> new RecordIdSet())
-                .addIds(stream, sequence, 1);
-          }
-        };
-    storedIds.listStreams().stream()
-        .filter(stored::coversStream)
-        .forEach(stream -> storedIds.visitIds(stream, collector));
-    return idsByWindows.entrySet().stream()
-        .map(
-            entry ->
-                LateRuns.newBuilder()
-                    .setMissedWindows(entry.getKey())
-                    .setRuns(entry.getValue().encodeRuns())
-                    .build())
-        .toList();
   }
 
   private boolean hasOrdinaryCorrection(StreamKey stream, long sequence) {
@@ -250,19 +174,11 @@ final class BlockExporter {
     }
   }
 
-  private void writeBlock(
-      BlockInterval location,
-      ByteSlice block,
-      RowWriter recordWriter,
-      RowWriter excludedWriter,
-      RowWriter conflictWriter)
+  private void writeBlock(ByteSlice block, RowWriter recordWriter, RowWriter excludedWriter)
       throws IOException {
     Columns rows = BlockRecords.decodeRecords(block, schemas).rows();
     Columns records = new Columns(rows.getSchema(), rows.getRowCount());
     Columns excluded = new Columns(rows.getSchema(), 0);
-    RecordIdSet originalIds = new RecordIdSet();
-    RecordIdSet reusedIds = new RecordIdSet();
-    boolean hasRejectedConflict = false;
     for (int row = 0; row < rows.getRowCount(); row++) {
       StreamKey stream = StreamKey.fromRow(rows, row);
       long sequence = rows.getLong(RecordIdSet.SEQUENCE_FIELD, row);
@@ -270,11 +186,8 @@ final class BlockExporter {
       if (repeatedIds.containsId(stream, sequence)) {
         reason = compareWithCandidate(rows, row, getCandidates(stream).get(sequence));
         if (reason.isEmpty()) {
-          if (published.containsId(stream, sequence)) {
-            continue;
-          }
-          if (writtenRepeatedIds.containsId(stream, sequence)) {
-            originalIds.addIds(stream, sequence, 1);
+          if (published.containsId(stream, sequence)
+              || writtenRepeatedIds.containsId(stream, sequence)) {
             continue;
           }
           writtenRepeatedIds.addIds(stream, sequence, 1);
@@ -283,18 +196,7 @@ final class BlockExporter {
         reason = JobSchemas.CONFLICT_REASON;
       }
       if (reason.isEmpty()) {
-        originalIds.addIds(stream, sequence, 1);
-      } else if (!published.containsId(stream, sequence)
-          && !originalIds.containsId(stream, sequence)) {
-        reusedIds.addIds(stream, sequence, 1);
-        hasRejectedConflict |= abandoned.isConflict(rows, row) || hasConflictCorrection(rows, row);
-      }
-      // A corrected record stays in its block, because its plan quarantines it.
-      if (reason.isEmpty() && isCorrected(stream, sequence)) {
-        reason = CORRECTED_REASON;
-        correctedIds.addIds(stream, sequence, 1);
-      } else if (reason.isEmpty() && abandoned.isExcludedByDismissal(stream, sequence)) {
-        reason = DISMISSED_REASON;
+        reason = getClosedRejectReason(stream, sequence);
       }
       if (reason.isEmpty()) {
         records.appendRow(rows, row);
@@ -308,52 +210,20 @@ final class BlockExporter {
     excludedWriter.writeRows(excluded);
     recordCount += records.getRowCount();
     excludedCount += excluded.getRowCount();
-    RecordIdSet ids =
-        RecordIdSet.decodeRuns(ByteStrings.wrapSlice(Block.decodeBlock(block).encodedRuns()));
-    abandoned.getStages().compareWithEarlierHold(location, ids);
-    if (reusedIds.isEmpty()) {
-      conflictBlocks.addOriginals(ids);
-      abandoned.getStages().addBlock(location, ids, published);
-      return;
-    }
-    ConflictBlocks.Entry entry =
-        new ConflictBlocks.Entry(location, ids, reusedIds, excluded, hasRejectedConflict);
-    if (originalIds.isEmpty() || !conflictBlocks.addEntry(entry)) {
-      supersedeIfRejected(entry, conflictWriter);
-    }
   }
 
-  private void deferBlock(ConflictBlocks.Entry entry) {
-    deferredBlocks.add(
-        DeferredBlock.newBuilder()
-            .setBlock(entry.location())
-            .setAwaitedRuns(entry.reusedIds().encodeRuns())
-            .build());
-    // Otherwise the stage would wait for an original that the hold delays.
-    if (abandoned.getStages().hasStoredIds(entry.reusedIds())) {
-      abandoned.getStages().addBlock(entry.location(), entry.ids(), published);
+  /** Returns how the reject of this record was closed, or an empty string. */
+  private String getClosedRejectReason(StreamKey stream, long sequence) {
+    if (isCorrected(stream, sequence)) {
+      return CORRECTED_REASON;
     }
-  }
-
-  private void supersedeIfRejected(ConflictBlocks.Entry entry, RowWriter conflictWriter)
-      throws IOException {
-    if (entry.hasRejectedConflict()) {
-      supersededBlocks.addBlocks(entry.location());
-      writeConflicts(entry.excluded(), conflictWriter);
+    // Only its plan says which part counted, so evaluating it again could bill the other part
+    // twice.
+    if (hasOrdinaryCorrection(stream, sequence)
+        || partialCorrections.stream().anyMatch(ids -> ids.hasCorrection(stream, sequence))) {
+      return PARTLY_CORRECTED_REASON;
     }
-  }
-
-  /** Writes the rows of {@code excluded} that reuse an id and have no correction. */
-  private void writeConflicts(Columns excluded, RowWriter conflictWriter) throws IOException {
-    Columns conflicts = new Columns(excluded.getSchema(), 0);
-    for (int row = 0; row < excluded.getRowCount(); row++) {
-      if (CorrectionIds.isReusedId(CorrectionIds.getReason(excluded, row))
-          && !hasConflictCorrection(excluded, row)) {
-        conflicts.appendRow(excluded, row);
-      }
-    }
-    conflictWriter.writeRows(conflicts);
-    conflictCount += conflicts.getRowCount();
+    return dismissedIds.containsId(stream, sequence) ? DISMISSED_REASON : "";
   }
 
   /**

@@ -8,12 +8,10 @@ import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.runtime.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** The operator's ways out of a missing coordinator and of a fork. Each can be repeated. */
 public final class ClusterRecovery {
@@ -88,7 +86,7 @@ public final class ClusterRecovery {
     }
   }
 
-  /** Returns the fork, or throws if there is none or the log's history cannot continue. */
+  /** Returns the fork, or throws if there is none or it cannot be resolved now. */
   public HistoryStatus waitForResolvableFork() {
     Polling.waitUntil(
         REPORT_TIMEOUT,
@@ -110,32 +108,36 @@ public final class ClusterRecovery {
     return status;
   }
 
-  /** Returns once the end of history {@code historyNumber} is logged. */
-  public void resolveFork(int historyNumber, ForkResolution request) {
+  /** Returns the status of the timeline after {@code historyNumber}, or throws if it is refused. */
+  public HistoryStatus resolveFork(int historyNumber, Duration timeout) {
+    List<HistoryStatus> results = new ArrayList<>();
     if (!Polling.waitUntil(
-        TIMEOUT,
+        timeout,
         () -> {
-          history.requestResolution(historyNumber, request);
-          return history
+          history.requestResolution(historyNumber);
+          history
               .readHistory()
-              .filter(status -> status.historyNumber() > historyNumber)
-              .isPresent();
+              .filter(
+                  status ->
+                      status.historyNumber() > historyNumber
+                          || !status.forked()
+                          || !status.obstacle().isEmpty())
+              .ifPresent(results::add);
+          return !results.isEmpty();
         })) {
       throw new ClusterException(
-          "the fork is not resolved after %d s; see tally cluster status"
-              .formatted(TIMEOUT.toSeconds()));
+          "the fork is not resolved after %d s; see tally cluster status, and repeat the command"
+              .formatted(timeout.toSeconds()));
     }
-  }
-
-  /** Returns the date of an abandoned period close that must be repeated before the export. */
-  public Optional<String> findAwaitedClose() {
-    List<String> dates = new ArrayList<>();
-    if (!Polling.waitUntil(
-        REPORT_TIMEOUT, () -> history.readAwaitedClose().map(dates::add).isPresent())) {
+    HistoryStatus status = results.get(0);
+    if (!status.obstacle().isEmpty()) {
+      throw new ClusterException(status.obstacle());
+    }
+    if (status.forked()) {
       throw new ClusterException(
-          "no leader answered within %d s".formatted(REPORT_TIMEOUT.toSeconds()));
+          "%s; repeat the command".formatted(String.join("; ", status.disagreements())));
     }
-    return dates.stream().filter(date -> !date.isEmpty()).findFirst();
+    return status;
   }
 
   /** Returns once billing is not held, nor event time unless {@code keepsWindowsOpen}. */
@@ -144,14 +146,6 @@ public final class ClusterRecovery {
       throw new ClusterException(
           "no leader confirmed the end of the hold within %d s"
               .formatted(REPORT_TIMEOUT.toSeconds()));
-    }
-  }
-
-  /** Returns once the next abandoned command awaits no resends. */
-  public void skipMissingIds() {
-    if (!Polling.waitUntil(REPORT_TIMEOUT, history::requestMissingIdsSkip)) {
-      throw new ClusterException(
-          "no leader confirmed the skip within %d s".formatted(REPORT_TIMEOUT.toSeconds()));
     }
   }
 

@@ -10,13 +10,9 @@ import io.tallystream.protocol.HistoryProgress;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.runtime.Principal;
-import java.util.Base64;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Asks the coordinators about the cluster's history. */
 public final class HistoryClient {
@@ -35,30 +31,10 @@ public final class HistoryClient {
 
   /** Asks the leader to end a resolution's hold, and returns whether billing is no longer held. */
   public boolean requestHoldEnd(boolean keepsWindowsOpen) {
-    return requestHoldChange(
-        keepsWindowsOpen ? "/v1/history/billing-resumption" : "/v1/history/hold-end");
-  }
-
-  /** Asks the leader to stop awaiting resends, and returns whether the next command awaits none. */
-  public boolean requestMissingIdsSkip() {
-    return requestHoldChange("/v1/history/missing-ids-skip");
-  }
-
-  private boolean requestHoldChange(String path) {
+    String path = keepsWindowsOpen ? "/v1/history/billing-resumption" : "/v1/history/hold-end";
     return client.startUploads(coordinators, path, "{}").stream()
         .flatMap(upload -> upload.join().stream())
         .anyMatch(NodeHttpClient.Response::isOk);
-  }
-
-  /**
-   * Returns the date of the period close that a hold awaits, "" if there is none, or nothing
-   * without a leader.
-   */
-  public Optional<String> readAwaitedClose() {
-    return client.startQueries(coordinators, "/v1/history/hold").stream()
-        .flatMap(query -> query.join().stream())
-        .flatMap(answer -> Stream.ofNullable(answer.path("awaited_close").textValue()))
-        .findFirst();
   }
 
   /** Returns the leader's answer, or empty if no leader can confirm its quorum now. */
@@ -88,13 +64,10 @@ public final class HistoryClient {
   /**
    * Asks the leader to resolve the fork of {@code historyNumber}; a later status shows the result.
    */
-  public void requestResolution(int historyNumber, ForkResolution request) {
+  public void requestResolution(int historyNumber) {
     for (var upload :
         client.startUploads(
-            coordinators,
-            "/v1/history/%d/resolution".formatted(historyNumber),
-            Json.formatJson(
-                Map.of("resolution", Base64.getEncoder().encodeToString(request.toByteArray()))))) {
+            coordinators, "/v1/history/%d/resolution".formatted(historyNumber), "{}")) {
       upload
           .join()
           .filter(answer -> !answer.isOk())

@@ -5,7 +5,6 @@ import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.CorrectionIds.CorrectionId;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.stream.Collectors;
 
 /** Finds the corrections of partly counted records in a set of ids. */
@@ -21,22 +20,12 @@ final class PartialCorrections {
             .collect(Collectors.groupingBy(stream -> toPrefix(stream.siteId(), stream.streamId())));
   }
 
-  /** Returns false if the set has no such correction for any record of {@code stream}. */
-  boolean coversStream(StreamKey stream) {
-    return streamsByPrefix.containsKey(
-        toPrefix(
-            stream.siteId(), CorrectionIds.derivePartialId(stream.streamId(), 0, 0).streamId()));
-  }
-
-  /** Returns the count in the id of a record's correction, if the set has that. */
-  OptionalInt findMissedWindowCount(StreamKey stream, long sequence) {
+  boolean hasCorrection(StreamKey stream, long sequence) {
     CorrectionId baseId = CorrectionIds.derivePartialId(stream.streamId(), sequence, 0);
     return streamsByPrefix
         .getOrDefault(toPrefix(stream.siteId(), baseId.streamId()), List.of())
         .stream()
-        .filter(candidate -> ids.containsId(candidate, baseId.sequence()))
-        .mapToInt(candidate -> (int) (candidate.streamId() ^ baseId.streamId()))
-        .max();
+        .anyMatch(candidate -> ids.containsId(candidate, baseId.sequence()));
   }
 
   private static StreamKey toPrefix(long siteId, long streamId) {

@@ -38,10 +38,6 @@ final class RecordIdSet {
     return ids;
   }
 
-  boolean isEmpty() {
-    return intervalsByStream.values().stream().allMatch(IntervalSet::isEmpty);
-  }
-
   List<StreamKey> listStreams() {
     return List.copyOf(intervalsByStream.keySet());
   }
@@ -57,18 +53,6 @@ final class RecordIdSet {
   boolean containsId(StreamKey stream, long sequence) {
     IntervalSet intervals = intervalsByStream.get(stream);
     return intervals != null && intervals.containsInterval(sequence - 1, sequence);
-  }
-
-  boolean containsIds(RecordIdSet other) {
-    return other.intervalsByStream.entrySet().stream()
-        .allMatch(
-            entry -> {
-              IntervalSet intervals =
-                  intervalsByStream.getOrDefault(entry.getKey(), new IntervalSet());
-              return entry.getValue().listIntervals().stream()
-                  .allMatch(
-                      interval -> intervals.containsInterval(interval.start(), interval.end()));
-            });
   }
 
   /** Returns the ids as rows of {@link AuditSchemas#RUNS}. */
@@ -87,36 +71,10 @@ final class RecordIdSet {
     return runs;
   }
 
-  /** Returns the ids as an encoded {@link RunList}. */
-  ByteString encodeRuns() {
-    Columns rows = listRuns();
-    RunList runs = new RunList();
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      runs.addRun(
-          rows.getLong(0, row),
-          rows.getLong(1, row),
-          rows.getLong(2, row),
-          rows.getLong(3, row),
-          0);
-    }
-    return runs.encodeRuns();
-  }
-
   /** Adds rows of {@link AuditSchemas#RUNS}. */
   void addRuns(Columns runs) {
     for (int row = 0; row < runs.getRowCount(); row++) {
       addIds(StreamKey.fromRow(runs, row), runs.getLong(2, row), runs.getLong(3, row));
-    }
-  }
-
-  /** Removes rows of {@link AuditSchemas#RUNS}. */
-  void removeRuns(Columns runs) {
-    for (int row = 0; row < runs.getRowCount(); row++) {
-      long start = runs.getLong(SEQUENCE_FIELD, row) - 1;
-      IntervalSet intervals = intervalsByStream.get(StreamKey.fromRow(runs, row));
-      if (intervals != null) {
-        intervals.removeInterval(start, start + runs.getLong(3, row));
-      }
     }
   }
 

@@ -1,7 +1,6 @@
 package io.tallystream.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
@@ -29,14 +28,11 @@ import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchSummary;
-import io.tallystream.protocol.proto.BillingHold;
+import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.DeferredBlock;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.HistoryMark;
-import io.tallystream.protocol.proto.HoldStage;
-import io.tallystream.protocol.proto.JobChanges;
-import io.tallystream.protocol.proto.LateRuns;
 import io.tallystream.protocol.proto.MetadataEntry;
-import io.tallystream.protocol.proto.MissedWindows;
 import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.QuarantinedRecord;
 import io.tallystream.protocol.proto.RejectFilter;
@@ -51,11 +47,12 @@ import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockExporterTest {
   private static final SegmentId SEGMENT = new SegmentId(1, 1);
+  private static final BlockInterval FIRST_BLOCK =
+      new IntervalSet.Interval(0, 1).toBlockInterval(SEGMENT);
   private static final Field AMOUNT = Field.ofInteger("amount");
   private static final JobSchemas SCHEMAS =
       Pipeline.readFrom(Schema.of(AMOUNT))
@@ -64,7 +61,7 @@ class BlockExporterTest {
           .getSchemas();
 
   private final Metadata metadata = new Metadata();
-  private AbandonedBatches abandoned = new AbandonedBatches(SCHEMAS.getRejectSchema(), metadata);
+  private AbandonedBatches abandoned = new AbandonedBatches(SCHEMAS.getRejectSchema());
   private final List<ByteSlice> blocks = new ArrayList<>();
   private final Set<Integer> deletedIndexes = new HashSet<>();
 
@@ -113,15 +110,10 @@ class BlockExporterTest {
     CorrectionIds.CorrectionId id = correctConflict(addBlock(1, 0, 77));
     addBlock(1, 0, 10);
 
-    BlockExporter exporter =
-        assertExport(
-            0,
-            List.of("1,%d,%d,77,".formatted(id.streamId(), id.sequence()), "1,1,0,10,"),
-            List.of("1,1,0,77,sequence_conflict"));
-
-    assertThat(exporter.listSupersededBlocks())
-        .containsExactly(new IntervalSet.Interval(0, 1).toBlockInterval(SEGMENT));
-    assertThat(exporter.getConflictCount()).isZero();
+    assertExport(
+        0,
+        List.of("1,%d,%d,77,".formatted(id.streamId(), id.sequence()), "1,1,0,10,"),
+        List.of("1,1,0,77,sequence_conflict"));
   }
 
   @Test
@@ -152,9 +144,9 @@ class BlockExporterTest {
     Columns reject = rejectBlock(addBlock(1, 0, 10, 11), "record_too_old");
     CorrectionIds.CorrectionId id = CorrectionIds.deriveId(reject, 0, 3);
     abandoned.getIds().addIds(new RecordIdSet.StreamKey(1, id.streamId()), id.sequence(), 1);
-    BlockExporter exporter = assertExport(0, List.of("1,1,1,11,"), List.of("1,1,0,10,corrected"));
-    RecordIdSet correctedIds = new RecordIdSet();
-    correctedIds.addRuns(exporter.listCorrectedRuns());
+    assertExport(0, List.of("1,1,1,11,"), List.of("1,1,0,10,corrected"));
+    RunList correctedIds = new RunList();
+    correctedIds.addRun(1, 1, 0, 1, 0);
 
     for (ForkResolution.Builder resolution :
         List.of(
@@ -165,7 +157,6 @@ class BlockExporterTest {
     }
     planBlock(0);
 
-    assertThat(exporter.listSupersededBlocks()).isEmpty();
     assertThat(metadata.getPlan(1).getRanges(0).getQuarantinedRecordsList())
         .containsExactly(
             QuarantinedRecord.newBuilder()
@@ -175,18 +166,15 @@ class BlockExporterTest {
   }
 
   @Test
-  void resolutionKeepsBlockOfConflictFromBeingPlanned() throws IOException {
+  void storedResolutionKeepsBlockOfConflictFromBeingPlanned() throws IOException {
     rejectBlock(addBlock(1, 0, 10), JobSchemas.CONFLICT_REASON);
     addBlock(1, 1, 11);
-    BlockExporter exporter =
-        assertExport(0, List.of("1,1,1,11,"), List.of("1,1,0,10,sequence_conflict"));
+    assertExport(0, List.of("1,1,1,11,"), List.of("1,1,0,10,sequence_conflict"));
 
     metadata.applyEntry(
         Metadata.encodeEntry(
             MetadataEntry.newBuilder()
-                .setForkResolution(
-                    ForkResolution.newBuilder()
-                        .addAllSupersededBlocks(exporter.listSupersededBlocks()))));
+                .setForkResolution(ForkResolution.newBuilder().addSupersededBlocks(FIRST_BLOCK))));
     assertThat(metadata.getPlans().getPlannedBlocks().getBlocks(SEGMENT).listIntervals())
         .containsExactly(new IntervalSet.Interval(0, 1));
   }
@@ -198,33 +186,33 @@ class BlockExporterTest {
     abandoned.getIds().addIds(new RecordIdSet.StreamKey(1, id.streamId()), id.sequence(), 1);
     rejectBlock(addBlock(1, 0, 77), JobSchemas.CONFLICT_REASON);
 
-    BlockExporter exporter =
-        assertExport(0, List.of(), List.of("1,1,0,10,corrected", "1,1,0,77,sequence_conflict"));
-
-    assertThat(exporter.getConflictCount()).isEqualTo(1);
+    assertExport(0, List.of(), List.of("1,1,0,10,corrected", "1,1,0,77,sequence_conflict"));
   }
 
   @Test
-  void defersBlockOfConflictAndKeepsItsOriginalAtASecondFork() throws IOException {
+  void storedResolutionDefersBlockOfConflictAndExportKeepsItsOriginal() throws IOException {
     rejectBlock(addBlock(1, 0, 77, 11), JobSchemas.CONFLICT_REASON);
     addBlock(1, 0, 10);
     List<String> records = List.of("1,1,1,11,", "1,1,0,10,");
     List<String> excluded = List.of("1,1,0,77,sequence_conflict");
-    BlockExporter exporter = assertExport(0, records, excluded);
-    assertThat(exporter.listSupersededBlocks()).isEmpty();
+    assertExport(0, records, excluded);
+    RunList awaitedRuns = new RunList();
+    awaitedRuns.addRun(1, 1, 0, 1, 0);
     metadata.applyEntry(
         Metadata.encodeEntry(
             MetadataEntry.newBuilder()
                 .setForkResolution(
                     ForkResolution.newBuilder()
-                        .addAllDeferredBlocks(exporter.getDeferredBlocks()))));
+                        .addDeferredBlocks(
+                            DeferredBlock.newBuilder()
+                                .setBlock(FIRST_BLOCK)
+                                .setAwaitedRuns(awaitedRuns.encodeRuns())))));
     HoldView hold = new HoldView(metadata);
     assertThat(hold.findDeferredBlocks().getBlocks(SEGMENT).listIntervals())
         .containsExactly(new IntervalSet.Interval(0, 1));
 
-    abandoned = new AbandonedBatches(SCHEMAS.getRejectSchema(), metadata);
-    assertThat(assertExport(0, records, excluded).getDeferredBlocks())
-        .isEqualTo(exporter.getDeferredBlocks());
+    abandoned = new AbandonedBatches(SCHEMAS.getRejectSchema());
+    assertExport(0, records, excluded);
 
     planBlock(1);
     assertThat(hold.findDeferredBlocks().listBlocks()).isEmpty();
@@ -233,35 +221,31 @@ class BlockExporterTest {
   }
 
   @Test
-  void supersedesBlocksThatDependOnAMissingOriginal() throws IOException {
+  void excludesConflictsWhoseOriginalIsMissing() throws IOException {
     rejectBlock(addBlock(1, 0, 77, 11), JobSchemas.CONFLICT_REASON);
     rejectBlock(addBlock(1, 1, 88, 12), JobSchemas.CONFLICT_REASON);
 
-    BlockExporter exporter =
-        assertExport(
-            0,
-            List.of("1,1,1,11,", "1,1,2,12,"),
-            List.of("1,1,0,77,sequence_conflict", "1,1,1,88,sequence_conflict"));
-
-    assertThat(exporter.getDeferredBlocks()).isEmpty();
-    assertThat(exporter.listSupersededBlocks())
-        .containsExactly(new IntervalSet.Interval(0, 2).toBlockInterval(SEGMENT));
-    assertThat(exporter.getConflictCount()).isEqualTo(2);
+    assertExport(
+        0,
+        List.of("1,1,1,11,", "1,1,2,12,"),
+        List.of("1,1,0,77,sequence_conflict", "1,1,1,88,sequence_conflict"));
   }
 
   @Test
-  void keepsPartlyCountedRecordBesideItsCorrection() throws IOException {
+  void excludesPartlyCountedRecordThatHasACorrection() throws IOException {
     Columns reject = rejectBlock(addBlock(1, 0, 10), "partial_record 1/2: unknown_tariff");
     CorrectionIds.CorrectionId id = CorrectionIds.deriveId(reject, 0, 3);
     addBlock(id.streamId(), id.sequence(), 4);
 
     assertExport(
-        0, List.of("1,1,0,10,", "1,%d,%d,4,".formatted(id.streamId(), id.sequence())), List.of());
+        0,
+        List.of("1,%d,%d,4,".formatted(id.streamId(), id.sequence())),
+        List.of("1,1,0,10,partly_corrected"));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void findsMissedWindowsInTheAuditTrailOrTheCorrectionId(boolean hasAuditTrail)
+  void findsPartialCorrectionInTheAuditTrailOrTheCorrectionId(boolean hasAuditTrail)
       throws IOException {
     int blockIndex = addBlock(1, 0, 10, 11);
     if (hasAuditTrail) {
@@ -270,41 +254,26 @@ class BlockExporterTest {
     CorrectionIds.CorrectionId id =
         hasAuditTrail ? CorrectionIds.deriveId(1, 0, 2) : CorrectionIds.derivePartialId(1, 0, 12);
     addBlock(id.streamId(), id.sequence(), 4);
-    RunList expectedRuns = new RunList();
-    expectedRuns.addRun(1, 1, 0, 1, 0);
-
-    BlockExporter exporter =
-        assertExport(
-            0,
-            List.of("1,1,0,10,", "1,1,1,11,", "1,%d,%d,4,".formatted(id.streamId(), id.sequence())),
-            List.of());
-
-    assertThat(exporter.listLateRuns())
-        .containsExactly(
-            LateRuns.newBuilder()
-                .setRuns(expectedRuns.encodeRuns())
-                .setMissedWindows(MissedWindows.newBuilder().setWindowCount(12))
-                .build());
+    assertExport(
+        0,
+        List.of("1,1,1,11,", "1,%d,%d,4,".formatted(id.streamId(), id.sequence())),
+        List.of("1,1,0,10,partly_corrected"));
   }
 
-  /** Expected to fail; see "Known issues" in README.md. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void findsMissedWindowsThatNoCorrectionIdHolds(boolean hasSeveralPartitions) throws IOException {
+  void excludesRecordWhoseMissedWindowsNoCorrectionIdHolds(boolean hasSeveralPartitions)
+      throws IOException {
     addBlock(1, 0, 10);
     CorrectionIds.CorrectionId id =
         hasSeveralPartitions
             ? CorrectionIds.derivePartialId(1, 0, 0)
             : CorrectionIds.deriveId(1, 0, 2);
     addBlock(id.streamId(), id.sequence(), 4);
-    BlockExporter exporter = createExporter(0);
-
-    exporter.exportRecords(createNullWriter(), createNullWriter(), createNullWriter());
-
-    if (exporter.listLateRuns().isEmpty()) {
-      abort(
-          "failed as expected: quarantinedRunCount=" + exporter.listCorrectedRuns().getRowCount());
-    }
+    assertExport(
+        0,
+        List.of("1,%d,%d,4,".formatted(id.streamId(), id.sequence())),
+        List.of(hasSeveralPartitions ? "1,1,0,10,partly_corrected" : "1,1,0,10,corrected"));
   }
 
   @Test
@@ -326,44 +295,9 @@ class BlockExporterTest {
             new Columns(AuditSchemas.RUNS, 0),
             List.of());
 
-    RecordIdSet ids = abandoned.findDismissedIds().orElseThrow();
+    RecordIdSet ids = abandoned.collectDismissedIds();
     assertThat(ids.countIds()).isOne();
     assertThat(ids.containsId(new RecordIdSet.StreamKey(1, 1), 0)).isTrue();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, false, false", "1, true, false", "1, false, true", "2, true, true"})
-  void detectsEndedHoldByDelayedRecordsButNotByResends(
-      long acceptedSequence, boolean followsLoad, boolean expectedEnded) throws IOException {
-    addBlock(1, 0, 10);
-    addBlock(1, 1, 11);
-    addBlock(1, acceptedSequence, 10 + acceptedSequence);
-    BillingHold.Builder hold = BillingHold.newBuilder();
-    for (int index = 0; index < 2; index++) {
-      hold.addStages(
-          HoldStage.newBuilder()
-              .putLoadCountsByTable("tariffs", index)
-              .addBlocks(new IntervalSet.Interval(index, index + 1).toBlockInterval(SEGMENT)));
-    }
-    metadata.applyEntry(
-        Metadata.encodeEntry(
-            MetadataEntry.newBuilder()
-                .setForkResolution(ForkResolution.newBuilder().setHold(hold))));
-    abandoned = new AbandonedBatches(SCHEMAS.getRejectSchema(), metadata);
-    RecordIdSet acceptedIds = new RecordIdSet();
-    acceptedIds.addIds(new RecordIdSet.StreamKey(1, 1), acceptedSequence, 1);
-    JobChanges changes =
-        JobChanges.newBuilder()
-            .addAllCompletedTableNames(followsLoad ? List.of("tariffs") : List.of())
-            .build();
-    abandoned.getStages().addBatch(1, changes, acceptedIds.listRuns());
-
-    assertExport(
-        0,
-        List.of("1,1,0,10,", "1,1,1,11,", "1,1,2,12,").subList(0, acceptedSequence == 2 ? 3 : 2),
-        List.of());
-
-    assertThat(abandoned.getStages().hasEndedEarlierHold()).isEqualTo(expectedEnded);
   }
 
   private StoredAudit.Visitor createVisitor() throws IOException {
@@ -436,7 +370,7 @@ class BlockExporterTest {
         });
   }
 
-  private BlockExporter assertExport(
+  private void assertExport(
       long publishedBatch, List<String> expectedRecords, List<String> expectedExcluded)
       throws IOException {
     BlockExporter exporter = createExporter(publishedBatch);
@@ -444,7 +378,7 @@ class BlockExporterTest {
     ByteArrayOutputStream excluded = new ByteArrayOutputStream();
     RowWriter recordWriter = TextFormat.CSV.openWriter(records, SCHEMAS.getRejectSchema());
     RowWriter excludedWriter = TextFormat.CSV.openWriter(excluded, SCHEMAS.getRejectSchema());
-    exporter.exportRecords(recordWriter, excludedWriter, createNullWriter());
+    exporter.exportRecords(recordWriter, excludedWriter);
     abandoned.removeCorrectedIds(exporter::isCorrected);
     recordWriter.flush();
     excludedWriter.flush();
@@ -452,6 +386,5 @@ class BlockExporterTest {
         .containsExactlyElementsOf(expectedRecords);
     assertThat(excluded.toString(StandardCharsets.UTF_8).lines().skip(1))
         .containsExactlyElementsOf(expectedExcluded);
-    return exporter;
   }
 }

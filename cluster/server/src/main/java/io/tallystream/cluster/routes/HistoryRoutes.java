@@ -1,22 +1,15 @@
 package io.tallystream.cluster.routes;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tallystream.api.data.ByteSlice;
 import io.tallystream.cluster.context.NodeContext;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.HistoryProgress;
 import io.tallystream.protocol.HistoryStatus;
-import io.tallystream.protocol.proto.ForkResolution;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -55,36 +48,19 @@ public final class HistoryRoutes {
         (request, responder) -> {
           String number = request.getPathParameter("number");
           if (number.matches("[0-9]{1,9}")) {
-            responder.sendResponse(
-                resolveFork(coordinator, Integer.parseInt(number), request.body()));
+            coordinator.getTimelines().resolveFork(Integer.parseInt(number));
+            responder.sendResponse(createResponse(Map.of()));
           } else {
             responder.sendResponse(
                 HttpResponse.createError(
                     400, "number=%s is not a history number".formatted(number)));
           }
         });
-    addRoute(
-        context,
-        "GET",
-        "/v1/history/hold",
-        Access.ADMIN,
-        (request, responder) ->
-            responder.sendResponse(
-                coordinator.isLeading()
-                    ? createResponse(
-                        Map.of(
-                            "awaited_close",
-                            new HoldView(coordinator.getMetadata()).findAwaitedClose().orElse(""),
-                            "last_repeatable_close",
-                            new HoldView(coordinator.getMetadata())
-                                .findLastRepeatableClose()
-                                .orElse("")))
-                    : HttpResponse.createUnavailable("this coordinator does not lead")));
+
     addHoldRoute(context, "/v1/history/hold-end", coordinator.getTimelines()::endHold);
     addHoldRoute(
         context, "/v1/history/billing-resumption", coordinator.getTimelines()::resumeBilling);
-    addHoldRoute(
-        context, "/v1/history/missing-ids-skip", coordinator.getTimelines()::skipMissingIds);
+
     addRoute(
         context,
         "PUT",
@@ -110,27 +86,6 @@ public final class HistoryRoutes {
                     ? createResponse(Map.of())
                     : HttpResponse.createUnavailable(
                         "this coordinator is not a leader that has ended the hold")));
-  }
-
-  private static HttpResponse resolveFork(
-      Coordinator coordinator, int historyNumber, ByteSlice body) {
-    try {
-      JsonNode encoded =
-          Json.parseJson(new String(body.toByteArray(), StandardCharsets.UTF_8)).path("resolution");
-      if (encoded.isMissingNode()) {
-        coordinator.getTimelines().resolveFork(historyNumber);
-      } else {
-        coordinator
-            .getTimelines()
-            .resolveFork(
-                historyNumber,
-                ForkResolution.parseFrom(Base64.getDecoder().decode(encoded.asText())));
-      }
-      return createResponse(Map.of());
-    } catch (IOException | IllegalArgumentException malformed) {
-      return HttpResponse.createError(
-          400, "the body must be a JSON object, whose resolution is a ForkResolution in Base64");
-    }
   }
 
   /** Released clients refuse unknown members, so only a request for the delay gets it. */

@@ -160,13 +160,7 @@ public final class JobRoutes {
     JobVersion version = coordinator.getMetadata().getJobRegistry().getVersion();
     OptionalLong plannedBatch = coordinator.getMetadata().findCommandBatch(command.getId());
     Optional<String> jobStall = coordinator.getJobs().findJobStall();
-    // An upgrade may be the only way to end a stall.
-    Optional<String> missingIds =
-        jobStall.isEmpty()
-                && List.of(JobCommands.UPGRADE, JobCommands.LOOKUP_TABLE)
-                    .contains(command.getType())
-            ? new HoldView(coordinator.getMetadata()).describeMissingIds()
-            : Optional.empty();
+
     if (plannedBatch.isPresent()) {
       responder.sendResponse(createResult(plannedBatch));
     } else if (baseVersionNumber > version.getNumber()) {
@@ -175,14 +169,12 @@ public final class JobRoutes {
       responder.sendResponse(createResult(OptionalLong.of(JobCommands.REFUSED_BATCH)));
     } else if (jobStall.isPresent() && !JobCommands.canReplan(command)) {
       responder.sendResponse(createStallRefusal(jobStall.get()));
-    } else if (missingIds.isPresent()) {
-      responder.sendResponse(
-          HttpResponse.createError(409, "nothing was changed. " + missingIds.get()));
-    } else if (new HoldView(coordinator.getMetadata()).closesPeriodOfHeldBlocks(command)) {
+    } else if (JobCommands.closesPeriod(command)
+        && new HoldView(coordinator.getMetadata()).isBillingHeld()) {
       responder.sendResponse(
           HttpResponse.createError(
               409,
-              "nothing was changed, because usage that preceded this close is held since the fork was resolved, and would become an adjustment. First repeat the earlier commands that resolve-fork listed, or send its export"));
+              "nothing was closed, because billing is held and the held usage would become an adjustment; first run `tally cluster end-hold`"));
     } else {
       ByteSlice jar = getJar(version);
       List<LookupTableState> loadedTables =

@@ -74,6 +74,7 @@ public final class Leader {
   private final ForkDetector forks;
   private final TimelineController timelines;
   private final LogCopier logCopier;
+
   private final ShardRegistry shardRegistry;
   private final Publisher publisher;
   private final MapLauncher mapLauncher;
@@ -106,10 +107,14 @@ public final class Leader {
             context.getMonotonicMillis());
     forks = new ForkDetector(context, state);
     context.setHaltCondition(forks::isHalted);
+    logCopier = new LogCopier(context, forks);
     timelines =
         new TimelineController(
-            context.cluster, state, forks, new ForkResolver(context, state.shards, forks));
-    logCopier = new LogCopier(context, forks);
+            context.cluster,
+            state,
+            forks,
+            new ForkResolver(context, state.shards, forks, logCopier));
+
     shardRegistry = new ShardRegistry(context, state, forks);
     publisher = new Publisher(context, state);
     mapLauncher = new MapLauncher(context, state);

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.log;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.coordinator.logcopy.ReplicatedMetadata;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.RaftEntry;
@@ -10,34 +11,28 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 
 /** Reads the metadata from coordinators' disks without running them. */
 public final class StoredMetadata {
   private record StoredLog(Metadata metadata, RaftPosition lastEntry) {}
 
-  /** Raft positions order only the logs of one history. The log that has found a fork continues. */
+  /** Raft positions order only the logs of one history. */
   private static final Comparator<StoredLog> LOG_ORDER =
       Comparator.<StoredLog>comparingInt(
               log -> log.metadata().getHistory().getResolution().getHistoryNumber())
-          .thenComparing(
-              log -> log.metadata().getHistory().getEvidence().getDisagreementsByNodeCount() > 0)
+          .thenComparingLong(log -> log.metadata().getIntentBatch())
           .thenComparingInt(log -> log.lastEntry().getTerm())
           .thenComparingLong(log -> log.lastEntry().getIndex());
 
   private StoredMetadata() {}
 
-  /**
-   * Returns the most recent of the logs that {@code filter} accepts. Its last entries may be
-   * uncommitted.
-   */
-  public static Optional<Metadata> readLatest(
-      List<? extends Disk> disks, Predicate<Metadata> filter) throws IOException {
+  /** Returns the most recent log. Its last entries may be uncommitted. */
+  public static Optional<Metadata> readLatest(List<? extends Disk> disks) throws IOException {
     StoredLog latest = null;
     for (Disk disk : disks) {
       LogStore.Recovered stored = LogStore.recoverStore(disk, Long.MAX_VALUE, true, 0);
       StoredLog log = new StoredLog(applyLog(stored), stored.getLastEntry());
-      if (filter.test(log.metadata()) && (latest == null || LOG_ORDER.compare(latest, log) < 0)) {
+      if (latest == null || LOG_ORDER.compare(latest, log) < 0) {
         latest = log;
       }
     }
@@ -47,13 +42,13 @@ public final class StoredMetadata {
   private static Metadata applyLog(LogStore.Recovered stored) {
     List<ByteSlice> chunks = stored.snapshot().chunks().stream().map(ByteStrings::toSlice).toList();
     // The last chunk is the terminator.
-    Metadata metadata =
+    ReplicatedMetadata state =
         chunks.isEmpty()
-            ? new Metadata()
-            : Metadata.readSnapshot(chunks.subList(0, chunks.size() - 1));
+            ? new ReplicatedMetadata()
+            : ReplicatedMetadata.readSnapshot(chunks.subList(0, chunks.size() - 1));
     stored.entries().stream()
         .filter(RaftEntry::hasPayload)
-        .forEach(entry -> metadata.applyEntry(ByteStrings.toSlice(entry.getPayload())));
-    return metadata;
+        .forEach(entry -> state.applyEntry(ByteStrings.toSlice(entry.getPayload())));
+    return state.getMetadata();
   }
 }

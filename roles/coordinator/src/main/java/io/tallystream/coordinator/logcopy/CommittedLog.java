@@ -8,6 +8,7 @@ import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LogPage;
 import io.tallystream.protocol.proto.LogPosition;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -18,6 +19,12 @@ import java.util.stream.IntStream;
  * copies. It shares their arrays with the Raft log. Used on the main event loop.
  */
 public final class CommittedLog {
+  /** Orders logs by their timelines, and then by their batches. */
+  public static final Comparator<LogPosition> POSITION_ORDER =
+      Comparator.<LogPosition>comparingInt(position -> position.getMark().getHistoryNumber())
+          .thenComparingLong(position -> position.getIntentMark().getBatch())
+          .thenComparingLong(position -> position.getMark().getBatch());
+
   private static final int PAGE_BYTES = 1 << 20;
 
   private record Entry(ByteString encoded, HistoryMark previousMark, LogPosition end) {}

@@ -1,17 +1,13 @@
 package io.tallystream.coordinator.metadata;
 
-import io.tallystream.coordinator.metadata.jobs.JobRegistry;
 import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.HistoryBranch;
 import io.tallystream.protocol.proto.HistoryMark;
-import io.tallystream.protocol.proto.JobChanges;
 import io.tallystream.protocol.proto.LogPosition;
-import io.tallystream.protocol.proto.LookupTableState;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.function.ToLongFunction;
 
 /** Decides whether what another node has seen or stored is part of {@code metadata}. */
@@ -31,6 +27,10 @@ public record HistoryView(Metadata metadata) {
     return LogPosition.newBuilder()
         .setMark(getMark())
         .setIntentMark(getBatchMark(metadata.getIntentBatch()))
+        .setTotalEntryCount(
+            metadata.getHistory().getBranches().stream()
+                .mapToLong(HistoryBranch::getEntryCount)
+                .sum())
         .build();
   }
 
@@ -45,21 +45,25 @@ public record HistoryView(Metadata metadata) {
     return metadata.getHistory().getResolution();
   }
 
-  public JobChanges getJobChanges() {
-    JobRegistry registry = metadata.getJobRegistry();
-    return JobChanges.newBuilder()
-        .setVersionNumber(registry.getVersion().getNumber())
-        .setTableLoadBatch(
-            registry.listLoadedTables().stream()
-                .mapToLong(LookupTableState::getVersionBatch)
-                .max()
-                .orElse(0))
-        .build();
-  }
-
   /** Returns whether {@code mark} was taken before the latest fork was resolved. */
   public boolean precedesResolution(HistoryMark mark) {
     return mark.getHistoryNumber() < getResolution().getHistoryNumber();
+  }
+
+  /** Returns the last resolution before format 4, whose fields are 0 if there was none. */
+  public ForkResolution getLastAbandonment() {
+    ForkResolution latest = getResolution();
+    return latest.hasLastAbandonment()
+        ? latest.getLastAbandonment()
+        : ForkResolution.newBuilder()
+            .setHistoryNumber(latest.getHistoryNumber())
+            .setEpochOffset(latest.getEpochOffset())
+            .build();
+  }
+
+  /** Returns whether {@link #getLastAbandonment} may have abandoned the batch of {@code mark}. */
+  public boolean precedesAbandonment(HistoryMark mark) {
+    return mark.getHistoryNumber() < getLastAbandonment().getHistoryNumber();
   }
 
   /** Returns whether the log has the entry of a mark from {@link #getMark}. */
@@ -98,14 +102,21 @@ public record HistoryView(Metadata metadata) {
         && !hasOtherPlan(batch, planHash, BatchHeader::getPlanHash);
   }
 
+  /** Like {@link #containsPublishedBatch}, but a branch id of 0 on either side is unknown. */
+  public boolean coversBatch(HistoryMark mark) {
+    return containsPublishedPlan(mark.getBatch(), mark.getPlanHash())
+        && (mark.getBranchId() == 0 || matchesBranch(mark.getBatch(), mark.getBranchId()));
+  }
+
   /** Returns whether {@code checkpoint} is the state after a published batch of this history. */
   public boolean containsCheckpoint(CheckpointRef checkpoint) {
-    OptionalInt branchId =
-        HistoryMarks.findBranchId(metadata.getHistory().getBranches(), checkpoint.getBatch());
     return checkpoint.getBatch() <= metadata.getIntentBatch()
-        && branchId.isPresent()
-        && (branchId.getAsInt() == 0
-            || branchId.getAsInt() == HistoryMarks.getBranchId(checkpoint));
+        && matchesBranch(checkpoint.getBatch(), HistoryMarks.getBranchId(checkpoint));
+  }
+
+  private boolean matchesBranch(long batch, int branchId) {
+    return HistoryMarks.findBranchId(metadata.getHistory().getBranches(), batch).stream()
+        .anyMatch(loggedId -> loggedId == 0 || loggedId == branchId);
   }
 
   private boolean hasOtherPlan(long batch, long planHash, ToLongFunction<BatchHeader> hashField) {

@@ -130,9 +130,8 @@ public final class Metadata {
       case FORK_RESOLUTION -> applyResolution(entry.getForkResolution());
       case HOLD_END -> history.endHold(entry.getHoldEnd());
       case BILLING_RESUMPTION -> history.resumeBilling(entry.getBillingResumption());
-      case MISSING_IDS_SKIP ->
-          history.skipMissingIds(
-              entry.getMissingIdsSkip(), new HoldView(this).listReachedStages().size());
+      // ReplicatedMetadata applies the last two.
+      case MISSING_IDS_SKIP, STAGED_PAGE, LOG_ADOPTION -> {}
 
       case BODY_NOT_SET -> throw new MalformedDataException("metadata entry has no known body");
     }
@@ -344,11 +343,10 @@ public final class Metadata {
     sources.applyPublication(getIntentBatch() - 1);
     allocation.getCommandsList().forEach(command -> planCommand(command, header));
     jobRegistry.completeHeader(header);
-    history.countCommands(header);
 
     plans.addPlan(allocation, builder.buildPlan(allocation, header.build(), excludedRecords));
     history.removeDeferredBlocks(plans.getPlannedBlocks());
-    history.updateMissingRuns(runs -> MissingIds.removeAcceptedRuns(runs, this));
+
     ids.updateIndexSize();
     time.finishBatch(allocation, header.getCutTimeMillis(), builder.getMaxAcceptedEventTime());
   }
@@ -403,7 +401,7 @@ public final class Metadata {
 
   private void applyResolution(ForkResolution resolution) {
     history.applyResolution(resolution);
-    history.updateMissingRuns(runs -> MissingIds.removeAcceptedRuns(runs, this));
+
     resolution
         .getSupersededBlocksList()
         .forEach(

@@ -2,8 +2,7 @@ package io.tallystream.coordinator.service;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.log.LogHistory;
-import io.tallystream.coordinator.metadata.HistoryView;
-import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.logcopy.ReplicatedMetadata;
 import io.tallystream.coordinator.metadata.timelines.StoredHistory;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryLink;
@@ -14,7 +13,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** Identifies the entries of the metadata log by their branches. */
-record MetadataHistory(Supplier<Metadata> metadata, BiConsumer<String, HistoryMark> onPeerMark)
+record MetadataHistory(
+    Supplier<ReplicatedMetadata> state, BiConsumer<String, HistoryMark> onPeerMark)
     implements LogHistory {
   @Override
   public StoredHistory readStoredHistory(List<ByteSlice> snapshotChunks, List<ByteSlice> entries) {
@@ -28,12 +28,12 @@ record MetadataHistory(Supplier<Metadata> metadata, BiConsumer<String, HistoryMa
 
   @Override
   public HistoryMark getAppliedMark() {
-    return new HistoryView(metadata.get()).getMark();
+    return state.get().getCommittedLog().getEnd().getMark();
   }
 
   @Override
   public boolean hasApplied(HistoryMark mark) {
-    return new HistoryView(metadata.get()).containsEntry(mark);
+    return state.get().hasApplied(mark);
   }
 
   @Override

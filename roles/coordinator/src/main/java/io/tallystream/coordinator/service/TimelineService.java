@@ -3,17 +3,18 @@ package io.tallystream.coordinator.service;
 import io.tallystream.coordinator.leader.Leader;
 import io.tallystream.coordinator.leader.timelines.TimelineController;
 import io.tallystream.coordinator.log.LogHistory;
+import io.tallystream.coordinator.logcopy.ReplicatedMetadata;
 import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.StoredMarks;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Exchanges log positions with other nodes to detect a fork, and answers requests about one. */
 public final class TimelineService {
@@ -41,9 +42,9 @@ public final class TimelineService {
     return findController().filter(TimelineController::hasVerifiedHistory).isPresent();
   }
 
-  public LogHistory createLogHistory() {
+  public LogHistory createLogHistory(Supplier<ReplicatedMetadata> state) {
     return new MetadataHistory(
-        context::getMetadata,
+        state,
         (name, mark) ->
             findController().ifPresent(current -> current.handleCommittedMark(name, mark)));
   }
@@ -65,17 +66,9 @@ public final class TimelineService {
                         .flatMap(TimelineController::findHistoryStatus)));
   }
 
-  /**
-   * Abandons every copy that disagrees with the log, if this node leads the forked history {@code
-   * historyNumber}.
-   */
+  /** Starts to roll the forked history {@code historyNumber} forward, if this node leads it. */
   public void resolveFork(int historyNumber) {
-    resolveFork(historyNumber, ForkResolution.getDefaultInstance());
-  }
-
-  /** Like {@link #resolveFork(int)}, with the hold and the superseded blocks of {@code request}. */
-  public void resolveFork(int historyNumber, ForkResolution request) {
-    findController().ifPresent(current -> current.resolveFork(historyNumber, request));
+    findController().ifPresent(current -> current.resolveFork(historyNumber));
   }
 
   /**
@@ -86,11 +79,6 @@ public final class TimelineService {
     return findController()
         .map(current -> current.endHold(/* keepsWindowsOpen= */ false))
         .orElse(false);
-  }
-
-  /** Like {@link #endHold}, but only the next abandoned command stops waiting for resends. */
-  public boolean skipMissingIds() {
-    return findController().map(TimelineController::skipMissingIds).orElse(false);
   }
 
   /** Like {@link #endHold}, but the watermark and the expiry time stay fixed. */

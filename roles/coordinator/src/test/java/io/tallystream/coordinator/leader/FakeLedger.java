@@ -10,6 +10,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Envelope.BodyCase;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.Heartbeat;
+import io.tallystream.protocol.proto.LogCopyResponse;
 import io.tallystream.protocol.proto.RefusedSites;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.transport.NetworkMessenger;
@@ -47,6 +48,21 @@ final class FakeLedger {
       host.startProcess(
           environment -> {
             Messenger messenger = NetworkMessenger.start(environment, spec, node.name());
+            // The log copy stays empty.
+            messenger.setHandler(
+                BodyCase.LOG_COPY_REQUEST,
+                (sender, envelope) ->
+                    messenger
+                        .getRequests()
+                        .acceptRequest(sender, envelope)
+                        .ifPresent(
+                            responder ->
+                                responder.sendResponse(
+                                    Envelope.newBuilder()
+                                        .setLogCopyResponse(
+                                            LogCopyResponse.newBuilder()
+                                                .setAccepted(
+                                                    !envelope.getLogCopyRequest().hasPage())))));
             for (BodyCase type : List.of(BodyCase.FENCE, BodyCase.PUBLISH, BodyCase.DISCARD)) {
               messenger.setHandler(
                   type,

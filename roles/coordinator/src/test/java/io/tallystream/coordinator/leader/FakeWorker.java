@@ -194,6 +194,7 @@ final class FakeWorker {
             .setAssignmentVersion(assignmentVersion)
             .setMembershipVersion(membershipVersion)
             .setHistoryMark(poll.getHistory().getMark())
+            .setPublishedMark(poll.getHistory().getPublishedMark())
             .setMaxHeapBytes(1 << 30)
             .setStorage(applyStorageCommands(poll.getStorage()))
             .setHealth(

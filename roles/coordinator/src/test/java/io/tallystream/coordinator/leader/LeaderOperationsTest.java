@@ -31,8 +31,6 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** The leader's handlers for membership changes, replans and forks. */
 class LeaderOperationsTest {
@@ -225,36 +223,17 @@ class LeaderOperationsTest {
   }
 
   @Test
-  void resolvesForkByReseedingShardThatIsAhead() {
+  void refusesResolutionIfNoLogHasThePublishedBatch() {
     cluster.publishBatches(1);
     cluster.ledger.statuses.get(0).setPublishedBatch(50);
     assertThat(cluster.waitForAlarm("history_forked").cause())
         .contains("l0 is ahead of the metadata log");
     assertThat(readHistory().obstacle()).isEmpty();
     resolveFork();
-    cluster.publishBatches(1);
-    assertThat(readHistory().historyNumber()).isEqualTo(1);
-    assertThat(cluster.ledger.fences).anyMatch(Fence::getReseed);
-  }
 
-  @ParameterizedTest
-  @CsvSource({
-    "true, no worker has the checkpoint of partition=0",
-    "false, no worker has all blocks of batch=3"
-  })
-  void refusesResolutionWithoutLineage(boolean losesCheckpoints, String expectedReason) {
-    cluster.setStalled(true);
-    cluster.planBatch(10);
-    cluster.ledger.statuses.get(0).setPublishedBatch(50);
-    cluster.waitForAlarm("history_forked");
-    for (FakeWorker worker : cluster.workers) {
-      worker.checkpoints.removeIf(checkpoint -> losesCheckpoints);
-      worker.blocks.removeInterval(0, Long.MAX_VALUE);
-    }
-    cluster.simulator.runFor(500);
-    resolveFork();
-    assertThat(readHistory().obstacle()).contains(expectedReason);
-    assertThat(readHistory().forked()).isTrue();
+    assertThat(readHistory().historyNumber()).isZero();
+    assertThat(readHistory().obstacle()).contains("batch=50, which l0 saw published");
+    assertThat(cluster.ledger.fences).noneMatch(Fence::getReseed);
   }
 
   private void resolveFork() {

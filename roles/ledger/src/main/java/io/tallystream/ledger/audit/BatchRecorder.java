@@ -144,7 +144,6 @@ final class BatchRecorder {
     return Optional.of(
         BatchSummary.newBuilder()
             .setMark(HistoryMarks.createMark(manifest.getHeader()))
-            .setJobChanges(HistoryMarks.createJobChanges(manifest.getHeader()))
             .setCutTimeMillis(manifest.getHeader().getCutTimeMillis())
             .setRecordCount(manifest.getRecordCount())
             .setExcludedCount(manifest.getDuplicateCount())

@@ -48,7 +48,8 @@ public final class StoredAudit {
         commonBatch--;
       }
       if (!isPublished.test(store.findMark(commonBatch))) {
-        // A resolution drops this whole copy, with the rejects that have outlived their batches.
+        // No batch of this copy is in the log, nor are the rejects that have outlived their
+        // batches.
         for (long batch = store.findRejectBatch(1);
             batch != 0 && batch <= commonBatch;
             batch = store.findRejectBatch(batch + 1)) {

@@ -2,6 +2,7 @@ package io.tallystream.ledger.logcopy;
 
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.OutageTracker;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LogCopyRequest;
@@ -41,6 +42,9 @@ public final class LogCopy {
 
   private final Map<Integer, DelayedPublish> delayedByShard = new TreeMap<>();
   private int queuedRequestCount;
+
+  /** When the running request started. */
+  private long requestStartMillis;
 
   /** Used only by {@link #executor}. Null until it is opened, and after a failure. */
   private @Nullable LogCopyStore store;
@@ -85,6 +89,14 @@ public final class LogCopy {
     runCopiedPublishes();
   }
 
+  /** Returns whether the disk hangs or keeps failing, so that this node cannot publish. */
+  public boolean isStalled() {
+    return outages.findLastingCause().isPresent()
+        || (queuedRequestCount > 0
+            && environment.getEventLoop().getMonotonicMillis() - requestStartMillis
+                > Timeouts.MAX_PAUSE_MILLIS);
+  }
+
   /** A retry may have a later mark, so a copy that always lags would reach none. */
   private static boolean isRetry(Publish earlier, Publish later) {
     return earlier.getLogMark().getBranchId() == later.getLogMark().getBranchId()
@@ -107,12 +119,14 @@ public final class LogCopy {
       onFailure.run();
       return;
     }
-    queuedRequestCount++;
+    if (queuedRequestCount++ == 0) {
+      requestStartMillis = environment.getEventLoop().getMonotonicMillis();
+    }
     long randomSeed = environment.getRandom().nextLong();
     executor.submitTask(
         () -> executeRequest(request, randomSeed),
         response -> {
-          queuedRequestCount--;
+          finishRequest();
           if (request.hasPage() && response.getAccepted()) {
             outages.endOutage();
           }
@@ -122,10 +136,15 @@ public final class LogCopy {
           onResponse.accept(response);
         },
         failure -> {
-          queuedRequestCount--;
+          finishRequest();
           handleFailure(failure);
           onFailure.run();
         });
+  }
+
+  private void finishRequest() {
+    queuedRequestCount--;
+    requestStartMillis = environment.getEventLoop().getMonotonicMillis();
   }
 
   private LogCopyResponse executeRequest(LogCopyRequest request, long randomSeed)

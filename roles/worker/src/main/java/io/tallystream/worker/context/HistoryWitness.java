@@ -5,6 +5,7 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.StorageCommands;
+import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
@@ -82,6 +83,14 @@ public final class HistoryWitness {
 
   public HistoryMark getMark() {
     return current.getMark();
+  }
+
+  /** Adds what this worker has seen of the history to {@code report}. */
+  public void addMarks(WorkerReport.Builder report) {
+    report.setHistoryMark(getMark());
+    if (current.hasPublishedMark()) {
+      report.setPublishedMark(current.getPublishedMark());
+    }
   }
 
   /** Returns a number that falls only if the data directory is emptied, rolled back or damaged. */
@@ -178,7 +187,10 @@ public final class HistoryWitness {
           HistoryUpdate.newBuilder()
               .setMark(next)
               .setReleasedBatch(update.getReleasedBatch())
-              .setJobChanges(update.getJobChanges()));
+              .setPublishedMark(
+                  update.getPublishedMark().getBatch() > current.getPublishedMark().getBatch()
+                      ? update.getPublishedMark()
+                      : current.getPublishedMark()));
       verified |= update.getVerified();
     }
     return getMark().getHistoryNumber() != previous.getHistoryNumber();

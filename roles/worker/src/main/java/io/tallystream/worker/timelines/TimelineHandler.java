@@ -39,8 +39,8 @@ public final class TimelineHandler {
   public void answerIgnoredPoll(String sender, WorkerPoll poll, long epoch) {
     worker.history().applyIgnoredUpdate(poll.getHistory());
     if (!poll.getHeartbeat()) {
-      WorkerReport.Builder report =
-          WorkerReport.newBuilder().setEpoch(epoch).setHistoryMark(worker.history().getMark());
+      WorkerReport.Builder report = WorkerReport.newBuilder().setEpoch(epoch);
+      worker.history().addMarks(report);
       if (poll.getHistory().getForked()) {
         report.setStorage(storage.applyCommands(StorageCommands.getDefaultInstance()));
       }
@@ -66,8 +66,7 @@ public final class TimelineHandler {
   }
 
   public void addToReport(WorkerReport.Builder report) {
-    report
-        .setHistoryVerified(worker.history().isVerified())
-        .setHistoryMark(worker.history().getMark());
+    report.setHistoryVerified(worker.history().isVerified());
+    worker.history().addMarks(report);
   }
 }

@@ -50,6 +50,7 @@ public final class InvariantChecker {
             new StaleEpochsAreRejected(cluster),
             new StoredChangelogsApply(cluster),
             new ForksStopTheCluster(cluster),
+            new PublishedPlansNeverChange(),
             new LineageIsRetained(history, partitionCount),
             new RepairRestoresAllCopies(cluster, history),
             new SavedRecordsAreBilledOnce(history),

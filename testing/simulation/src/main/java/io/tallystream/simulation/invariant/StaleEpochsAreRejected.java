@@ -30,6 +30,7 @@ final class StaleEpochsAreRejected implements Invariant {
     int damageCount;
     long permittedBatch;
     long permittedGeneration;
+    long reportedGeneration;
     boolean copying;
     long copyEpoch;
     boolean mayBeDeleted;
@@ -68,6 +69,11 @@ final class StaleEpochsAreRejected implements Invariant {
       }
       if (fence.getRole() == Fence.Role.DROPPED_COPY && fence.getEpoch() >= shard.fencedEpoch) {
         shard.mayBeDeleted = true;
+      }
+      // The first fence of a new timeline is a request to discard.
+      if (fence.getDiscardBeforeEpoch() > shard.fencedEpoch) {
+        shard.permittedGeneration =
+            Math.max(shard.permittedGeneration, shard.reportedGeneration + 1);
       }
     } else if (envelope.hasPublish()) {
       Shard shard = getShard(message.recipient(), envelope.getPublish().getShardIndex());
@@ -127,6 +133,7 @@ final class StaleEpochsAreRejected implements Invariant {
           "%s reached publishedBatch=%d and generation=%d through a stale request"
               .formatted(name, status.getPublishedBatch(), status.getGeneration()));
     }
+    shard.reportedGeneration = status.getGeneration();
     if (status.getFenced()) {
       shard.fencedEpoch = status.getEpoch();
     }

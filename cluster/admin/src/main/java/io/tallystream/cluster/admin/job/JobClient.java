@@ -33,7 +33,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -104,19 +103,11 @@ public final class JobClient {
     return submitCommand(JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade.build()));
   }
 
-  /**
-   * Returns once all input that is acknowledged by now is planned, or at once if the close of
-   * {@code lastStart} repeats an abandoned one, which the leader orders among the held input.
-   */
-  public void waitForEarlierInput(LocalDate lastStart) {
+  /** Returns once all input that is acknowledged by now is planned. */
+  public void waitForEarlierInput() {
     if (getTimeStatus().billingHeld()) {
-      String repeatableDate =
-          callLeader("/v1/history/hold", null).path("last_repeatable_close").asText();
-      if (lastStart.toString().compareTo(repeatableDate) > 0) {
-        throw new ClusterException(
-            "billing is held since a fork was resolved, and the final totals could lack held or resent records; first send the export of resolve-fork, or make them adjustments with --skip-pending (nothing was closed)");
-      }
-      return;
+      throw new ClusterException(
+          "billing is held, and the final totals would lack the held records; first run `tally cluster end-hold` (nothing was closed)");
     }
     if (!waitUntilInputIsPlanned()) {
       throw new ClusterException(

@@ -11,7 +11,6 @@ import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.RejectFilter;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.LocalDate;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -33,13 +32,12 @@ class JobClientTest extends FakeLeaderTestBase {
   /** The time status has a short delay throughout, because it trusts restarted workers' disks. */
   @Test
   void waitsForUnreportedInputBeforeAClose() {
-    LocalDate lastStart = LocalDate.of(2025, 1, 1);
-    client.waitForEarlierInput(lastStart);
+
+    client.waitForEarlierInput();
 
     historyDelayMillis = Long.MAX_VALUE;
 
-    assertThatThrownBy(
-            () -> new JobClient(config, Duration.ofSeconds(1)).waitForEarlierInput(lastStart))
+    assertThatThrownBy(() -> new JobClient(config, Duration.ofSeconds(1)).waitForEarlierInput())
         .hasMessageContaining("nothing was closed");
   }
 

@@ -157,10 +157,7 @@ public final class BatchPlanner {
         backlogGuard.addOldestBlocks(selection, maxRecordCount, context.getMonotonicMillis());
     admission.recordSelection(selection.capped());
     VerdictQueue.Selection verdicts = verifier.selectVerdicts();
-    BatchAllocation.Builder started =
-        timePlanner.startAllocation(
-            new HeldCommandFilter(state, context.metadata)
-                .filterCommands(commands.listNextCommands()));
+    BatchAllocation.Builder started = timePlanner.startAllocation(commands.listNextCommands());
     if (timePlanner.defersRanges(selection.ranges(), started.getTimes())) {
       selection = new BlockSelector.Selection(List.of(), 0, /* capped= */ false);
     }

@@ -10,7 +10,6 @@ import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.Metadata;
-import io.tallystream.coordinator.metadata.MissingIds;
 import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.IntervalSet.Interval;
@@ -239,19 +238,8 @@ record BlockSelector(ClusterState state, Metadata metadata) {
   }
 
   private void removeHeldBlocks(List<Candidates> segments) {
-    HoldView hold = new HoldView(metadata);
-    if (!hold.isBillingHeld()) {
-      return;
-    }
-    SegmentBlocks exemptBlocks = new SegmentBlocks();
-    hold.listExemptBlocks().forEach(exemptBlocks::addBlocks);
-    MissingIds missingIds = new MissingIds(metadata);
-    for (Candidates candidates : segments) {
-      IntervalSet indexes = exemptBlocks.getBlocks(candidates.segment);
-      candidates.blocks.removeIf(
-          block ->
-              !indexes.containsInterval(block.index(), block.index() + 1)
-                  && !missingIds.coversBlock(block.encodedRuns()));
+    if (new HoldView(metadata).isBillingHeld()) {
+      segments.forEach(candidates -> candidates.blocks.clear());
     }
   }
 

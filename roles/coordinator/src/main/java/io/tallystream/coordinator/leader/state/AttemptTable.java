@@ -13,7 +13,10 @@ import java.util.List;
 
 /** Every partition's attempts, most preferred first, kept in step with the workers' reports. */
 public final class AttemptTable {
-  /** An attempt id is the epoch times this, plus a counter. */
+  /**
+   * An attempt id is the epoch within its timeline times this, plus a counter. No attempt outlives
+   * its timeline.
+   */
   private static final long IDS_PER_EPOCH = 1_000_000_000;
 
   private final Metadata metadata;
@@ -35,7 +38,7 @@ public final class AttemptTable {
     this.metadata = metadata;
     this.shards = shards;
     this.metrics = metrics;
-    lastAttemptId = epoch * IDS_PER_EPOCH;
+    lastAttemptId = Integer.toUnsignedLong((int) epoch) * IDS_PER_EPOCH;
     failureCounts = new int[partitionCount];
     sourceFailureCounts = new int[partitionCount];
     failureMillis = new long[failureCounts.length];

@@ -2,6 +2,7 @@ package io.tallystream.coordinator.leader.timelines;
 
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.PublicationProgress;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.HoldView;
@@ -17,6 +18,7 @@ import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +41,15 @@ public final class ForkDetector {
   private static final AlarmType HISTORY_FORKED =
       new AlarmType(
           "history_forked",
-          "Put back the data directories that belong together, or abandon the copies that disagree with `tally cluster resolve-fork`.");
+          "Run `tally cluster resolve-fork`, which keeps every published batch, or put back the data directories that belong together.");
   private static final AlarmType BILLING_HELD =
       new AlarmType(
           "billing_held",
-          "Repeat the abandoned upgrades and table loads, and then `tally send` the exported records.csv, or run `tally cluster end-hold`. Repeat a period close only once the usage that preceded it is billed; `resolve-fork` printed the order.");
+          "An earlier release began this hold. Repeat the abandoned upgrades and table loads, `tally send` its exported records.csv, and run `tally cluster end-hold`.");
   private static final int MAX_LISTED_DISAGREEMENTS = 5;
 
   private final LeaderContext context;
+  private final PublicationProgress publication;
   private final HistoryView history;
   private final HistoryComparison comparison;
   private final Map<String, Disagreement> disagreementsByNode = new TreeMap<>();
@@ -54,6 +58,10 @@ public final class ForkDetector {
   private final Set<String> suspectedNodes = new HashSet<>();
 
   private final Map<String, WorkerReport> reportsByWorker = new TreeMap<>();
+
+  /** The latest batch that each node saw published. One that the log lacks is never forgotten. */
+  private final Map<String, HistoryMark> publishedMarksByNode = new TreeMap<>();
+
   private final StartVerifier verifier;
   private final Set<String> divergedFollowers = new TreeSet<>();
   private int maxCoordinatorHistoryNumber;
@@ -63,6 +71,7 @@ public final class ForkDetector {
 
   public ForkDetector(LeaderContext context, ClusterState state) {
     this.context = context;
+    publication = state.publication;
     history = new HistoryView(context.metadata);
     verifier = new StartVerifier(context, state);
     comparison = new HistoryComparison(history, context.epoch);
@@ -70,6 +79,7 @@ public final class ForkDetector {
         history.getResolution().getHistoryNumber()
             > context.metadata.getLastHeader().getHistoryNumber();
     ForkEvidence logged = getLoggedEvidence();
+    publishedMarksByNode.putAll(logged.getPublishedMarksByNodeMap());
     logged
         .getDisagreementsByNodeMap()
         .forEach(
@@ -116,16 +126,18 @@ public final class ForkDetector {
     return descriptions;
   }
 
+  Map<String, HistoryMark> getPublishedMarks() {
+    return new TreeMap<>(publishedMarksByNode);
+  }
+
   /** Returns each worker's latest full report, whether or not it was accepted. */
   Collection<WorkerReport> getWorkerReports() {
     return reportsByWorker.values();
   }
 
   /** Keeps the cluster stopped for the rest of this epoch, which the resolution ends. */
-  boolean startResolution() {
-    boolean started = !resolving;
+  void startResolution() {
     resolving = true;
-    return started;
   }
 
   /** Brings the logged evidence and the alarm up to date. */
@@ -144,8 +156,7 @@ public final class ForkDetector {
           BILLING_HELD,
           "",
           hold.isBillingHeld()
-              ? "Since the fork was resolved, new records are stored but not billed, and a command waits for the records that preceded it."
-                  + hold.describeMissingIds().map(text -> " " + text).orElse("")
+              ? "Since the fork was resolved, new records are stored but not billed."
               : "Since the fork was resolved, no window closes and no key expires.");
     } else {
       context.alarms.clearAlarm(BILLING_HELD, "");
@@ -165,9 +176,8 @@ public final class ForkDetector {
     if (report.getEpoch() != context.epoch) {
       return null;
     }
-    reportsByWorker.put(worker.name, report);
-    if (!checkCopy(worker.name, () -> comparison.compareWorker(worker.name, report))
-        || history.precedesResolution(report.getHistoryMark())) {
+
+    if (!checkWorker(worker.name, report) || history.precedesResolution(report.getHistoryMark())) {
       return null;
     }
     verifier.recordAgreement(worker, report);
@@ -189,8 +199,7 @@ public final class ForkDetector {
   /** Receives the answer to a poll that the worker ignored, usually because it was delayed. */
   public void checkIgnoredPoll(WorkerView worker, WorkerReport report) {
     if (comparison.compareWorker(worker.name, report).isPresent()) {
-      reportsByWorker.put(worker.name, report);
-      checkCopy(worker.name, () -> comparison.compareWorker(worker.name, report));
+      checkWorker(worker.name, report);
     }
   }
 
@@ -226,6 +235,7 @@ public final class ForkDetector {
 
   /** Returns whether the shard agrees with the log, and holds nothing of an abandoned history. */
   public boolean checkShard(String name, ShardStatus status) {
+    comparison.streamPublishedMarks(status).forEach(mark -> recordPublishedMark(name, mark));
     return checkCopy(name, () -> comparison.compareShard(name, status))
         && !comparison.precedesResolution(status)
         && comparison.streamForeignCopies(status).findAny().isEmpty();
@@ -234,6 +244,8 @@ public final class ForkDetector {
   /** Returns whether the log may continue or replace the copy on the ledger node {@code name}. */
   boolean checkLogCopy(String name, LogCopyStatus status) {
     String copyName = "the log copy on " + name;
+    // The node may publish any batch whose intent it has copied.
+    recordPublishedMark(copyName, status.getEnd().getIntentMark());
     return checkCopy(copyName, () -> comparison.compareLogCopy(copyName, status));
   }
 
@@ -250,7 +262,7 @@ public final class ForkDetector {
     HistoryUpdate.Builder update =
         HistoryUpdate.newBuilder()
             .setMark(history.getMark())
-            .setJobChanges(history.getJobChanges())
+            .setPublishedMark(history.getBatchMark(publication.getPublishedBatch()))
             .setForked(isForked())
             .setVerified(!isHalted() && verifier.isVerified() && !lineageMissing)
             .setLineageMissing(lineageMissing)
@@ -273,21 +285,40 @@ public final class ForkDetector {
             .filter(entry -> entry.getValue().hasLostBatches())
             .map(Map.Entry::getKey)
             .toList();
+    if (resolving || loggingEvidence || context.metadata.getHistory().isDiverged() || !isForked()) {
+      return;
+    }
+    Map<String, HistoryMark> missingMarks = getPublishedMarks();
+    missingMarks.values().removeIf(history::coversBatch);
     ForkEvidence logged = getLoggedEvidence();
-    if (!resolving
-        && !loggingEvidence
-        && !context.metadata.getHistory().isDiverged()
-        && !(disagreementsByNode.keySet().equals(logged.getDisagreementsByNodeMap().keySet())
-            && nodesWithLostBatches.equals(logged.getNodesWithLostBatchesList()))) {
+    if (!disagreementsByNode.keySet().equals(logged.getDisagreementsByNodeMap().keySet())
+        || !nodesWithLostBatches.equals(logged.getNodesWithLostBatchesList())
+        || !missingMarks.equals(logged.getPublishedMarksByNodeMap())) {
       loggingEvidence = true;
       context.appendEntryAtFork(
           MetadataEntry.newBuilder()
               .setForkEvidence(
                   ForkEvidence.newBuilder()
                       .putAllDisagreementsByNode(getDisagreements())
-                      .addAllNodesWithLostBatches(nodesWithLostBatches)),
+                      .addAllNodesWithLostBatches(nodesWithLostBatches)
+                      .putAllPublishedMarksByNode(missingMarks)),
           () -> loggingEvidence = false);
     }
+  }
+
+  private boolean checkWorker(String name, WorkerReport report) {
+    reportsByWorker.put(name, report);
+    recordPublishedMark(name, comparison.getPublishedMark(report));
+    return checkCopy(name, () -> comparison.compareWorker(name, report));
+  }
+
+  private void recordPublishedMark(String node, HistoryMark mark) {
+    publishedMarksByNode.merge(
+        node,
+        mark,
+        BinaryOperator.maxBy(
+            Comparator.comparing((HistoryMark candidate) -> !history.coversBatch(candidate))
+                .thenComparingLong(HistoryMark::getBatch)));
   }
 
   /** Returns whether {@code compare} finds no disagreement now. */

@@ -3,32 +3,69 @@ package io.tallystream.coordinator.leader.timelines;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ShardTable;
 import io.tallystream.coordinator.leader.state.ShardView;
+import io.tallystream.coordinator.logcopy.CommittedLog;
+import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.HistoryStatus;
-import io.tallystream.protocol.IntervalSet;
-import io.tallystream.protocol.proto.AuditCopy;
-import io.tallystream.protocol.proto.BillingHold;
-import io.tallystream.protocol.proto.BlockInterval;
-import io.tallystream.protocol.proto.CheckpointRef;
-import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.LogCopyRequest;
+import io.tallystream.protocol.proto.LogCopyResponse;
+import io.tallystream.protocol.proto.LogCopyStatus;
+import io.tallystream.protocol.proto.LogPosition;
 import io.tallystream.protocol.proto.MetadataEntry;
-import io.tallystream.protocol.proto.PlanRange;
-import io.tallystream.protocol.proto.Segment;
-import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.protocol.proto.TimelineFence;
 import io.tallystream.protocol.proto.WorkerReport;
-import java.util.HashMap;
+import io.tallystream.protocol.transport.Priority;
+import io.tallystream.protocol.transport.Requests;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Ends a fork in favour of the metadata log, if the nodes still hold what its history needs. */
-public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetector forks) {
-  private static final String OTHER_BACKUP =
-      "Start every worker, or restore the workers' data directories from the same backup as the"
-          + " coordinators'. Without such a backup, empty the coordinators' data directories, which"
-          + " abandons every batch. Before either, save the records with `tally cluster export-records`.";
+/**
+ * Ends a fork by rolling forward. It fences the log copy of every ledger node, so that an earlier
+ * quorum publishes nothing more, and then continues the latest committed log. It refuses if that
+ * log lacks a batch that any node saw published. See journal/roll-forward.md.
+ */
+public final class ForkResolver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ForkResolver.class);
+  private static final String RECOVERY_OPTIONS =
+      "Put back a current data directory of a ledger node, or those of the coordinators; if only one"
+          + " coordinator has a current one, empty the others'. Without any, stop the cluster, run"
+          + " `tally cluster export-records`, and send the export to a new cluster with a new cluster_id.";
+
+  /** Applies for as long as the log copies have these statuses. */
+  private record Refusal(Map<String, LogCopyStatus> statuses, String reason) {}
+
+  private final LeaderContext context;
+  private final ShardTable shards;
+  private final ForkDetector forks;
+  private final LogCopier copier;
+  private final HistoryView ownHistory;
+  private final List<String> nodeNames;
+  private boolean running;
+  private @Nullable Refusal refusal;
+
+  /** The selected log of the running attempt, unless that is the leader's own. */
+  private LogFetcher.@Nullable FetchedLog fetchedLog;
+
+  public ForkResolver(
+      LeaderContext context, ShardTable shards, ForkDetector forks, LogCopier copier) {
+    this.context = context;
+    this.shards = shards;
+    this.forks = forks;
+    this.copier = copier;
+    ownHistory = new HistoryView(context.metadata);
+    nodeNames = context.cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
+  }
 
   public HistoryStatus getStatus() {
     Metadata metadata = context.metadata;
@@ -66,55 +103,167 @@ public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetecto
     return false;
   }
 
-  /** Proposes to stop awaiting resends, and returns whether the next command awaits none. */
-  public boolean skipMissingIds() {
-    if (new HoldView(context.metadata).describeMissingIds().isEmpty()) {
-      return true;
-    }
-    int historyNumber = context.metadata.getHistory().getResolution().getHistoryNumber();
-    context.appendEntry(MetadataEntry.newBuilder().setMissingIdsSkip(historyNumber), () -> {});
-    return false;
-  }
-
   /**
-   * Logs the resolution if history {@code historyNumber} has forked and can continue.
-   *
-   * @param request has the hold and the superseded blocks
+   * Starts a resolution if history {@code historyNumber} has forked. One that is interrupted ends
+   * without a result, so the caller repeats this until the status has a later number or an
+   * obstacle.
    */
-  public void resolveFork(int historyNumber, ForkResolution request) {
-    if (!forks.isForked()
-        || historyNumber != context.metadata.getHistory().getResolution().getHistoryNumber()
-        || findUnresolvableReason().isPresent()
-        || !forks.startResolution()) {
+  public void resolveFork(int historyNumber) {
+    if (running
+        || !forks.isForked()
+        || historyNumber != ownHistory.getResolution().getHistoryNumber()
+        || findUnresolvableReason().isPresent()) {
       return;
     }
-    int maxNumber = Math.max(historyNumber, forks.getMaxCoordinatorHistoryNumber());
-    long maxEpoch = context.epoch;
+    running = true;
+    // The first selection only keeps a refused resolution from fencing anything.
+    selectLog(copier.getStatuses(), () -> fenceNodes(createFence(), new TreeMap<>()));
+  }
+
+  /** Runs {@code onSelected} if the latest log has every published batch. */
+  private void selectLog(Map<String, LogCopyStatus> statuses, Runnable onSelected) {
+    statuses.forEach(forks::checkLogCopy);
+    Map<String, HistoryMark> publishedMarks = forks.getPublishedMarks();
+    Runnable onFetched = () -> checkCoverage(statuses, publishedMarks, onSelected);
+    Optional<Map.Entry<String, LogCopyStatus>> latest =
+        statuses.entrySet().stream()
+            .filter(copy -> extendsOwnLog(copy.getValue().getEnd()))
+            .max(
+                Comparator.comparing(
+                    copy -> copy.getValue().getEnd(),
+                    CommittedLog.POSITION_ORDER.thenComparingLong(
+                        LogPosition::getTotalEntryCount)));
+    if (latest.isEmpty()) {
+      fetchedLog = null;
+      onFetched.run();
+    } else if (fetchedLog != null
+        && fetchedLog.history().containsEntry(latest.get().getValue().getEnd().getMark())) {
+      onFetched.run();
+    } else {
+      fetchedLog = null;
+      fetchLog(latest.get().getKey(), latest.get().getValue().getBaseId(), onFetched);
+    }
+  }
+
+  private void fetchLog(String nodeName, long baseId, Runnable onFetched) {
+    Requests.Target target =
+        new Requests.Target(nodeName, Priority.PUBLICATION, Requests.Deadline.LONG);
+    new LogFetcher(
+            (request, onResult) -> context.sendLogCopyRequest(target, request, onResult),
+            context.environment.getComputeExecutor(),
+            baseId)
+        .fetchLog(
+            result -> {
+              fetchedLog = result.orElse(null);
+              context.schedule(0, result.isPresent() ? onFetched : this::endAttempt);
+            });
+  }
+
+  private boolean extendsOwnLog(LogPosition end) {
+    return !ownHistory.containsEntry(end.getMark())
+        && CommittedLog.POSITION_ORDER.compare(end, ownHistory.getPosition()) >= 0;
+  }
+
+  private void checkCoverage(
+      Map<String, LogCopyStatus> statuses,
+      Map<String, HistoryMark> publishedMarks,
+      Runnable onCovered) {
+    HistoryView selected = fetchedLog == null ? ownHistory : fetchedLog.history();
+    refusal =
+        publishedMarks.entrySet().stream()
+            .filter(seen -> !selected.coversBatch(seen.getValue()))
+            .max(Comparator.comparingLong(seen -> seen.getValue().getBatch()))
+            .map(
+                seen ->
+                    new Refusal(
+                        statuses,
+                        "No metadata log has the plan of batch=%d, which %s saw published; the latest log has published batch=%d. %s"
+                            .formatted(
+                                seen.getValue().getBatch(),
+                                seen.getKey(),
+                                selected.metadata().getIntentBatch(),
+                                RECOVERY_OPTIONS)))
+            .orElse(null);
+    if (refusal == null && forks.isForked()) {
+      onCovered.run();
+    } else {
+      endAttempt();
+    }
+  }
+
+  private TimelineFence createFence() {
+    int timeline =
+        Math.max(
+            ownHistory.getResolution().getHistoryNumber(), forks.getMaxCoordinatorHistoryNumber());
+    for (LogCopyStatus status : copier.getStatuses().values()) {
+      timeline =
+          Math.max(
+              timeline,
+              Math.max(
+                  status.getFence().getTimeline(), status.getEnd().getMark().getHistoryNumber()));
+    }
     for (WorkerReport report : forks.getWorkerReports()) {
-      maxNumber = Math.max(maxNumber, report.getHistoryMark().getHistoryNumber());
-      maxEpoch = Math.max(maxEpoch, report.getEpoch());
+      timeline =
+          Math.max(
+              timeline,
+              Math.max(report.getHistoryMark().getHistoryNumber(), getTimeline(report.getEpoch())));
     }
     for (ShardView shard : shards.listReplicas()) {
-      maxEpoch = Math.max(maxEpoch, shard.getStatus().getEpoch());
-      for (AuditCopy copy : shard.getStatus().getAuditCopiesList()) {
-        maxNumber = Math.max(maxNumber, copy.getLastMark().getHistoryNumber());
-      }
+      timeline = Math.max(timeline, getTimeline(shard.getStatus().getEpoch()));
     }
-    ForkResolution.Builder resolution = request.toBuilder().clearReplacesHold();
-    HoldView earlierHold = new HoldView(context.metadata);
-    if (earlierHold.isEventTimeHeld() && !request.getReplacesHold()) {
-      // The abandoned batches list only the commands that had been repeated.
-      BillingHold hold =
-          earlierHold.countRemainingStages() >= Math.max(1, request.getHold().getStagesCount())
-              ? earlierHold.getHold()
-              : request.getHold();
-      resolution.setHold(hold.toBuilder().clearUntilJobVersionNumber().clearPlansAllInput());
+    if (fetchedLog != null) {
+      timeline = Math.max(timeline, fetchedLog.history().getResolution().getHistoryNumber());
     }
-    // Applying the entry ends this epoch.
-    context.appendEntryAtFork(
-        MetadataEntry.newBuilder()
-            .setForkResolution(resolution.setHistoryNumber(maxNumber + 1).setEpochOffset(maxEpoch)),
-        () -> {});
+    return TimelineFence.newBuilder()
+        .setTimeline(timeline + 1)
+        .setResolverId(context.environment.getRandom().nextLong())
+        .build();
+  }
+
+  private static int getTimeline(long epoch) {
+    return (int) (epoch >>> Integer.SIZE);
+  }
+
+  /** Fences one node after another. A fenced copy no longer grows, so its status is final. */
+  private void fenceNodes(TimelineFence fence, Map<String, LogCopyStatus> fencedStatuses) {
+    if (fencedStatuses.size() == nodeNames.size()) {
+      selectLog(fencedStatuses, () -> writeResolution(fence.getTimeline()));
+      return;
+    }
+    String nodeName = nodeNames.get(fencedStatuses.size());
+    context.sendLogCopyRequest(
+        new Requests.Target(nodeName, Priority.CONTROL, Requests.Deadline.LONG),
+        LogCopyRequest.newBuilder().setFence(fence),
+        response ->
+            response
+                .filter(LogCopyResponse::getAccepted)
+                .ifPresentOrElse(
+                    accepted -> {
+                      fencedStatuses.put(nodeName, accepted.getStatus());
+                      fenceNodes(fence, fencedStatuses);
+                    },
+                    this::endAttempt));
+  }
+
+  private void writeResolution(int timeline) {
+    forks.startResolution();
+    ResolutionWriter writer = new ResolutionWriter(context::appendEntryAtFork, timeline);
+    if (fetchedLog == null) {
+      LOGGER.warn("Resolving the fork: timeline={} continues this log", timeline);
+      writer.continueOwnLog(ownHistory);
+    } else {
+      LOGGER.warn(
+          "Resolving the fork: timeline={} adopts a log copy with plannedBatch={}",
+          timeline,
+          fetchedLog.history().metadata().getPlannedBatch());
+      writer.adoptLog(fetchedLog, context.environment.getRandom());
+      fetchedLog = null;
+    }
+  }
+
+  private void endAttempt() {
+    running = false;
+    fetchedLog = null;
   }
 
   private Optional<String> findUnresolvableReason() {
@@ -132,66 +281,20 @@ public record ForkResolver(LeaderContext context, ShardTable shards, ForkDetecto
           "%s has applied entries that the other coordinators lost. Stop it, move its data directory away, and start it again."
               .formatted(coordinator.get()));
     }
-    return shards.getShards().stream()
-        .filter(shard -> shard.getStatus().getStatusNumber() == 0)
+    Map<String, LogCopyStatus> statuses = copier.getStatuses();
+    return Stream.concat(
+            nodeNames.stream().filter(name -> !statuses.containsKey(name)),
+            shards.getShards().stream()
+                .filter(shard -> shard.getStatus().getStatusNumber() == 0)
+                .map(shard -> shard.name))
         .findFirst()
-        .map(shard -> "%s has not answered the leader. Start it.".formatted(shard.name))
-        .or(this::findMissingLineage);
-  }
-
-  private Optional<String> findMissingLineage() {
-    long oldestBatch = Long.MAX_VALUE;
-    Map<Integer, List<CheckpointRef>> checkpointsByPartition =
-        forks.getWorkerReports().stream()
-            .flatMap(report -> report.getStorage().getCheckpointsList().stream())
-            .filter(forks.getComparison().history()::containsCheckpoint)
-            .collect(Collectors.groupingBy(CheckpointRef::getPartition));
-    for (int partition = 0; partition < context.cluster.partitionCount(); partition++) {
-      long minBatch = context.metadata.getPlans().getReleasedCheckpointBatch(partition);
-      long maxBatch = getLatestStartBatch(shards.getShard(partition).getStatus());
-      long batch =
-          checkpointsByPartition.getOrDefault(partition, List.of()).stream()
-              .mapToLong(CheckpointRef::getBatch)
-              .filter(candidate -> candidate <= maxBatch)
-              .max()
-              .orElse(0);
-      if (batch < minBatch) {
-        return Optional.of(
-            "The log's history cannot continue: no worker has the checkpoint of partition=%d at batch=%d. %s"
-                .formatted(partition, minBatch, OTHER_BACKUP));
-      }
-      oldestBatch = Math.min(oldestBatch, batch);
-    }
-    return findMissingBlocks(oldestBatch);
-  }
-
-  /** Returns the latest checkpoint from which a partition of the shard can start. */
-  private long getLatestStartBatch(ShardStatus status) {
-    return Math.max(
-        context.metadata.getPlans().getLatestReleasedCheckpointBatch(),
-        forks.getComparison().containsTotals(status) ? status.getPublishedBatch() : 0);
-  }
-
-  private Optional<String> findMissingBlocks(long afterBatch) {
-    Map<Segment, IntervalSet> heldBySegment = new HashMap<>();
-    for (WorkerReport report : forks.getWorkerReports()) {
-      for (BlockInterval held : report.getStorage().getBlocksList()) {
-        heldBySegment
-            .computeIfAbsent(held.getSegment(), segment -> new IntervalSet())
-            .addInterval(held.getStart(), held.getEnd());
-      }
-    }
-    for (long batch = afterBatch + 1; batch <= context.metadata.getPlannedBatch(); batch++) {
-      for (PlanRange range : context.metadata.getPlan(batch).getRangesList()) {
-        BlockInterval blocks = range.getBlocks();
-        IntervalSet held = heldBySegment.get(blocks.getSegment());
-        if (held == null || !held.containsInterval(blocks.getStart(), blocks.getEnd())) {
-          return Optional.of(
-              "The log's history cannot continue: no worker has all blocks of batch=%d. %s"
-                  .formatted(batch, OTHER_BACKUP));
-        }
-      }
-    }
-    return Optional.empty();
+        .map(
+            "%s has not answered the leader. Start it, on an empty data directory if its disk is lost."
+                ::formatted)
+        .or(
+            () ->
+                Optional.ofNullable(refusal)
+                    .filter(last -> last.statuses().equals(statuses))
+                    .map(Refusal::reason));
   }
 }

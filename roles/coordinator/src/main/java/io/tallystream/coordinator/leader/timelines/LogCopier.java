@@ -15,6 +15,8 @@ import io.tallystream.protocol.transport.Requests;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,17 @@ public final class LogCopier {
   /** Sends each idle copy what it lacks, or asks for its status if that is due. */
   public void advanceCopies() {
     replicas.forEach(Replica::advanceCopy);
+  }
+
+  /** Returns the latest status of each ledger node that answers. */
+  Map<String, LogCopyStatus> getStatuses() {
+    Map<String, LogCopyStatus> statuses = new TreeMap<>();
+    for (Replica replica : replicas) {
+      if (replica.status != null) {
+        statuses.put(replica.nodeName, replica.status);
+      }
+    }
+    return statuses;
   }
 
   /** One ledger node's copy. The transfer of a base delays no entry. */

@@ -5,7 +5,6 @@ import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.Optional;
@@ -36,10 +35,6 @@ public final class TimelineController {
     return forks.isForked();
   }
 
-  public boolean skipMissingIds() {
-    return resolver.skipMissingIds();
-  }
-
   public boolean endHold(boolean keepsWindowsOpen) {
     return resolver.endHold(keepsWindowsOpen);
   }
@@ -48,8 +43,8 @@ public final class TimelineController {
     return forks.isVerifiedByWorkers();
   }
 
-  public void resolveFork(int historyNumber, ForkResolution request) {
-    resolver.resolveFork(historyNumber, request);
+  public void resolveFork(int historyNumber) {
+    resolver.resolveFork(historyNumber);
   }
 
   public void handleCommittedMark(String coordinatorName, HistoryMark mark) {

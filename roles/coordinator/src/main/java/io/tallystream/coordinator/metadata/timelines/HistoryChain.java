@@ -1,9 +1,6 @@
 package io.tallystream.coordinator.metadata.timelines;
 
-import com.google.protobuf.ByteString;
 import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
-import io.tallystream.protocol.CommandCounter;
-import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BillingHold;
 import io.tallystream.protocol.proto.DeferredBlock;
@@ -16,7 +13,6 @@ import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /** The branches of the metadata log, and its latest fork resolution. See journal/forks.md. */
 public final class HistoryChain {
@@ -35,6 +31,22 @@ public final class HistoryChain {
 
   public HistoryBranch getLastBranch() {
     return branches.get(branches.size() - 1);
+  }
+
+  /**
+   * Returns the link of an entry that follows the last one and starts the branch {@code branchId}.
+   */
+  public HistoryLink createLink(int branchId) {
+    return HistoryLink.newBuilder()
+        .setBranchId(branchId)
+        .setPreviousBranchId(getLastBranch().getId())
+        .setPreviousEntryCount(getLastBranch().getEntryCount())
+        .build();
+  }
+
+  void replaceBranches(List<HistoryBranch> next) {
+    branches.clear();
+    branches.addAll(next);
   }
 
   /** Returns the latest resolution, whose fields are 0 if there was none. */
@@ -130,32 +142,6 @@ public final class HistoryChain {
     }
   }
 
-  /** Applies {@code update} to the missing runs of each stage of the hold that has any. */
-  public void updateMissingRuns(UnaryOperator<ByteString> update) {
-    for (int index = 0; index < resolution.getHold().getStagesCount(); index++) {
-      ByteString runs = resolution.getHold().getStages(index).getMissingRuns();
-      if (!runs.isEmpty()) {
-        setMissingRuns(index, update.apply(runs));
-      }
-    }
-  }
-
-  public void skipMissingIds(int historyNumber, int reachedStageCount) {
-    if (historyNumber == resolution.getHistoryNumber() && resolution.hasHold()) {
-      for (int index = 0; index < reachedStageCount; index++) {
-        setMissingRuns(index, ByteString.EMPTY);
-      }
-      replaceHold(resolution.getHold().toBuilder().clearAwaitsCloses());
-    }
-  }
-
-  private void setMissingRuns(int stageIndex, ByteString runs) {
-    BillingHold hold = resolution.getHold();
-    replaceHold(
-        hold.toBuilder()
-            .setStages(stageIndex, hold.getStages(stageIndex).toBuilder().setMissingRuns(runs)));
-  }
-
   public void endHold(int historyNumber) {
     if (historyNumber == resolution.getHistoryNumber()) {
       resolution = resolution.toBuilder().clearHold().build();
@@ -164,24 +150,9 @@ public final class HistoryChain {
 
   public void resumeBilling(int historyNumber) {
     if (historyNumber == resolution.getHistoryNumber() && resolution.hasHold()) {
-      replaceHold(BillingHold.newBuilder().setPlansAllInput(true).setHoldsEventTime(true));
+      resolution =
+          resolution.toBuilder().setHold(BillingHold.newBuilder().setPlansAllInput(true)).build();
     }
-  }
-
-  /** Counts the upgrade and the loads of the batch of {@code header} during a hold. */
-  public void countCommands(BatchHeader.Builder header) {
-    BillingHold hold = resolution.getHold();
-    if (hold.getStagesCount() > 0) {
-      replaceHold(
-          hold.toBuilder()
-              .setCommandCounts(
-                  CommandCounter.addBatch(
-                      hold.getCommandCounts(), HistoryMarks.createJobChanges(header.build()))));
-    }
-  }
-
-  private void replaceHold(BillingHold.Builder hold) {
-    resolution = resolution.toBuilder().setHold(hold).build();
   }
 
   public void applyEvidence(ForkEvidence next) {
@@ -198,8 +169,7 @@ public final class HistoryChain {
     if (snapshot.getBranchesCount() == 0) {
       replaceLastBranch(HistoryBranch.newBuilder().setLastBatch(plannedBatch));
     } else {
-      branches.clear();
-      branches.addAll(snapshot.getBranchesList());
+      replaceBranches(snapshot.getBranchesList());
     }
     setResolution(snapshot.getResolution());
     evidence = snapshot.getEvidence();

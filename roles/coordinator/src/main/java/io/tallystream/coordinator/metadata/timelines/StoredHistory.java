@@ -3,12 +3,16 @@ package io.tallystream.coordinator.metadata.timelines;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.HistoryBranch;
 import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.LogAdoptions;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What a stored metadata log shows of its history before it is applied.
@@ -42,6 +46,7 @@ public record StoredHistory(
         createMark(chain, plannedBatch).toBuilder()
             .setBranchId(HistoryMarks.findBranchId(chain.getBranches(), plannedBatch).orElse(0))
             .build();
+    chain.replaceBranches(listRaftBranches(snapshot.getAdoptions(), chain.getBranches()));
     Map<Long, HistoryMark> marksByBatch = new HashMap<>();
     for (ByteSlice encoded : entries) {
       MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), encoded);
@@ -61,6 +66,14 @@ public record StoredHistory(
         committedMark = marksByBatch.getOrDefault(intentBatch, committedMark);
       } else if (entry.hasForkResolution()) {
         chain.applyResolution(entry.getForkResolution());
+      } else if (entry.hasLogAdoption()) {
+        HistoryMark end = entry.getLogAdoption();
+        chain.applyLink(
+            MetadataEntry.newBuilder().setLink(chain.createLink(end.getBranchId())).build());
+        chain.applyResolution(
+            ForkResolution.newBuilder().setHistoryNumber(end.getHistoryNumber()).build());
+        plannedBatch = end.getBatch();
+        allocationMark = end;
       }
     }
     Map<Integer, Long> entryCountsByBranch = new HashMap<>();
@@ -72,6 +85,15 @@ public record StoredHistory(
         allocationMark,
         chain.getResolution().getHistoryNumber(),
         entryCountsByBranch);
+  }
+
+  /** Returns the branches of the Raft log whose applied history has {@code branches}. */
+  public static List<HistoryBranch> listRaftBranches(
+      LogAdoptions adoptions, List<HistoryBranch> branches) {
+    return Stream.concat(
+            adoptions.getReplacedBranchesList().stream(),
+            branches.stream().dropWhile(branch -> branch.getId() != adoptions.getFirstBranchId()))
+        .toList();
   }
 
   private static HistoryMark createMark(HistoryChain chain, long batch) {

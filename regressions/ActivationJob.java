@@ -1,7 +1,13 @@
 package com.example;
 
 import io.tallystream.api.data.*;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.*;
+import io.tallystream.api.job.Job;
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.RecordRejectedException;
 import java.util.List;
 
 /**

@@ -1,9 +1,7 @@
-"""Each request reuses the last id of the previous one. After a fork, each such block needs a batch of its own.
+"""Each request reuses the last id of the previous one. A fork's resolution needs no batch for any of them.
 
 --control has no conflicts."""
-import time
-
-from harness import Cluster, IS_CONTROL, format_records, log_step, report_result, run_isolated
+from harness import Cluster, IS_CONTROL, format_records, report_result, run_isolated
 
 BLOCK_COUNT = 30
 
@@ -19,15 +17,12 @@ def run_case(work_directory):
         cluster.post_records(format_records([(1, 1, sequence, 100, "2026-01-10T00:00:00Z", index + 1, 0) for sequence in sequences]), names=["worker-0"])
     cluster.require_outcomes(2 * BLOCK_COUNT + 1)
     cluster.run_tally("period", "close", "2026-01-01", check=True)
-    log_step(cluster.read_rows("/v1/totals"))
-    start_time = time.monotonic()
-    export_path = cluster.restore_coordinator_and_resolve_fork()
-    elapsed_seconds = time.monotonic() - start_time
-    batch = cluster.get_leader_status()["published_batch"]
-    cluster.run_tally("period", "close", "2026-01-01", check=True)
-    cluster.run_tally("send", export_path, check=True)
-    log_step(cluster.read_rows("/v1/totals"))
-    return report_result("published_batch < 20", f"published_batch={batch} elapsed_seconds={elapsed_seconds:.0f}", batch < 20)
+    expected_totals, expected_batch = cluster.read_rows("/v1/totals"), cluster.get_leader_status()["published_batch"]
+    cluster.restore_coordinator_and_resolve_fork()
+    cluster.require_outcomes(2 * BLOCK_COUNT + 1)
+    totals, batch = cluster.read_rows("/v1/totals"), cluster.get_leader_status()["published_batch"]
+    return report_result(f"published_batch from {expected_batch} to 19, totals={expected_totals}", f"published_batch={batch} totals={totals}",
+                         expected_batch <= batch < 20 and totals == expected_totals)
 
 
 run_isolated(run_case)

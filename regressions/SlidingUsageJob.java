@@ -1,7 +1,14 @@
 package com.example;
 
 import io.tallystream.api.data.*;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.*;
+import io.tallystream.api.job.Aggregate;
+import io.tallystream.api.job.Job;
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.Window;
 import java.time.Duration;
 
 /** Sums each subscriber's usage in windows of 20 s that start every 10 s. */

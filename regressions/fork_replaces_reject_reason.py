@@ -1,4 +1,4 @@
-"""After a fork's resolution, an open reject has the reason corrected_before_fork, although nobody has corrected it.
+"""An open reject keeps its reason across a fork's resolution.
 
 --control restores nothing."""
 from harness import Cluster, IS_CONTROL, START_MILLIS, format_records, report_result, run_isolated
@@ -11,7 +11,7 @@ def run_case(work_directory):
     cluster.post_records(format_records([(1, 1, 0, 1000, START_MILLIS, 1 << 55, 0)]))
     cluster.require_outcomes(1)
     if not IS_CONTROL:
-        cluster.run_tally("send", cluster.restore_coordinator_and_resolve_fork(), check=True)
+        cluster.restore_coordinator_and_resolve_fork()
         cluster.require_outcomes(1)
     reasons = list(cluster.count_reject_reasons())
     return report_result("reasons=['volume_too_large']", f"reasons={reasons}", reasons == ["volume_too_large"])

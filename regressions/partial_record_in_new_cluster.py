@@ -1,10 +1,10 @@
-"""A record is late for one of two windows, and is corrected. A new cluster counts its export in both windows, beside the correction.
+"""A record is late for one of two windows, and is corrected. An export for a new cluster sets it aside, and a fork keeps its one window.
 
---control resolves a fork of the same cluster instead."""
+--control exports nothing."""
 import csv
 import time
 
-from harness import Cluster, IS_CONTROL, START_MILLIS, format_job_configuration, report_result, run_isolated
+from harness import Cluster, IS_CONTROL, START_MILLIS, format_job_configuration, read_file, report_result, run_isolated
 
 HEADER = "site_id,stream_id,sequence,subscriber,event_time,bytes\n"
 WINDOW_START_MILLIS = START_MILLIS // 10_000 * 10_000 - 600_000
@@ -27,15 +27,13 @@ def run_case(work_directory):
     export = cluster.run_tally("ledger", "rejects", "--site", "1", "--reason", "partial_record", "--bill-anyway", "--format", "csv", check=True)
     row = next(csv.DictReader(export.stdout.splitlines()))
     send_record(f"1,{row['stream_id']},{row['sequence']}", 25, 50, 4)
-    if IS_CONTROL:
-        export_path = cluster.restore_coordinator_and_resolve_fork()
-    else:
+    if not IS_CONTROL:
         cluster.stop_cluster()
         cluster.run_tally("cluster", "export-records", "--after-batch", "0", "--output", f"{work_directory}/rescued", check=True)
-        export_path = f"{work_directory}/rescued/records.csv"
-        cluster.delete_data(*cluster.get_names())
-        cluster.start_cluster()
-    cluster.run_tally("send", export_path, check=True)
+        records, excluded = (read_file(f"{work_directory}/rescued/{name}.csv") for name in ("records", "excluded-records"))
+        if "\n1,1,2," in records or ",100,partly_corrected" not in excluded:
+            return report_result("sequence=2 is excluded as partly_corrected", records + excluded, False)
+    cluster.restore_coordinator_and_resolve_fork()
     cluster.require_outcomes(4)
     byte_count = sum(row["bytes"] for row in cluster.read_rows("/v1/totals"))
     return report_result("bytes=200", f"bytes={byte_count}", byte_count == 200)

@@ -1,4 +1,4 @@
-"""The job rejects one key of a record, which is corrected. After a fork with a current ledger, that key counts the record and its correction.
+"""The job rejects one key of a record, which is corrected. After a fork, that key still counts only the correction.
 
 --control sends records with only that key, which are rejected whole."""
 import csv
@@ -33,7 +33,7 @@ def run_case(work_directory):
         row = next(csv.DictReader(cluster.run_tally("ledger", "rejects", "--site", str(1 + index), *reason, "--format", "csv", check=True).stdout.splitlines()))
         send_line(f"{row['site_id']},{row['stream_id']},{row['sequence']},{key},1,100", 1 - index)
     expected_totals = list_totals()
-    cluster.run_tally("send", cluster.restore_coordinator_and_resolve_fork(), check=True)
+    cluster.restore_coordinator_and_resolve_fork()
     cluster.require_outcomes(len(sent_lines))
     log_step(cluster.read_audit_totals(), f"open_rejects={cluster.count_reject_reasons()}")
     totals = list_totals()

@@ -1,0 +1,96 @@
+package io.tallystream.coordinator.logcopy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.metadata.timelines.StoredHistory;
+import io.tallystream.protocol.proto.ForkEvidence;
+import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.LogPage;
+import io.tallystream.protocol.proto.LogPosition;
+import io.tallystream.protocol.proto.MetadataEntry;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplicatedMetadataTest {
+  private static final int ADOPTED_BRANCH = 1;
+  private static final int RESOLUTION_BRANCH = 2;
+  private static final int RESTORED_BRANCH = 3;
+
+  private final ReplicatedMetadata original = new ReplicatedMetadata();
+
+  @Test
+  void adoptsALogWhoseStagingASnapshotInterrupts() {
+    addLargeEntries(3);
+    assertThat(original.captureSnapshot().get()).isNotEmpty();
+    addLargeEntries(5);
+    HistoryMark adoptedMark = getMark(original);
+    applyEntry(
+        original,
+        RESOLUTION_BRANCH,
+        MetadataEntry.newBuilder()
+            .setForkResolution(ForkResolution.newBuilder().setHistoryNumber(1)));
+    List<LogPage> pages =
+        original.getCommittedLog().createBase(LogPosition.getDefaultInstance(), 1);
+    assertThat(pages).hasSizeGreaterThan(2);
+    ReplicatedMetadata restored = new ReplicatedMetadata();
+
+    for (LogPage page : pages) {
+      applyEntry(restored, RESTORED_BRANCH, MetadataEntry.newBuilder().setStagedPage(page));
+      restored = ReplicatedMetadata.readSnapshot(restored.captureSnapshot().get());
+    }
+    HistoryMark stagingMark = getMark(restored);
+    applyEntry(
+        restored, RESTORED_BRANCH, MetadataEntry.newBuilder().setLogAdoption(getMark(original)));
+    List<ByteSlice> snapshot = restored.captureSnapshot().get();
+    restored = ReplicatedMetadata.readSnapshot(snapshot);
+
+    assertThat(restored.getCommittedLog().getEnd()).isEqualTo(original.getCommittedLog().getEnd());
+    assertThat(restored.hasApplied(stagingMark)).isTrue();
+    assertThat(restored.hasApplied(adoptedMark)).isFalse();
+    assertThat(StoredHistory.readHistory(snapshot, List.of()).entryCountsByBranch())
+        .containsOnlyKeys(0, RESTORED_BRANCH, RESOLUTION_BRANCH);
+  }
+
+  @Test
+  void continuesACopyUntilTheSecondLaterSnapshot() {
+    addLargeEntries(1);
+    LogPosition copyEnd = original.getCommittedLog().getEnd();
+    addLargeEntries(1);
+    assertThat(original.captureSnapshot().get()).isNotEmpty();
+    assertThat(original.getCommittedLog().findNextPage(copyEnd.getMark())).isPresent();
+
+    assertThat(original.captureSnapshot().get()).isNotEmpty();
+
+    assertThat(original.getCommittedLog().canContinue(copyEnd.getMark())).isFalse();
+    assertThat(
+            getMark(
+                ReplicatedMetadata.replayPages(original.getCommittedLog().createBase(copyEnd, 1))))
+        .isEqualTo(getMark(original));
+  }
+
+  private void addLargeEntries(int entryCount) {
+    for (int index = 0; index < entryCount; index++) {
+      applyEntry(
+          original,
+          ADOPTED_BRANCH,
+          MetadataEntry.newBuilder()
+              .setForkEvidence(
+                  ForkEvidence.newBuilder().putDisagreementsByNode("worker", "x".repeat(600_000))));
+    }
+  }
+
+  private static void applyEntry(
+      ReplicatedMetadata state, int branchId, MetadataEntry.Builder entry) {
+    ByteSlice encoded =
+        Metadata.encodeEntry(entry.setLink(state.getMetadata().getHistory().createLink(branchId)));
+    state.prepareEntry(encoded).ifPresent(Runnable::run);
+    state.applyEntry(encoded);
+  }
+
+  private static HistoryMark getMark(ReplicatedMetadata state) {
+    return state.getCommittedLog().getEnd().getMark();
+  }
+}
