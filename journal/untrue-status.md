@@ -11,6 +11,9 @@ Independent, model-run checks found each of these. In each, the leader inferred 
 
 With only the first fix applied to `1f996ecd`, both seeds pass. Later changes alter their runs, so `LeaderBatchesTest` holds the cause.
 
+Seed 298 at `18ac1273` then advised a restore while the only worker was merely unreachable. The leader allowed one silent domain before it called data missing,
+but with a single copy that domain holds everything. `UnreportedInputTest.reportsNoMissingLineageWhileTheOnlyWorkerIsDown` repeats it.
+
 ## Defined behaviour
 
 Three former known issues are now in the manual, and their tests assert it: unread damage is newer than the reported scrub (`scrub_finds_unread_damage.py`), a seeded copy

@@ -323,6 +323,19 @@ class UnreportedInputTest extends ScenarioTestBase {
     run.finishRun();
   }
 
+  @SeededTest
+  void reportsNoMissingLineageWhileTheOnlyWorkerIsDown(long seed) {
+    shape.setWorkerCount(1);
+    startCluster(seed);
+
+    ActiveFault outage = faults.killNodes(List.of(getWorker(0)));
+    faults.killNodes(List.of(getLeader())).endFault();
+
+    assertThat(waitForAlarm("Started nodes refuse")).contains("compared with worker-0");
+    outage.endFault();
+    run.finishRun();
+  }
+
   /** Leaves worker 1 with blocks that no other worker can copy. */
   private ActiveFault breakPeerLinksOfReceiver() {
     List<SimulatedNode> others = new ArrayList<>(cluster.listNodes(Role.WORKER));

@@ -125,7 +125,13 @@ public final class Leader {
     admission = new AdmissionController(context, state);
     health = new HealthTracker(context, state);
     PoisonSearch poisonSearch = new PoisonSearch(context, state, executor::executeCommand);
-    diskLosses = new DiskLossDetector(context, state);
+    diskLosses =
+        new DiskLossDetector(
+            state,
+            context.metadata,
+            context.alarms,
+            context::appendEntry,
+            context.environment::getWallClockMillis);
     inventories = new InventoryReconciler(context, state, diskLosses);
     poller =
         new WorkerPoller(

@@ -1,9 +1,10 @@
 package io.tallystream.coordinator.leader.disks;
 
-import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.leader.context.Alarms;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.disks.WorkerDiskState;
 import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.protocol.InputAlarms;
@@ -15,6 +16,8 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -25,18 +28,29 @@ import java.util.stream.Stream;
 public final class DiskLossDetector {
   private static final int MAX_LISTED_WORKER_COUNT = 10;
 
-  private final LeaderContext context;
+  private final Metadata metadata;
+  private final Alarms alarms;
+  private final BiConsumer<MetadataEntry.Builder, Runnable> appendEntry;
+  private final LongSupplier wallClockMillis;
   private final ClusterState state;
   private final WorkerDiskState logged;
   private long releasedBatchAtLastEntry;
   private int alarmedLossNumber;
   private boolean appending;
 
-  public DiskLossDetector(LeaderContext context, ClusterState state) {
-    this.context = context;
+  public DiskLossDetector(
+      ClusterState state,
+      Metadata metadata,
+      Alarms alarms,
+      BiConsumer<MetadataEntry.Builder, Runnable> appendEntry,
+      LongSupplier wallClockMillis) {
+    this.metadata = metadata;
+    this.alarms = alarms;
+    this.appendEntry = appendEntry;
+    this.wallClockMillis = wallClockMillis;
     this.state = state;
-    logged = context.metadata.getWorkerDisks();
-    releasedBatchAtLastEntry = context.metadata.getReleasedBatch();
+    logged = metadata.getWorkerDisks();
+    releasedBatchAtLastEntry = metadata.getReleasedBatch();
   }
 
   /** Called on every tick, before its polls. */
@@ -92,17 +106,16 @@ public final class DiskLossDetector {
   private boolean isVersionDue(WorkerView worker) {
     return logged.getVersion(worker.name) == 0
         || !worker.isReconciled()
-        || context.metadata.getReleasedBatch() != releasedBatchAtLastEntry;
+        || metadata.getReleasedBatch() != releasedBatchAtLastEntry;
   }
 
   private PossibleLoss.Builder createLoss() {
     PossibleLoss previous = logged.getLatestLoss();
     Map<String, Long> versions = indexVersions(streamDamagedWorkers());
-    long oldestBatch = Math.max(1, context.metadata.getReleasedBatch());
+    long oldestBatch = Math.max(1, metadata.getReleasedBatch());
     long startTimeMillis =
-        context.metadata.hasPlan(oldestBatch)
-            ? Math.max(
-                0, context.metadata.getHeader(oldestBatch).getTimes().getEarliestArrivalMillis())
+        metadata.hasPlan(oldestBatch)
+            ? Math.max(0, metadata.getHeader(oldestBatch).getTimes().getEarliestArrivalMillis())
             : 0;
     if (logged.hasOpenLoss()) {
       previous
@@ -114,15 +127,15 @@ public final class DiskLossDetector {
         .setNumber(previous.getNumber() + 1)
         .addAllWorkers(WorkerDiskState.listVersions(versions))
         .setStartTimeMillis(startTimeMillis)
-        .setDetectionTimeMillis(context.environment.getWallClockMillis());
+        .setDetectionTimeMillis(wallClockMillis.getAsLong());
   }
 
   private void appendChange(WorkerDisks.Builder change) {
     if (!appending) {
       appending = true;
-      releasedBatchAtLastEntry = context.metadata.getReleasedBatch();
+      releasedBatchAtLastEntry = metadata.getReleasedBatch();
       change.addAllVersions(WorkerDiskState.listVersions(indexVersions(streamChangedWorkers())));
-      context.appendEntry(
+      appendEntry.accept(
           MetadataEntry.newBuilder().setWorkerDisks(change), () -> appending = false);
     }
   }
@@ -130,12 +143,11 @@ public final class DiskLossDetector {
   private void updateAlarm() {
     int openNumber = logged.hasOpenLoss() ? logged.getLatestLoss().getNumber() : 0;
     if (alarmedLossNumber != openNumber) {
-      context.alarms.clearAlarm(
-          InputAlarms.INPUT_POSSIBLY_LOST, Integer.toString(alarmedLossNumber));
+      alarms.clearAlarm(InputAlarms.INPUT_POSSIBLY_LOST, Integer.toString(alarmedLossNumber));
       alarmedLossNumber = openNumber;
     }
     if (openNumber != 0) {
-      context.alarms.raiseAlarm(
+      alarms.raiseAlarm(
           InputAlarms.INPUT_POSSIBLY_LOST,
           Integer.toString(openNumber),
           describeLoss(logged.getLatestLoss()));

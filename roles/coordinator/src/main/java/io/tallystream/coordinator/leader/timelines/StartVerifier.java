@@ -92,12 +92,13 @@ final class StartVerifier {
       context.alarms.clearAlarm(HISTORY_UNVERIFIED, "");
       return;
     }
-    // Missing data suggests a restore only if the workers of all domains but one have reported.
+    // Missing data suggests a restore only if the silent workers cannot hold every copy.
     List<WorkerView> silentWorkers =
         state.workers.getWorkers().stream()
             .filter(worker -> !worker.isLive() || !agreeingWorkers.contains(worker.name))
             .toList();
-    if (isVerified() && WorkerRegistry.countDomains(silentWorkers) <= 1) {
+    if (isVerified()
+        && WorkerRegistry.countDomains(silentWorkers) < state.cluster.getDurableDomainCount()) {
       context.alarms.raiseAlarm(
           LINEAGE_UNVERIFIED,
           "",
