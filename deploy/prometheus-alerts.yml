@@ -86,10 +86,10 @@ groups:
           summary: Kafka messages were deleted or skipped, and may not be billed. Restarting the source clears this alert.
 
       - alert: TallystreamKafkaPartitionStopped
-        expr: tallystream_kafka_blocked_partitions > 0
+        expr: tallystream_kafka_blocked_partitions > 0 or tallystream_kafka_refused_topics > 0
         labels: { severity: critical }
         annotations:
-          summary: A Kafka partition is stopped at a corrupt batch or at a record without an id.
+          summary: A Kafka partition or topic is not being read. The source's log has the cause.
 
       - alert: TallystreamKafkaLag
         # Kafka does not answer, the lag exceeds 5 minutes of reading, or a site is limited.

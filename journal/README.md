@@ -35,6 +35,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [One outcome per record, and one behaviour per JAR](job-outcomes.md) | Defaults are stated, split records are settled in the ledger, expiry keeps totals, every version has one class loader, and workers compare samples. |
 | [JVM options: less compilation, and a heap that neither balloons nor shrinks](jvm-options.md) | Twelve JVMs that each compile the same libraries and grow their own heap cost more than the record path; four groups of options cut 0.46 cores and 8 GB. |
 | [A Kafka offset says whose it is](kafka-offsets.md) | Its metadata names the cluster and a thinning list of batches, so the source refuses foreign offsets and rewinds after a restore; a local file remembers what a reset or a deleted topic erases. |
+| [Kafka topics are registered](kafka-registry.md) | The metadata log has the admitted offsets of each topic id, the planner enforces them, and one command moves billing to a mirror. |
 | [Kafka source](kafka-source.md) | The source is a stateless client that derives an id from topic id, partition, leader epoch and offset, and accounts for unused offsets and undecodable messages with placeholder frames. |
 | [Where one leader stops being enough](leader-capacity.md) | The leader needs 0.2 cores at 1,000 workers and 0.35 with 400,000 sites as well; it falls behind between 3,000 and 5,000 workers, and from about 800,000 sites a snapshot can cost it the leadership. |
 | [The audit trail is derived after the publish, and every copy is the same store](ledger-audit-trail.md) | Manifests, rejects and final rows are copied from the sink off the critical path, compacted against a cumulative state, and replicated by one symmetric page protocol. |

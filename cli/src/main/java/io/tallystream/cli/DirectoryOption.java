@@ -19,6 +19,10 @@ public final class DirectoryOption {
       description = "The directory that holds the cluster's cluster.conf.")
   Path directory;
 
+  public Path getDirectory() {
+    return directory;
+  }
+
   /** Opens the cluster for a command that waits for its nodes, and warns if none is running. */
   public LocalCluster openRunningCluster() {
     LocalCluster cluster = openCluster();

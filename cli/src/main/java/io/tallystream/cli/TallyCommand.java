@@ -3,6 +3,7 @@ package io.tallystream.cli;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cli.audit.AuditCommand;
 import io.tallystream.cli.audit.LedgerCommand;
+import io.tallystream.cli.kafka.KafkaCommand;
 import io.tallystream.cli.send.SendCommand;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.config.ConfigurationException;
@@ -14,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -38,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "",
       "Exit codes: 0 success, 1 failure, 2 invalid option or configuration, 3 invalid input data."
     },
+    preprocessor = ParentOptionsRemover.class,
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
@@ -80,7 +83,9 @@ public final class TallyCommand {
 
   private static int reportUsageError(ParameterException failure) {
     CommandLine command = failure.getCommandLine();
-    if (!command.getSubcommands().isEmpty() && !(failure instanceof UnmatchedArgumentException)) {
+    if (!command.getSubcommands().isEmpty()
+        && !(command.getCommand() instanceof Callable)
+        && !(failure instanceof UnmatchedArgumentException)) {
       command.usage(command.getErr());
     } else {
       String name = command.getCommandSpec().qualifiedName();

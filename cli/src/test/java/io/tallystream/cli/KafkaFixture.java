@@ -22,14 +22,47 @@ final class KafkaFixture implements AutoCloseable {
 
   final TemporaryBroker broker;
   final ClusterFixture cluster;
+  private final boolean ownsCluster;
   private final Path directory;
   private final List<Process> sources = new ArrayList<>();
 
   /** Starts the broker. The caller creates the cluster. */
   KafkaFixture(Path directory) throws IOException, InterruptedException {
+    this(directory, new ClusterFixture(directory.resolve("cluster")), /* ownsCluster= */ true);
+  }
+
+  private KafkaFixture(Path directory, ClusterFixture cluster, boolean ownsCluster)
+      throws IOException, InterruptedException {
     this.directory = directory;
     broker = new TemporaryBroker(directory.resolve("broker"));
-    cluster = new ClusterFixture(directory.resolve("cluster"));
+    this.cluster = cluster;
+    this.ownsCluster = ownsCluster;
+  }
+
+  /** Starts the broker of another Kafka cluster, whose sources send to the same cluster. */
+  KafkaFixture startOtherBroker(Path otherDirectory) throws IOException, InterruptedException {
+    return new KafkaFixture(otherDirectory, cluster, /* ownsCluster= */ false);
+  }
+
+  /** Creates a topic whose records are billed even without ids. */
+  void createAdoptedTopic(String topic, int partitionCount, Map<String, String> settings)
+      throws Exception {
+    broker.createTopic(topic, partitionCount, settings);
+    adoptTopic(topic, "--from-beginning").requireSuccess();
+  }
+
+  Tally.Result adoptTopic(String topic, Object... options) {
+    Stream<Object> arguments =
+        Stream.of(
+            "kafka",
+            "adopt",
+            "-d",
+            cluster.directory,
+            "--topic",
+            topic,
+            "--bootstrap-server",
+            broker.address);
+    return Tally.runTally(Stream.concat(arguments, Stream.of(options)).toArray());
   }
 
   /** Starts a source in the background. */
@@ -116,7 +149,9 @@ final class KafkaFixture implements AutoCloseable {
   public void close() {
     stopSources();
     broker.close();
-    cluster.close();
+    if (ownsCluster) {
+      cluster.close();
+    }
   }
 
   private ProcessBuilder createCommand(String topic, Stream<Object> mode, Object[] options) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
@@ -15,48 +14,24 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A broker's log is replaced or damaged. Each test has its own topic, group and keys. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class KafkaLogDamageIT {
-  private KafkaFixture kafka;
-
-  @BeforeAll
-  void startProcesses(@TempDir Path directory) throws Exception {
-    kafka = new KafkaFixture(directory);
-    kafka.cluster.createCluster();
-  }
-
-  @AfterEach
-  void stopSources() {
-    kafka.stopSources();
-  }
-
-  @AfterAll
-  void stopProcesses() {
-    kafka.close();
-  }
-
+/** A broker's log is replaced or damaged. */
+class KafkaLogDamageIT extends KafkaTestBase {
   /** A restored broker has other messages under the same offsets and leader epoch. */
   @Test
   void readsALogAgainThatWasReplacedUnderTheSameLeaderEpoch() throws Exception {
     for (int siteId : List.of(3, 4)) {
-      kafka.broker.createTopic("copy" + siteId, 1, Map.of());
+      kafka.createAdoptedTopic("copy" + siteId, 1, Map.of());
       sendRecords("copy" + siteId, 0, siteId, 4);
     }
-    readTopic("copy3").requireSuccess();
+    readWithOneConsumer("copy3").requireSuccess();
     Files.write(
         getSegment("copy3"), Files.readAllBytes(getSegment("copy4")), StandardOpenOption.WRITE);
     sendRecords("copy3", 0, 5, 2);
-    readTopic("copy3").requireSuccess();
+    readWithOneConsumer("copy3").requireSuccess();
     kafka.assertRecordCount("5", 2);
     kafka.assertRecordCount("4", 4);
   }
@@ -66,9 +41,9 @@ class KafkaLogDamageIT {
    */
   @Test
   void distrustsTheEndOfAnEpochBeforeThatOfItsPosition() throws Exception {
-    kafka.broker.createTopic("elections", 1, Map.of());
+    kafka.createAdoptedTopic("elections", 1, Map.of());
     sendRecords("elections", 0, 6, 2);
-    readTopic("elections").requireSuccess();
+    readWithOneConsumer("elections").requireSuccess();
     long commonBytes = Files.size(getSegment("elections"));
     sendRecords("elections", 0, 7, 2);
     byte[] firstLog = Files.readAllBytes(getSegment("elections"));
@@ -80,14 +55,14 @@ class KafkaLogDamageIT {
     }
     kafka.broker.startBroker();
     sendRecords("elections", 0, 8, 4);
-    readTopic("elections").requireSuccess();
+    readWithOneConsumer("elections").requireSuccess();
 
     kafka.broker.killBroker();
     Files.write(getSegment("elections"), firstLog);
     Files.delete(getSegment("elections").resolveSibling("leader-epoch-checkpoint"));
     kafka.broker.startBroker();
     sendRecords("elections", 0, 9, 1);
-    readTopic("elections").requireSuccess();
+    readWithOneConsumer("elections").requireSuccess();
     kafka.assertRecordCount("7", 2);
     kafka.assertRecordCount("6", 2);
   }
@@ -103,7 +78,7 @@ class KafkaLogDamageIT {
   })
   void stopsOnlyThePartitionWithACorruptHeader(String topic, int siteId, int byteIndex, byte mask)
       throws Exception {
-    kafka.broker.createTopic(topic, 2, Map.of());
+    kafka.createAdoptedTopic(topic, 2, Map.of());
     sendRecords(topic, 0, siteId, 10);
     byte[] log = Files.readAllBytes(getSegment(topic));
     log[log.length / 2 + byteIndex] ^= mask;
@@ -116,7 +91,7 @@ class KafkaLogDamageIT {
     source.waitFor();
 
     sendRecords(topic, 1, siteId + 1, 3);
-    Tally.Result restarted = readTopic(topic);
+    Tally.Result restarted = readWithOneConsumer(topic);
     assertThat(restarted.errors()).contains("partition=0 is stopped at offset=5");
     kafka.assertRecordCount(String.valueOf(siteId + 1), 3);
     kafka.broker.admin.deleteTopics(List.of(topic)).all().get();
@@ -125,12 +100,12 @@ class KafkaLogDamageIT {
   /** The Kafka client ignores a leader whose epoch is below that of its position. */
   @Test
   void resumesAfterABatchWhoseLeaderEpochIsTooHigh() throws Exception {
-    kafka.broker.createTopic("epoch", 1, Map.of());
+    kafka.createAdoptedTopic("epoch", 1, Map.of());
     sendRecords("epoch", 0, 1, 2);
     byte[] log = Files.readAllBytes(getSegment("epoch"));
     log[log.length / 2 + 14] ^= 1;
     Files.write(getSegment("epoch"), log, StandardOpenOption.WRITE);
-    readTopic("epoch").requireSuccess();
+    readWithOneConsumer("epoch").requireSuccess();
     assertThat(readCommit("epoch").leaderEpoch()).contains(256);
 
     kafka.startSource("epoch", "--group", "epoch", "--consumers=1");
@@ -140,13 +115,13 @@ class KafkaLogDamageIT {
 
   @Test
   void readsARecreatedTopicDespiteALateCommitWithAHigherLeaderEpoch() throws Exception {
-    kafka.broker.createTopic("successor", 1, Map.of());
+    kafka.createAdoptedTopic("successor", 1, Map.of());
     sendRecords("successor", 0, 20, 2);
-    readTopic("successor").requireSuccess();
+    readWithOneConsumer("successor").requireSuccess();
     OffsetAndMetadata late =
         new OffsetAndMetadata(2, Optional.of(50), readCommit("successor").metadata());
     kafka.broker.admin.deleteTopics(List.of("successor")).all().get();
-    kafka.broker.createTopic("successor", 1, Map.of());
+    kafka.createAdoptedTopic("successor", 1, Map.of());
     kafka
         .broker
         .admin
@@ -173,21 +148,7 @@ class KafkaLogDamageIT {
     }
   }
 
-  private Tally.Result readTopic(String topic) {
-    return kafka.runUntilCaughtUp(topic, "--group", topic, "--consumers=1");
-  }
-
-  private Path getSegment(String topic) {
-    return kafka.broker.dataDirectory.resolve(topic + "-0/00000000000000000000.log");
-  }
-
-  private OffsetAndMetadata readCommit(String topic) throws Exception {
-    return kafka
-        .broker
-        .admin
-        .listConsumerGroupOffsets(topic)
-        .partitionsToOffsetAndMetadata()
-        .get()
-        .get(new TopicPartition(topic, 0));
+  private Tally.Result readWithOneConsumer(String topic) {
+    return readTopic(topic, "--consumers=1");
   }
 }

@@ -93,6 +93,10 @@ final class TemporaryBroker implements AutoCloseable {
     waitUpToTimeout().until(() -> readEndOffset(new TopicPartition(name, 0)) == 0);
   }
 
+  Uuid readTopicId(String name) throws ExecutionException, InterruptedException {
+    return admin.describeTopics(List.of(name)).allTopicNames().get().get(name).topicId();
+  }
+
   long readEndOffset(TopicPartition partition) throws ExecutionException, InterruptedException {
     return admin
         .listOffsets(Map.of(partition, OffsetSpec.latest()))

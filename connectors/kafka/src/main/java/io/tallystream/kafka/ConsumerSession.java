@@ -3,7 +3,11 @@ package io.tallystream.kafka;
 import io.tallystream.client.ClientStatus;
 import io.tallystream.client.Frame;
 import io.tallystream.client.TallyClient;
+import io.tallystream.kafka.EpochVerifier.Verdict;
+import io.tallystream.kafka.FrameEncoder.Outcome;
 import io.tallystream.kafka.PartitionCursor.Continuity;
+import io.tallystream.protocol.proto.KafkaTopic;
+import io.tallystream.protocol.sources.kafka.AdmittedOffsets;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,6 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -35,8 +40,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One consumer, for as long as the topics keep their ids. It commits a position only when all
- * before it is acknowledged. Reading a message twice is harmless, so a session may end at any time.
+ * One consumer, for as long as the topics keep their ids and registry entries. It commits a
+ * position only when all before it is acknowledged. Reading a message twice is harmless, so a
+ * session may end at any time.
  */
 final class ConsumerSession implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ConsumerSession.class);
@@ -52,6 +58,7 @@ final class ConsumerSession implements AutoCloseable {
       TopicInspector inspector,
       OffsetAuditor auditor,
       HistoryTracker history,
+      SourceRegistration registration,
       SourceMetrics metrics) {}
 
   private final Consumer<byte[], byte[]> consumer;
@@ -59,13 +66,18 @@ final class ConsumerSession implements AutoCloseable {
   private final OffsetAuditor auditor;
   private final SourceMetrics metrics;
   private final Map<String, Uuid> topicIds;
+  private final SourceRegistration registration;
+  private final Map<String, KafkaTopic> entriesByName;
+  private final Map<TopicPartition, AdmittedOffsets> admittedOffsets = new HashMap<>();
   private final TallyClient client;
   private final FrameEncoder encoder;
   private final PendingOffsets pendingOffsets;
   private final OffsetCommitter committer;
   private final PollBudget budget;
   private final SiteDeferral deferral;
+  private final SlowLinkDetector link;
   private final LogProbe probe;
+  private final EpochVerifier epochs;
   private final StallDetector stalls;
   private final boolean compacted;
   private final Metric connectionTotal;
@@ -80,6 +92,7 @@ final class ConsumerSession implements AutoCloseable {
       Consumer<byte[], byte[]> consumer,
       PollBudget budget,
       SiteDeferral deferral,
+      SlowLinkDetector link,
       Map<String, Uuid> topicIds,
       TallyClient client,
       FrameEncoder encoder) {
@@ -91,9 +104,11 @@ final class ConsumerSession implements AutoCloseable {
     this.deferral = deferral;
     deferral.startSession();
     compacted = context.options().compactionAllowed();
-    probe =
-        new LogProbe(
-            new BatchFetcher(context.options(), topicIds, consumer::partitionsFor), compacted);
+    this.link = link;
+    BatchFetcher fetcher =
+        new BatchFetcher(context.options(), link.isSlow(), topicIds, consumer::partitionsFor);
+    probe = new LogProbe(fetcher, compacted);
+    epochs = new EpochVerifier(fetcher);
     Metric throttleMillis = getMetric(consumer, "fetch-throttle-time-max");
     stalls =
         new StallDetector(
@@ -104,6 +119,8 @@ final class ConsumerSession implements AutoCloseable {
     connectionTotal = getMetric(consumer, "connection-creation-total");
     receivedBytes = getMetric(consumer, "incoming-byte-total");
     this.topicIds = topicIds;
+    registration = context.registration();
+    entriesByName = registration.selectEntries(topicIds);
     this.client = client;
     this.encoder = encoder;
     pendingOffsets = new PendingOffsets(client::sendFrames, metrics.acknowledgedMessages);
@@ -116,11 +133,13 @@ final class ConsumerSession implements AutoCloseable {
    * Returns when {@code isStopped} is true, a topic was created or deleted, or limited sites fill
    * the client.
    */
-  void forwardMessages(BooleanSupplier isStopped, SlowLinkDetector link)
-      throws InterruptedException {
-    consumer.subscribe(topicIds.keySet(), new RebalanceListener());
+  void forwardMessages(BooleanSupplier isStopped) throws InterruptedException {
+    if (entriesByName.isEmpty()) {
+      return;
+    }
+    consumer.subscribe(entriesByName.keySet(), new RebalanceListener());
     long checkDueNanos = System.nanoTime();
-    while (!isStopped.getAsBoolean() && !deferral.needsRestart() && pollOnce(link)) {
+    while (!isStopped.getAsBoolean() && !deferral.needsRestart() && pollOnce()) {
       if (System.nanoTime() - checkDueNanos >= 0) {
         if (!hasSameTopics()) {
           return;
@@ -151,12 +170,12 @@ final class ConsumerSession implements AutoCloseable {
    * before and after a fetch is the message's.
    */
   private boolean hasSameTopics() {
-    return inspector.readTopicIds().equals(topicIds);
+    return inspector.readTopicIds().equals(topicIds)
+        && registration.selectEntries(topicIds).equals(entriesByName);
   }
 
   /** Returns false, having sent nothing, if the topics have changed. */
-  private boolean pollOnce(SlowLinkDetector link) throws InterruptedException {
-    encoder.retryCorrectionCheck();
+  private boolean pollOnce() throws InterruptedException {
     pendingOffsets.collectAcknowledged();
     applyDeferral();
     ConsumerRecords<byte[], byte[]> messages;
@@ -192,10 +211,6 @@ final class ConsumerSession implements AutoCloseable {
       for (TopicPartition partition : messages.nextOffsets().keySet()) {
         sendSelectedSites(partition, messages);
       }
-    }
-    if (encoder.isAwaitingLeader()) {
-      LOG.warn(
-          "The consumer is paused at an invalid message, or one with a registry prefix, until a leader answers POST /v1/accepted-ids");
     }
     return true;
   }
@@ -257,16 +272,28 @@ final class ConsumerSession implements AutoCloseable {
           if (state.selectCursor(deferral.isDropping())) {
             seekToCursor(partition);
           }
+          skipExcludedOffsets(partition);
           // A paused consumer keeps its partitions while the cluster is unavailable.
-          if (deferral.isFull()
-              || encoder.isAwaitingLeader()
-              || state.getCursor().getOffset() >= state.getEndOffset()) {
+          if (deferral.isFull() || state.getCursor().getOffset() >= state.getEndOffset()) {
             consumer.pause(List.of(partition));
             stalls.resetPartition(partition);
           } else {
             consumer.resume(List.of(partition));
           }
         });
+  }
+
+  private void skipExcludedOffsets(TopicPartition partition) {
+    PartitionState state = getState(partition);
+    long offset = state.getCursor().getOffset();
+    long nextOffset = getAdmitted(partition).findNextAdmitted(offset);
+    if (offset < state.getEndOffset()
+        && nextOffset > offset
+        && nextOffset != AdmittedOffsets.UNBOUNDED) {
+      state.getCursor().seekTo(new OffsetAndMetadata(nextOffset));
+      seekToCursor(partition);
+      pendingOffsets.addPosition(partition, state.getTrailingCursor().copyCursor());
+    }
   }
 
   /** Encodes all partitions together, which joins the runs of a site that uses several. */
@@ -326,15 +353,32 @@ final class ConsumerSession implements AutoCloseable {
       records = records.subList(1, records.size());
     }
     long fetchEndOffset = Math.max(cursor.getOffset(), next.offset());
-    LogProbe.Extent intact = probe.checkGaps(partition, cursor.getOffset(), records, next.offset());
-    long endOffset = Math.min(intact.endOffset(), state.getEndOffset());
-    int count = 0;
-    while (count < records.size()
-        && records.get(count).offset() < endOffset
-        && encoder.addMessage(cursor, records.get(count))) {
-      count++;
+    AdmittedOffsets admitted = getAdmitted(partition);
+    if (fetchEndOffset > cursor.getOffset()
+        && admitted.findNextAdmitted(cursor.getOffset()) == AdmittedOffsets.UNBOUNDED) {
+      blockPartition(
+          partition,
+          "another topic has replaced this one, so later messages may be copies that would be billed again. After a failback, run 'tally kafka adopt'");
+      return 0;
     }
-    boolean refused = count < records.size() && records.get(count).offset() < endOffset;
+    long limitOffset =
+        Math.min(state.getEndOffset(), admitted.findNextExcluded(cursor.getOffset()));
+    LogProbe.Extent intact = probe.checkGaps(partition, cursor.getOffset(), records, next.offset());
+    long endOffset = Math.min(intact.endOffset(), limitOffset);
+    int count = 0;
+    Function<ConsumerRecord<byte[], byte[]>, Verdict> verifyEpoch =
+        message ->
+            message.leaderEpoch().isEmpty()
+                ? Verdict.VALID
+                : epochs.verifyEpoch(partition, message.offset(), message.leaderEpoch().get());
+    Outcome outcome = Outcome.ADDED;
+    for (; count < records.size() && records.get(count).offset() < endOffset; count++) {
+      outcome = encoder.addMessage(cursor, records.get(count), verifyEpoch);
+      if (outcome != Outcome.ADDED) {
+        break;
+      }
+    }
+    boolean refused = outcome != Outcome.ADDED;
     long offset = refused ? records.get(count).offset() : endOffset;
     Optional<Integer> leaderEpoch = cursor.getPosition().leaderEpoch();
     if (count > 0) {
@@ -343,11 +387,16 @@ final class ConsumerSession implements AutoCloseable {
     }
     cursor.advanceTo(
         offset == next.offset() ? next : new OffsetAndMetadata(offset, leaderEpoch, ""));
-    if (refused && !encoder.isAwaitingLeader()) {
+    if (outcome == Outcome.MISSING_ID) {
       blockPartition(
           partition,
           "the record has no stream_id and sequence. Give records ids, or choose --missing-ids=reject, or --missing-ids=offset, which bills a record twice if it is produced twice");
-    } else if (!refused && intact.corrupt() && offset < state.getEndOffset()) {
+    } else if (outcome == Outcome.CORRUPT_EPOCH) {
+      handleCorruption(
+          partition,
+          "leader_epoch=%s contradicts the broker's epoch boundaries or the next batch"
+              .formatted(records.get(count).leaderEpoch().orElseThrow()));
+    } else if (!refused && intact.corrupt() && offset < limitOffset) {
       handleCorruption(
           partition,
           "no batch holds this offset; if the topic was once compacted, pass --allow-compaction");
@@ -383,11 +432,9 @@ final class ConsumerSession implements AutoCloseable {
   }
 
   private void resetPosition(
-      TopicPartition partition, long logStart, OffsetOutOfRangeException outOfRange)
-      throws InterruptedException {
+      TopicPartition partition, long logStart, OffsetOutOfRangeException outOfRange) {
     long offset = getState(partition).getTrailingCursor().getOffset();
     OffsetAndMetadata position = new OffsetAndMetadata(logStart);
-    String reason = "";
     PartitionCursor cursor = getState(partition).getCursor();
     OffsetAndMetadata divergence =
         outOfRange instanceof LogTruncationException truncation
@@ -396,17 +443,20 @@ final class ConsumerSession implements AutoCloseable {
     if (cursor.getFetchPosition().offset() < logStart && cancelReread(partition)) {
       return;
     } else if (offset < logStart) {
-      reason =
-          "expired_offsets topic=%s partition=%s: Kafka deleted offsets %s to %s before they were committed"
-              .formatted(partition.topic(), partition.partition(), offset, logStart - 1);
-      LOG.error("ALARM {}", reason);
-      metrics.expiredOffsets.add(logStart - offset);
       getState(partition).seekTo(position);
       followCursor(partition);
+      sendPosition(
+          partition, auditor.reportExpiry(partition, getAdmitted(partition), offset, logStart));
     } else if (divergence != null
         && divergence.leaderEpoch().equals(cursor.getPosition().leaderEpoch())) {
       rewindAfterTruncation(partition, divergence);
-      getState(partition).getCursor().markTruncated(divergence.offset());
+    } else if (divergence == null
+        && offset > 0
+        && getAdmitted(partition).countAdmitted(offset - 1, offset) == 0) {
+      // A rewind would skip the excluded offsets, and return to this one.
+      blockPartition(
+          partition,
+          "Kafka truncated its log below the admitted offsets, so new messages would be skipped. Run 'tally kafka adopt' with lower ones");
     } else {
       // The end of an earlier epoch proves nothing: the log that was read may have left it sooner.
       long startOffset = offset > cursor.getStartOffset() ? cursor.getStartOffset() : 0;
@@ -415,7 +465,6 @@ final class ConsumerSession implements AutoCloseable {
       }
       rewindAfterTruncation(partition, new OffsetAndMetadata(Math.max(logStart, startOffset)));
     }
-    sendPosition(partition, reason);
   }
 
   private void rewindToStart(TopicPartition partition) {
@@ -423,7 +472,6 @@ final class ConsumerSession implements AutoCloseable {
         Objects.requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
     long startOffset = getState(partition).getCursor().getStartOffset();
     rewindAfterTruncation(partition, new OffsetAndMetadata(Math.max(logStart, startOffset)));
-    pendingOffsets.addPosition(partition, getState(partition).getCursor().copyCursor());
   }
 
   private void rewindAfterTruncation(TopicPartition partition, OffsetAndMetadata divergence) {
@@ -437,8 +485,12 @@ final class ConsumerSession implements AutoCloseable {
         state.getCursor().getOffset(),
         position.offset());
     metrics.truncations.increment();
+    long readEnd = state.getCursor().getOffset();
+    String lossReason =
+        auditor.reportTruncation(partition, getAdmitted(partition), position.offset(), readEnd);
     state.seekTo(position);
     followCursor(partition);
+    sendPosition(partition, lossReason, readEnd);
   }
 
   private void handleRewind(TopicPartition partition) {
@@ -451,11 +503,11 @@ final class ConsumerSession implements AutoCloseable {
     followCursor(partition);
     // The cluster may have lost the reject that records where an operator had the group start.
     boolean atStart = cursor.getOffset() > 0 && cursor.getOffset() == cursor.getStartOffset();
-    try {
-      sendPosition(partition, atStart ? auditor.reportSkip(partition, 0, cursor.getOffset()) : "");
-    } catch (InterruptedException interruption) {
-      throw new InterruptException(interruption);
-    }
+    sendPosition(
+        partition,
+        atStart
+            ? auditor.reportSkip(partition, getAdmitted(partition), 0, cursor.getOffset())
+            : "");
   }
 
   /** Continues at a cursor that has jumped, and drops what was known about the old position. */
@@ -471,21 +523,33 @@ final class ConsumerSession implements AutoCloseable {
   }
 
   /** Has the position committed, after a reject that records the offsets lost before it, if any. */
-  private void sendPosition(TopicPartition partition, String lossReason)
-      throws InterruptedException {
+  private void sendPosition(TopicPartition partition, String lossReason) {
+    sendPosition(partition, lossReason, getState(partition).getCursor().getOffset());
+  }
+
+  private void sendPosition(TopicPartition partition, String lossReason, long lossEndOffset) {
     PartitionCursor cursor = getState(partition).getCursor().copyCursor();
-    pendingOffsets.sendFrames(
-        lossReason.isEmpty()
-            ? List.of()
-            : List.of(
-                Frame.createReject(
-                    cursor.getSiteId(),
-                    cursor.getLossStreamId(),
-                    cursor.getOffset() - 1,
-                    lossReason)),
-        Map.of(partition, cursor),
-        0,
-        committer.getKnownBatch());
+    try {
+      pendingOffsets.sendFrames(
+          lossReason.isEmpty()
+              ? List.of()
+              : List.of(
+                  Frame.createReject(
+                      cursor.getSiteId(), cursor.getLossStreamId(), lossEndOffset - 1, lossReason)),
+          Map.of(partition, cursor),
+          0,
+          committer.getKnownBatch());
+    } catch (InterruptedException interruption) {
+      throw new InterruptException(interruption);
+    }
+  }
+
+  private AdmittedOffsets getAdmitted(TopicPartition partition) {
+    return admittedOffsets.computeIfAbsent(
+        partition,
+        key ->
+            new AdmittedOffsets(
+                Objects.requireNonNull(entriesByName.get(key.topic())), key.partition()));
   }
 
   private PartitionState getState(TopicPartition partition) {
@@ -538,7 +602,8 @@ final class ConsumerSession implements AutoCloseable {
       try {
         for (TopicPartition partition : assigned) {
           Uuid topicId = Objects.requireNonNull(topicIds.get(partition.topic()));
-          OffsetAuditor.Start start = auditor.findStart(partition, topicId, commits.get(partition));
+          OffsetAuditor.Start start =
+              auditor.findStart(partition, topicId, getAdmitted(partition), commits.get(partition));
           Objects.requireNonNull(ends.get(partition))
               .thenApply(ListOffsetsResultInfo::leaderEpoch)
               .exceptionally(unavailable -> Optional.empty())

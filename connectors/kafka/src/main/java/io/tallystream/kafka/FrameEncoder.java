@@ -9,6 +9,7 @@ import io.tallystream.client.Frame;
 import io.tallystream.formats.JsonMessageReader;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RunGrouper;
+import io.tallystream.kafka.EpochVerifier.Verdict;
 import io.tallystream.protocol.site.Placeholder;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.runtime.Metrics.Metric;
@@ -18,8 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -42,37 +42,31 @@ final class FrameEncoder {
   /** A schema registry's serializer writes a zero byte and a schema id before the JSON. */
   private static final int REGISTRY_PREFIX_BYTES = 5;
 
-  private record OffsetId(long siteId, long streamId, long offset, int planVersion) {}
+  /** The result of {@link #addMessage}. */
+  enum Outcome {
+    ADDED,
+    /** {@link MissingIds#STOP} applies to the message. */
+    MISSING_ID,
+    /** The message needs an id from its position, but its leader epoch is damaged. */
+    CORRUPT_EPOCH,
+    /** The message needs an id from its position, but its leader epoch could not be checked. */
+    UNKNOWN_EPOCH
+  }
 
   private final Schema inputSchema;
   private final KafkaOptions options;
   private final JsonMessageReader reader;
   private final JsonMessageReader idReader;
   private final Metric undecodableMessages;
-  private final Version1Corrections corrections;
-  private final BooleanSupplier hasBatchOfVersion1;
-  private final boolean coversAllSites;
   private final Columns rows;
   private final Columns ids;
   private final int siteField;
   private final List<Frame> placeholders = new ArrayList<>();
 
-  /** The message for which no leader has answered whether a correction has billed it. */
-  private @Nullable OffsetId uncheckedId;
-
-  FrameEncoder(
-      Schema inputSchema,
-      KafkaOptions options,
-      Metric undecodableMessages,
-      KafkaSource.IdCounter idCounter,
-      BooleanSupplier hasBatchOfVersion1,
-      boolean coversAllSites)
+  FrameEncoder(Schema inputSchema, KafkaOptions options, Metric undecodableMessages)
       throws IOException {
     this.inputSchema = inputSchema;
     this.options = options;
-    corrections = new Version1Corrections(idCounter, System::nanoTime);
-    this.coversAllSites = coversAllSites;
-    this.hasBatchOfVersion1 = hasBatchOfVersion1;
     this.undecodableMessages = undecodableMessages;
     reader = new JsonMessageReader(inputSchema);
     idReader = new JsonMessageReader(Schema.of());
@@ -82,79 +76,56 @@ final class FrameEncoder {
   }
 
   /**
-   * Adds the next message of the partition that {@code cursor} follows. Returns false, and adds
-   * nothing, if {@link MissingIds#STOP} applies to it or {@link #isAwaitingLeader} is true
-   * afterwards.
+   * Adds the next message of the partition that {@code cursor} follows, entirely or not at all.
+   *
+   * @param verifyEpoch is called only for a message that needs an id from its position
    */
-  boolean addMessage(PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
-    if (isAwaitingLeader()) {
-      return false; // Later records would advance the watermark past the unchecked message.
-    } else if (message.value() == null) {
-      return true; // A tombstone holds no record.
+  Outcome addMessage(
+      PartitionCursor cursor,
+      ConsumerRecord<byte[], byte[]> message,
+      Function<ConsumerRecord<byte[], byte[]>, Verdict> verifyEpoch) {
+    if (message.value() == null) {
+      return Outcome.ADDED; // A tombstone holds no record.
     }
-    // Version 1 rejected an invalid message as a whole. Other ids would bill it beside its
-    // correction.
-    boolean version1 = cursor.wasReadByVersion1(message.offset());
-    if (!version1 && hasRegistryPrefix(message.value())) {
-      // For version 1, this message was invalid.
-      Optional<Boolean> corrected = checkCorrected(cursor, message, /* planVersion= */ 0);
-      if (corrected.isEmpty()) {
-        return false;
-      } else if (corrected.get()) {
-        return addCorrectedMessage(cursor, message);
-      }
-    }
-    return decodeMessage(cursor, message, version1);
-  }
-
-  /** Repeats the reject of a corrected message, unless the credential does not cover its id. */
-  private boolean addCorrectedMessage(
-      PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message) {
-    return !coversAllSites || decodeMessage(cursor, message, /* version1= */ true);
-  }
-
-  private boolean decodeMessage(
-      PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message, boolean version1) {
-    MissingIds missingIds = version1 ? MissingIds.OFFSET : options.missingIds();
-    byte[] value = version1 ? message.value() : removeRegistryPrefix(message.value());
+    byte[] value = removeRegistryPrefix(message.value());
     int firstRow = rows.getRowCount();
+    int firstPlaceholder = placeholders.size();
+    String rejectReason = null;
     try {
       reader.readMessage(value, rows);
       if (hasOwnIds(rows, firstRow)) {
-        if (!version1 && hasRegistryPrefix(message.value()) && hasBatchOfVersion1.getAsBoolean()) {
-          // The upgraded cluster may have planned a reject of version 1.
-          Optional<Boolean> corrected = checkCorrected(cursor, message, /* planVersion= */ 2);
-          if (corrected.orElse(true)) {
-            rows.truncateRows(firstRow);
-            return corrected.isPresent() && addCorrectedMessage(cursor, message);
-          }
-        }
-        return true;
-      } else if (missingIds == MissingIds.STOP) {
+        return Outcome.ADDED;
+      } else if (options.missingIds() == MissingIds.STOP) {
         rows.truncateRows(firstRow);
-        return false;
-      } else if (missingIds == MissingIds.REJECT) {
+        return Outcome.MISSING_ID;
+      } else if (options.missingIds() == MissingIds.REJECT) {
         throw new MalformedDataException("the record has no stream_id and sequence");
       }
-      rows.setLong(siteField, firstRow, cursor.getSiteId());
-      rows.setLong(siteField + 1, firstRow, takeOffsetId(cursor, message));
-      rows.setLong(siteField + 2, firstRow, message.offset());
     } catch (MalformedDataException invalid) {
       rows.truncateRows(firstRow);
-      Optional<Boolean> rejectsWhole =
-          version1 ? Optional.of(true) : checkCorrected(cursor, message, /* planVersion= */ 0);
-      if (rejectsWhole.isEmpty()) {
-        return false;
-      } else if (!version1 && rejectsWhole.get()) {
-        return addCorrectedMessage(cursor, message);
-      } else if (rejectsWhole.get()) {
-        rejectUnderOffsetId(cursor, message, describeError(message, value, invalid));
-      } else {
-        addInvalidMessage(cursor, message, value, invalid);
+      rejectReason = addIdentifiedLines(message, value, invalid);
+      if (rejectReason == null) {
+        undecodableMessages.increment();
+        return Outcome.ADDED;
       }
+    }
+    Verdict verdict = verifyEpoch.apply(message);
+    if (verdict != Verdict.VALID) {
+      rows.truncateRows(firstRow);
+      placeholders.subList(firstPlaceholder, placeholders.size()).clear();
+      return verdict == Verdict.CORRUPT ? Outcome.CORRUPT_EPOCH : Outcome.UNKNOWN_EPOCH;
+    }
+    long streamId = takeOffsetId(cursor, message);
+    if (rejectReason == null) {
+      rows.setLong(siteField, firstRow, cursor.getSiteId());
+      rows.setLong(siteField + 1, firstRow, streamId);
+      rows.setLong(siteField + 2, firstRow, message.offset());
+    } else {
+      placeholders.add(
+          Frame.createReject(cursor.getSiteId(), streamId, message.offset(), rejectReason));
       undecodableMessages.increment();
     }
-    return true;
+    return Outcome.ADDED;
   }
 
   /** Returns the frames of the messages that were added since the last call. */
@@ -178,46 +149,15 @@ final class FrameEncoder {
     return frames;
   }
 
-  /** Returns whether {@link #addMessage} refuses all messages until a leader answers. */
-  boolean isAwaitingLeader() {
-    return uncheckedId != null;
-  }
-
-  /** Repeats the request that no leader has answered, if any. */
-  void retryCorrectionCheck() {
-    if (uncheckedId != null) {
-      checkCorrected(uncheckedId);
-    }
-  }
-
-  private Optional<Boolean> checkCorrected(
-      PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message, int planVersion) {
-    return checkCorrected(
-        new OffsetId(
-            cursor.getSiteId(),
-            cursor.getStreamId(message.leaderEpoch()),
-            message.offset(),
-            planVersion));
-  }
-
-  private Optional<Boolean> checkCorrected(OffsetId id) {
-    Optional<Boolean> corrected =
-        corrections.checkCorrected(id.siteId(), id.streamId(), id.offset(), id.planVersion());
-    uncheckedId = corrected.isEmpty() ? id : null;
-    return corrected;
-  }
-
   /**
    * Adds each valid line that has ids, and rejects each invalid record under its own id, so that a
-   * correction and a resend are not both billed. The rest is one reject under the offset's id.
+   * correction and a resend are not both billed. Returns the reason of the one reject of the
+   * remaining lines, or null if there are none.
    */
-  private void addInvalidMessage(
-      PartitionCursor cursor,
-      ConsumerRecord<byte[], byte[]> message,
-      byte[] value,
-      MalformedDataException invalid) {
+  private @Nullable String addIdentifiedLines(
+      ConsumerRecord<byte[], byte[]> message, byte[] value, MalformedDataException invalid) {
     if (rejectUnderOwnId(message, value, invalid)) {
-      return;
+      return null;
     }
     ByteArrayOutputStream remainder = new ByteArrayOutputStream();
     MalformedDataException remainderError = null;
@@ -249,11 +189,11 @@ final class FrameEncoder {
       }
     }
     if (!hasIdentifiedLine) {
-      rejectUnderOffsetId(cursor, message, describeError(message, message.value(), invalid));
-    } else if (remainderError != null) {
-      rejectUnderOffsetId(
-          cursor, message, describeError(message, remainder.toByteArray(), remainderError));
+      return describeError(message, message.value(), invalid);
     }
+    return remainderError == null
+        ? null
+        : describeError(message, remainder.toByteArray(), remainderError);
   }
 
   /** Returns false unless {@code text} is one JSON object with a valid id. */
@@ -275,12 +215,6 @@ final class FrameEncoder {
             ids.getLong(2, 0),
             describeError(message, text, invalid)));
     return true;
-  }
-
-  private void rejectUnderOffsetId(
-      PartitionCursor cursor, ConsumerRecord<byte[], byte[]> message, String reason) {
-    long streamId = takeOffsetId(cursor, message);
-    placeholders.add(Frame.createReject(cursor.getSiteId(), streamId, message.offset(), reason));
   }
 
   private static boolean hasRegistryPrefix(byte[] value) {

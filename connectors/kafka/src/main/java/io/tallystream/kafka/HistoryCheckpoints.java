@@ -49,11 +49,6 @@ record HistoryCheckpoints(List<Entry> entries) {
     return entries.isEmpty() ? 0 : entries.get(entries.size() - 1).offset();
   }
 
-  /** Returns the newest entry's batch, or -1. */
-  long getLastBatch() {
-    return entries.isEmpty() ? -1 : entries.get(entries.size() - 1).batch();
-  }
-
   /** Adds nothing unless the history has a batch after the newest entry's. */
   HistoryCheckpoints addEntry(HistoryStatus history, long offset) {
     if (!entries.isEmpty() && entries.get(entries.size() - 1).batch() >= history.batch()) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
@@ -60,32 +61,32 @@ public record KafkaOptions(
   Map<String, Object> createAdminProperties() {
     Map<String, Object> merged = new HashMap<>();
     merged.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, 15_000);
-    merged.put(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, 15_000);
     merged.putAll(properties);
+    // The admin client refuses an API timeout below the request timeout.
+    String name = CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG;
+    int requestTimeoutMillis =
+        (Integer) ConfigDef.parseType(name, merged.get(name), ConfigDef.Type.INT);
+    merged.putIfAbsent(
+        CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, Math.max(15_000, requestTimeoutMillis));
     merged.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
     return merged;
   }
 
   /** The network and security settings of a {@link BatchFetcher}. */
-  ConsumerConfig createFetcherConfig() {
-    Map<String, Object> merged = createAdminProperties();
+  ConsumerConfig createFetcherConfig(boolean slowLink) {
+    Map<String, Object> merged = createFetchProperties(slowLink);
     merged.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
     merged.put(ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
-    merged.putIfAbsent(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, -1);
     return new ConsumerConfig(merged);
   }
 
   Map<String, Object> createConsumerProperties(int consumerIndex, boolean slowLink) {
-    Map<String, Object> merged = createAdminProperties();
+    Map<String, Object> merged = createFetchProperties(slowLink);
     // Large polls give long frames, and amortize the check of the topic ids.
     merged.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 32_768);
     merged.putIfAbsent(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, 1 << 20);
     merged.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 50);
     merged.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, slowLink ? 1 << 20 : 16 << 20);
-    if (slowLink && !properties.containsKey(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG)) {
-      merged.put(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG, 60_000);
-    }
-    merged.putIfAbsent(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, -1);
     if (!"consumer".equalsIgnoreCase(properties.get(ConsumerConfig.GROUP_PROTOCOL_CONFIG))) {
       // A false suspicion causes only resends, so a dead member is replaced early.
       merged.putIfAbsent(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 6_000);
@@ -96,6 +97,15 @@ public record KafkaOptions(
         ConsumerConfig.GROUP_INSTANCE_ID_CONFIG, (name, id) -> id + "-" + consumerIndex);
     merged.put(ConsumerConfig.GROUP_ID_CONFIG, group);
     merged.putAll(REQUIRED_PROPERTIES);
+    return merged;
+  }
+
+  private Map<String, Object> createFetchProperties(boolean slowLink) {
+    Map<String, Object> merged = createAdminProperties();
+    if (slowLink && !properties.containsKey(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG)) {
+      merged.put(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG, 60_000);
+    }
+    merged.putIfAbsent(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, -1);
     return merged;
   }
 }

@@ -4,9 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.ClientOptions;
-import io.tallystream.client.Frame;
 import io.tallystream.client.TallyClient;
+import io.tallystream.kafka.registry.TopicAdmission;
+import io.tallystream.kafka.registry.TopicIdentity;
 import io.tallystream.protocol.HistoryProgress;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.proto.KafkaTopic;
+import io.tallystream.protocol.sources.SourceStore;
+import io.tallystream.protocol.sources.kafka.AdmittedOffsets;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.Principal;
 import java.io.IOException;
@@ -20,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -28,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
@@ -58,6 +63,7 @@ public final class KafkaSource implements AutoCloseable {
    * @param expiredOffsets the offsets that Kafka deleted before the group committed them
    * @param skippedOffsets the unread offsets that someone moved the group past
    * @param blockedPartitions those that this source cannot read any further
+   * @param refusedTopics those that it does not read until they are adopted
    */
   public record Status(
       long acknowledgedMessages,
@@ -66,7 +72,8 @@ public final class KafkaSource implements AutoCloseable {
       long deletedTopics,
       long lagOffsets,
       long skippedOffsets,
-      long blockedPartitions) {}
+      long blockedPartitions,
+      long refusedTopics) {}
 
   /**
    * The cluster that receives the records.
@@ -75,19 +82,15 @@ public final class KafkaSource implements AutoCloseable {
    * @param historyReader returns empty while no leader answers
    * @param backlogSender takes a source's id and the age of its backlog in milliseconds, or empty
    *     at its end
+   * @param registry must retry for as long as the cluster is unavailable
    */
   public record Target(
       String clusterId,
       ClientOptions clientOptions,
       Supplier<Optional<HistoryProgress>> historyReader,
       BiFunction<UUID, OptionalLong, CompletableFuture<?>> backlogSender,
-      IdCounter idCounter) {}
-
-  /** Asks the cluster's leader. Calls do not overlap. */
-  public interface IdCounter {
-    /** Returns how many of {@code count} sequences are accepted, or nothing without an answer. */
-    OptionalLong countAcceptedIds(long siteId, long streamId, long firstSequence, long count);
-  }
+      SourceStore registry,
+      boolean hasWindows) {}
 
   private final KafkaOptions options;
   private final TopicInspector inspector;
@@ -99,59 +102,45 @@ public final class KafkaSource implements AutoCloseable {
   private final HistoryTracker history;
   private final OffsetAuditor auditor;
   private final BacklogReporter backlog;
-  private final IdCounter idCounter;
-  private final TopicMarkers markers;
-  private final MirrorGuard mirrorGuard;
-  private final boolean storesMarkers;
-  private Map<String, Uuid> knownTopicIds;
+  private final GroupHold hold;
+  private final SourceRegistration registration;
+  private volatile List<TopicIdentity> knownTopics;
   private boolean caughtUp;
 
   private KafkaSource(KafkaOptions options, Target target, TopicInspector inspector) {
     this.options = options;
     this.inspector = inspector;
-    try {
-      knownTopicIds = inspector.readTopicIds();
-    } catch (RetriableException unreachable) {
-      throw new KafkaException("no broker answers at " + options.bootstrapServers(), unreachable);
-    }
-    for (String topic : options.topics()) {
-      if (!knownTopicIds.containsKey(topic)) {
-        throw new KafkaException("topic=%s does not exist".formatted(topic));
-      }
-    }
+    checkCredential(target.clientOptions());
+    knownTopics = inspector.requireTopics();
+    String kafkaClusterId = knownTopics.get(0).kafkaClusterId();
     inspector.checkNotCompacted();
     String fileName = target.clusterId() + "-" + URLEncoder.encode(options.group(), UTF_8);
     auditor =
         new OffsetAuditor(
             options,
-            new StoredPosition.Owner(target.clusterId(), inspector.readKafkaClusterId()),
+            new StoredPosition.Owner(target.clusterId(), kafkaClusterId),
             new PositionFile(options.stateDirectory().resolve(fileName)),
             inspector::readLogStart,
             metrics);
     history = new HistoryTracker(target.clusterId(), target.historyReader());
-    boolean coversAllSites = !hasSiteCredential(target.clientOptions());
-    storesMarkers = coversAllSites;
-    IdCounter leaderCounter = new GatedIdCounter(target.idCounter(), history);
-    idCounter = coversAllSites ? leaderCounter : new SiteCorrectionCounter(history, leaderCounter);
-    markers = new TopicMarkers(options.group(), auditor, idCounter, target.clientOptions());
-    boolean leaderAnswered = history.refreshSnapshot();
-    if (auditor.mayReadMirror()) {
-      HistoryTracker.Snapshot snapshot = history.getSnapshot();
-      auditor.checkKafkaCluster(
-          inspector.readCommitsOfTopics(), snapshot == null ? null : snapshot.status());
-    }
+    history.refreshSnapshot();
     checkGroupOwner();
-    mirrorGuard = new MirrorGuard(this::planKafkaClusterMarker, target.clientOptions());
-    mirrorGuard.checkMarkers();
-    // Sources that measure the same backlog replace one another's reports.
-    String identity =
-        auditor.getOwner() + " " + new TreeSet<>(options.topics()) + " " + options.group();
-    UUID sourceId = UUID.nameUUIDFromBytes(identity.getBytes(UTF_8));
-    backlog = new BacklogReporter(ageMillis -> target.backlogSender().apply(sourceId, ageMillis));
-    if (leaderAnswered) {
-      backlog.reportIfDue();
-      backlog.awaitReport();
-    }
+    hold =
+        new GroupHold(
+            target.registry(),
+            kafkaClusterId,
+            options.group(),
+            options.topics(),
+            target.hasWindows());
+    registration =
+        new SourceRegistration(
+            new TopicAdmission(target.registry(), options.missingIds() == MissingIds.OFFSET),
+            hold,
+            auditor,
+            metrics);
+    backlog =
+        new BacklogReporter(
+            ageMillis -> target.backlogSender().apply(hold.getSourceId(), ageMillis));
   }
 
   /** Checks the topics, and starts the consumers. */
@@ -182,6 +171,8 @@ public final class KafkaSource implements AutoCloseable {
     }
     // The consumers' last commits need the history too.
     source.startThread("history", HISTORY_INTERVAL, source.closeSignal, source::contactLeader);
+    source.startThread(
+        "registry", HISTORY_INTERVAL, source.stopSignal, source::refreshRegistration);
     return source;
   }
 
@@ -197,8 +188,6 @@ public final class KafkaSource implements AutoCloseable {
       reportDeletedTopics();
       inspector.checkNotCompacted();
       measureLag();
-      caughtUp &= !storesMarkers || markers.checkTopics(knownTopicIds);
-      caughtUp &= mirrorGuard.isMarkerStored();
       auditor.savePositions();
     } catch (RetriableException unavailable) {
       metrics.lagOffsets.set(-1);
@@ -216,7 +205,8 @@ public final class KafkaSource implements AutoCloseable {
         metrics.deletedTopics.value().get(),
         metrics.lagOffsets.value().get(),
         metrics.skippedOffsets.value().get(),
-        metrics.blockedPartitions.value().get());
+        metrics.blockedPartitions.value().get(),
+        metrics.refusedTopics.value().get());
   }
 
   /** Returns whether, at the last {@link #refreshStatus}, all that can be read was committed. */
@@ -242,17 +232,21 @@ public final class KafkaSource implements AutoCloseable {
   public void close() {
     stopConsumers();
     closeSignal.countDown();
-    if (caughtUp && firstFailure.get() == null) {
+    // The messages of a stopped partition or a refused topic still wait.
+    if (caughtUp && metrics.lagOffsets.value().get() == 0 && firstFailure.get() == null) {
+      hold.releaseHold();
       backlog.reportFinished();
     }
-    markers.close();
     inspector.close();
   }
 
-  private static boolean hasSiteCredential(ClientOptions options) {
+  private static void checkCredential(ClientOptions options) {
     try {
-      return options.credential() != null
-          && options.credential().getPrincipal().kind() == Principal.Kind.SITE;
+      if (options.credential() != null
+          && options.credential().getPrincipal().kind() == Principal.Kind.SITE) {
+        throw new KafkaException(
+            "--credential is a site's, which can neither register a topic nor reject an undecodable message; pass a gateway credential");
+      }
     } catch (GeneralSecurityException invalid) {
       throw new KafkaException("the credential is invalid", invalid);
     }
@@ -261,19 +255,27 @@ public final class KafkaSource implements AutoCloseable {
   /**
    * Throws if the address now leads to another Kafka cluster, whose topics would seem recreated.
    */
-  private Map<String, Uuid> readTopicIds() {
-    Map<String, Uuid> topicIds = inspector.readTopicIds();
-    String kafkaClusterId = inspector.readKafkaClusterId();
-    if (!kafkaClusterId.equals(auditor.getOwner().kafkaClusterId())) {
-      throw new KafkaException(
-          "%s is now Kafka cluster=%s instead of %s; start the source again"
-              .formatted(
-                  options.bootstrapServers(), kafkaClusterId, auditor.getOwner().kafkaClusterId()));
+  private List<TopicIdentity> readTopics() {
+    List<TopicIdentity> topics = inspector.readTopics();
+    for (TopicIdentity topic : topics) {
+      if (!topic.kafkaClusterId().equals(auditor.getOwner().kafkaClusterId())) {
+        throw new KafkaException(
+            "%s is now Kafka cluster=%s instead of %s; start the source again"
+                .formatted(
+                    options.bootstrapServers(),
+                    topic.kafkaClusterId(),
+                    auditor.getOwner().kafkaClusterId()));
+      }
     }
-    return topicIds;
+    return topics;
   }
 
-  /** Precedes the first backlog report, which would hold the watermark for a refused group. */
+  private static Map<String, Uuid> toTopicIds(List<TopicIdentity> topics) {
+    return topics.stream()
+        .collect(Collectors.toMap(TopicIdentity::name, topic -> Uuid.fromString(topic.topicId())));
+  }
+
+  /** Precedes the registration, which would hold the watermark for a refused group. */
   private void checkGroupOwner() {
     try {
       inspector.readCommitsOfTopics().values().stream()
@@ -284,32 +286,26 @@ public final class KafkaSource implements AutoCloseable {
     }
   }
 
-  private Optional<Frame> planKafkaClusterMarker() {
-    if (!storesMarkers || options.missingIds() != MissingIds.OFFSET) {
-      return Optional.empty();
-    }
-    HistoryTracker.Snapshot snapshot = history.getSnapshot();
-    var commits = inspector.readCommitsOfTopics();
-    return new KafkaClusterMarkers(options.group(), auditor.getOwner().kafkaClusterId(), idCounter)
-        .planMarker(
-            auditor.classifyOffsets(commits, snapshot == null ? null : snapshot.status()),
-            () -> auditor.removeEarlierPositions(commits.keySet()));
-  }
-
   private void reportDeletedTopics() {
-    Map<String, Uuid> topicIds = readTopicIds();
-    knownTopicIds.forEach(
-        (topic, topicId) -> {
-          if (!topicId.equals(topicIds.get(topic))) {
-            auditor.reportDeletedTopic(topic, topicId.toString());
-          }
-        });
-    knownTopicIds = topicIds;
+    List<TopicIdentity> topics = readTopics();
+    for (TopicIdentity known : knownTopics) {
+      if (topics.stream().noneMatch(topic -> topic.topicId().equals(known.topicId()))) {
+        auditor.reportDeletedTopic(known.name(), known.topicId());
+      }
+    }
+    knownTopics = topics;
   }
 
   private void contactLeader() {
-    if (history.refreshSnapshot()) {
+    if (history.refreshSnapshot() && registration.isRegistered()) {
       backlog.reportIfDue();
+    }
+  }
+
+  /** The history shows that the coordinators are those of the target, and that it has no fork. */
+  private void refreshRegistration() {
+    if (history.isAvailable()) {
+      registration.refreshEntries(knownTopics, history.hasBatchOfVersion1());
     }
   }
 
@@ -322,13 +318,26 @@ public final class KafkaSource implements AutoCloseable {
     Map<TopicPartition, Long> committedOffsets = new HashMap<>();
     Map<TopicPartition, Long> endOffsets = new HashMap<>();
     long lagOffsets = 0;
-    boolean complete = snapshot != null;
+    Map<String, KafkaTopic> entries = registration.selectEntries(toTopicIds(knownTopics));
+    boolean complete =
+        snapshot != null
+            && entries.size() + metrics.refusedTopics.value().get() == knownTopics.size();
     for (TopicInspector.Progress progress : inspector.readProgress()) {
+      KafkaTopic entry = entries.get(progress.partition().topic());
+      if (entry == null || !entry.getTopicId().equals(progress.topicId().toString())) {
+        complete &= entry == null;
+        lagOffsets += progress.endOffset();
+        endOffsets.put(progress.partition(), progress.endOffset());
+        continue;
+      }
+      AdmittedOffsets admitted = new AdmittedOffsets(entry, progress.partition().partition());
       OffsetAuditor.Start start =
-          auditor.findStart(progress.partition(), progress.topicId(), progress.commit());
+          auditor.findStart(progress.partition(), progress.topicId(), admitted, progress.commit());
       long offset = start.cursor().getOffset();
       // A position is past the end from a truncation until its consumer has noticed it.
-      lagOffsets += Math.abs(progress.endOffset() - offset);
+      lagOffsets +=
+          Math.max(
+              offset - progress.endOffset(), admitted.countAdmitted(offset, progress.endOffset()));
       boolean inHistory = snapshot != null && start.checkpoints().isContainedIn(snapshot.status());
       complete &=
           offset == auditor.getReadableEnd(progress.partition(), progress.endOffset())
@@ -343,7 +352,12 @@ public final class KafkaSource implements AutoCloseable {
                 ? offset
                 : start.checkpoints().retainAncestors(snapshot.status()).getLastOffset());
       }
-      endOffsets.put(progress.partition(), progress.endOffset());
+      endOffsets.put(
+          progress.partition(),
+          admitted.listAdmitted(0, progress.endOffset()).stream()
+              .mapToLong(IntervalSet.Interval::end)
+              .max()
+              .orElse(0));
     }
     // A cluster that has not answered since may have been restored.
     if (snapshot != null) {
@@ -400,37 +414,34 @@ public final class KafkaSource implements AutoCloseable {
       throws IOException, InterruptedException {
     ClientOptions clientOptions = target.clientOptions();
     try {
-      if (!mirrorGuard.storeMarker(this::isStopped)) {
-        return;
+      while (!registration.awaitRegistration(HISTORY_INTERVAL)) {
+        if (isStopped()) {
+          return;
+        }
       }
-      Map<String, Uuid> topicIds = readTopicIds();
-      if (topicIds.isEmpty()) {
+      Map<String, Uuid> topicIds = toTopicIds(readTopics());
+      if (registration.selectEntries(topicIds).isEmpty()) {
         return;
       }
       metrics.sessions.increment();
       Schema schema = Objects.requireNonNull(clientOptions.schema(), "clientOptions.schema");
-      FrameEncoder encoder =
-          new FrameEncoder(
-              schema,
-              options,
-              metrics.undecodableMessages,
-              idCounter,
-              history::hasBatchOfVersion1,
-              !hasSiteCredential(clientOptions));
+      FrameEncoder encoder = new FrameEncoder(schema, options, metrics.undecodableMessages);
       PollBudget budget = new PollBudget();
       // A session bounds its unacknowledged frames without blocking.
       try (TallyClient client =
               TallyClient.connect(clientOptions.withMaxPendingBytes(Integer.MAX_VALUE));
           ConsumerSession session =
               new ConsumerSession(
-                  new ConsumerSession.Context(options, inspector, auditor, history, metrics),
+                  new ConsumerSession.Context(
+                      options, inspector, auditor, history, registration, metrics),
                   createConsumer(consumerIndex, budget, link.isSlow()),
                   budget,
                   deferral,
+                  link,
                   topicIds,
                   client,
                   encoder)) {
-        session.forwardMessages(this::isStopped, link);
+        session.forwardMessages(this::isStopped);
       }
     } catch (RetriableException unavailable) {
       LOG.warn("Retrying from the committed offsets: {}", unavailable.getMessage());

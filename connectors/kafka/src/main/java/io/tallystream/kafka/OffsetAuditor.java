@@ -1,11 +1,8 @@
 package io.tallystream.kafka;
 
-import io.tallystream.kafka.KafkaClusterMarkers.GroupOffsets;
 import io.tallystream.kafka.StoredPosition.Owner;
-import io.tallystream.protocol.HistoryStatus;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import io.tallystream.protocol.IntervalSet.Interval;
+import io.tallystream.protocol.sources.kafka.AdmittedOffsets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +10,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -28,8 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 final class OffsetAuditor {
   private static final Logger LOG = LoggerFactory.getLogger(OffsetAuditor.class);
-  static final String MIRROR_ADVICE =
-      "If it is a mirror, its messages without ids would be billed again. Set the group's offsets with kafka-consumer-groups.sh --reset-offsets to the first message that is not billed";
 
   /**
    * Where a partition resumes.
@@ -49,7 +45,6 @@ final class OffsetAuditor {
   private final ToLongFunction<TopicPartition> logStarts;
   private final SourceMetrics metrics;
   private final Set<String> retiredTopicIds = new HashSet<>();
-  private final Set<String> reportedTopics = new HashSet<>();
   private final Map<TopicPartition, Long> reportedSkipEnds = new HashMap<>();
   private final Map<TopicPartition, Long> blockedOffsets = new HashMap<>();
 
@@ -70,104 +65,6 @@ final class OffsetAuditor {
     return owner;
   }
 
-  /** Returns whether {@link #checkKafkaCluster} has anything to compare. */
-  synchronized boolean mayReadMirror() {
-    return options.missingIds() == MissingIds.OFFSET
-        && file.listPositions().stream().anyMatch(this::isFromOtherKafka);
-  }
-
-  /**
-   * Throws if the group has read another Kafka cluster since it last read this one, under any topic
-   * name, unless an operator has set every offset. The batches of the commits give that order.
-   *
-   * @param history null if no leader has answered
-   */
-  synchronized void checkKafkaCluster(
-      Map<TopicPartition, Optional<OffsetAndMetadata>> commits, @Nullable HistoryStatus history) {
-    ToLongFunction<StoredPosition> lastBatch =
-        position ->
-            (history == null
-                    ? position.checkpoints()
-                    : position.checkpoints().retainAncestors(history))
-                .getLastBatch();
-    List<StoredPosition> positions = new ArrayList<>(file.listPositions());
-    commits
-        .values()
-        .forEach(commit -> commit.map(StoredPosition::parseCommit).ifPresent(positions::add));
-    // At equal batches, nothing was billed since this Kafka cluster's commit.
-    StoredPosition latest =
-        Collections.max(
-            positions,
-            Comparator.comparingLong(lastBatch)
-                .thenComparing(position -> !isFromOtherKafka(position)));
-    if (!isFromOtherKafka(latest)) {
-      return;
-    }
-    commits.forEach(
-        (partition, commit) -> {
-          if (!isSetByOperator(commit)) {
-            throw new KafkaException(
-                "group=%s last read Kafka cluster=%s, but %s is in Kafka cluster=%s. %s. If the two hold different messages, give each its own --group"
-                    .formatted(
-                        options.group(),
-                        latest.owner().kafkaClusterId(),
-                        partition,
-                        owner.kafkaClusterId(),
-                        MIRROR_ADVICE));
-          }
-        });
-    removeEarlierPositions(commits.keySet());
-  }
-
-  /**
-   * No rewind may return to an earlier visit: the messages since then were billed from the mirror.
-   */
-  synchronized void removeEarlierPositions(Set<TopicPartition> partitions) {
-    for (TopicPartition partition : partitions) {
-      StoredPosition earlier = file.findPosition(partition);
-      if (earlier != null && !isFromOtherKafka(earlier)) {
-        file.removePosition(partition);
-      }
-    }
-  }
-
-  synchronized GroupOffsets classifyOffsets(
-      Map<TopicPartition, Optional<OffsetAndMetadata>> commits, @Nullable HistoryStatus history) {
-    List<StoredPosition> committed =
-        commits.values().stream()
-            .flatMap(commit -> commit.map(StoredPosition::parseCommit).stream())
-            .toList();
-    boolean advanced =
-        Stream.concat(committed.stream(), file.listPositions().stream())
-            .anyMatch(position -> !isFromOtherKafka(position) && position.offset() > 0);
-    if (!commits.isEmpty() && commits.values().stream().allMatch(OffsetAuditor::isSetByOperator)) {
-      return advanced ? GroupOffsets.RESET : GroupOffsets.SET_BY_OPERATOR;
-    }
-    if (advanced) {
-      boolean ahead =
-          history != null
-              && committed.stream()
-                  .anyMatch(
-                      position ->
-                          !isFromOtherKafka(position)
-                              && position.startOffset() > 0
-                              && !position.checkpoints().isContainedIn(history));
-      return ahead ? GroupOffsets.AHEAD_OF_HISTORY : GroupOffsets.ADVANCED;
-    }
-    return committed.stream().allMatch(this::isFromOtherKafka)
-        ? GroupOffsets.UNKNOWN
-        : GroupOffsets.AT_START;
-  }
-
-  private static boolean isSetByOperator(Optional<OffsetAndMetadata> commit) {
-    return commit.isPresent() && StoredPosition.parseCommit(commit.get()) == null;
-  }
-
-  private boolean isFromOtherKafka(StoredPosition position) {
-    return !position.owner().equals(Owner.UNKNOWN)
-        && !position.owner().kafkaClusterId().equals(owner.kafkaClusterId());
-  }
-
   /** Throws if a source of another Tallystream cluster committed {@code stored}. */
   void checkOwner(@Nullable StoredPosition stored) {
     if (stored != null
@@ -179,9 +76,12 @@ final class OffsetAuditor {
     }
   }
 
-  /** Throws if resuming from {@code commit} could lose records or bill them twice. */
+  /** Throws if resuming from {@code commit} could lose records. */
   synchronized Start findStart(
-      TopicPartition partition, Uuid topicId, @Nullable OffsetAndMetadata commit) {
+      TopicPartition partition,
+      Uuid topicId,
+      AdmittedOffsets admitted,
+      @Nullable OffsetAndMetadata commit) {
     StoredPosition stored = commit == null ? null : StoredPosition.parseCommit(commit);
     checkOwner(stored);
     boolean reset = commit != null && (stored == null || stored.offset() != commit.offset());
@@ -189,7 +89,7 @@ final class OffsetAuditor {
     if (last != null && !last.topicId().equals(topicId.toString())) {
       // The caller may have read the id just before the topic was deleted.
       if (!retiredTopicIds.contains(topicId.toString())) {
-        checkReplacedTopic(partition, last, commit != null && stored == null);
+        reportReplacedTopic(partition, last);
       }
       last = null;
     }
@@ -217,7 +117,7 @@ final class OffsetAuditor {
         cursor,
         last == null ? HistoryCheckpoints.EMPTY : last.checkpoints().limitOffsets(commit.offset()),
         true,
-        reportSkip(partition, last == null ? 0 : last.offset(), commit.offset()));
+        reportSkip(partition, admitted, last == null ? 0 : last.offset(), commit.offset()));
   }
 
   synchronized void recordCommits(Map<TopicPartition, OffsetAndMetadata> commits) {
@@ -234,15 +134,6 @@ final class OffsetAuditor {
   synchronized void reportDeletedTopic(String topic, String topicId) {
     if (retiredTopicIds.add(topicId)) {
       LOG.error("ALARM topic={} with id={} was deleted, with any unread messages", topic, topicId);
-      metrics.deletedTopics.increment();
-      reportedTopics.add(topic);
-    }
-  }
-
-  /** Reports a deletion for which no earlier id is known, unless one of that name is reported. */
-  synchronized void reportRecreatedTopic(String topic) {
-    if (reportedTopics.add(topic)) {
-      LOG.error("ALARM topic={} was deleted, with any unread messages, and created again", topic);
       metrics.deletedTopics.increment();
     }
   }
@@ -269,22 +160,12 @@ final class OffsetAuditor {
   }
 
   /** Another topic id means a recreated topic, or a mirror in another Kafka cluster. */
-  private void checkReplacedTopic(TopicPartition partition, StoredPosition last, boolean reset) {
+  private void reportReplacedTopic(TopicPartition partition, StoredPosition last) {
     if (retiredTopicIds.contains(last.topicId())) {
       return;
     }
     boolean sameKafka = last.owner().kafkaClusterId().equals(owner.kafkaClusterId());
-    if (!sameKafka && !reset && options.missingIds() == MissingIds.OFFSET) {
-      throw new KafkaException(
-          "group=%s read topic=%s with id=%s in Kafka cluster=%s, but this topic has another id, in Kafka cluster=%s. %s"
-              .formatted(
-                  options.group(),
-                  partition.topic(),
-                  last.topicId(),
-                  last.owner().kafkaClusterId(),
-                  owner.kafkaClusterId(),
-                  MIRROR_ADVICE));
-    } else if (sameKafka || last.owner().equals(Owner.UNKNOWN)) {
+    if (sameKafka || last.owner().equals(Owner.UNKNOWN)) {
       reportDeletedTopic(partition.topic(), last.topicId());
     } else {
       LOG.warn(
@@ -295,19 +176,64 @@ final class OffsetAuditor {
   }
 
   /** Returns the reason of the reject that records the skip, or the empty string. */
-  synchronized String reportSkip(TopicPartition partition, long readEnd, long offset) {
+  synchronized String reportSkip(
+      TopicPartition partition, AdmittedOffsets admitted, long readEnd, long offset) {
     // A group that has read nothing may be set to the oldest message.
     long firstOffset = readEnd == 0 ? logStarts.applyAsLong(partition) : readEnd;
-    if (offset <= firstOffset) {
+    return reportUnread(
+        partition,
+        admitted.listAdmitted(firstOffset, offset),
+        "the group's offset was set past offsets %s, which are not known to have been read"
+            ::formatted);
+  }
+
+  /** Like {@link #reportSkip}, for a log that may have new messages from {@code startOffset} on. */
+  synchronized String reportTruncation(
+      TopicPartition partition, AdmittedOffsets admitted, long startOffset, long readEnd) {
+    return reportUnread(
+        partition,
+        admitted.listExcluded(startOffset, readEnd),
+        "Kafka truncated its log, and may have new messages at offsets %s, which are not admitted"
+            ::formatted);
+  }
+
+  /** Like {@link #reportSkip}, for the offsets that Kafka has deleted. */
+  String reportExpiry(
+      TopicPartition partition, AdmittedOffsets admitted, long readEnd, long logStart) {
+    List<Interval> expired = admitted.listAdmitted(readEnd, logStart);
+    if (expired.isEmpty()) {
       return "";
     }
     String reason =
-        "skipped_offsets topic=%s partition=%s: the group's offset was set past offsets %s to %s, which are not known to have been read"
-            .formatted(partition.topic(), partition.partition(), firstOffset, offset - 1);
-    if (!Long.valueOf(offset).equals(reportedSkipEnds.put(partition, offset))) {
+        "expired_offsets topic=%s partition=%s: Kafka deleted offsets %s before they were committed"
+            .formatted(partition.topic(), partition.partition(), formatOffsets(expired));
+    LOG.error("ALARM {}", reason);
+    metrics.expiredOffsets.add(admitted.countAdmitted(readEnd, logStart));
+    return reason;
+  }
+
+  private String reportUnread(
+      TopicPartition partition, List<Interval> offsets, UnaryOperator<String> describeCause) {
+    if (offsets.isEmpty()) {
+      return "";
+    }
+    String reason =
+        "skipped_offsets topic=%s partition=%s: %s"
+            .formatted(
+                partition.topic(),
+                partition.partition(),
+                describeCause.apply(formatOffsets(offsets)));
+    Long endOffset = offsets.get(offsets.size() - 1).end();
+    if (!endOffset.equals(reportedSkipEnds.put(partition, endOffset))) {
       LOG.error("ALARM {}", reason);
-      metrics.skippedOffsets.add(offset - firstOffset);
+      offsets.forEach(interval -> metrics.skippedOffsets.add(interval.end() - interval.start()));
     }
     return reason;
+  }
+
+  private static String formatOffsets(List<Interval> offsets) {
+    return offsets.stream()
+        .map(interval -> interval.start() + " to " + (interval.end() - 1))
+        .collect(Collectors.joining(", "));
   }
 }

@@ -1,5 +1,6 @@
 package io.tallystream.kafka;
 
+import io.tallystream.protocol.sources.kafka.OffsetStreams;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -27,7 +28,6 @@ final class PartitionCursor {
   }
 
   private static final long NO_STREAM = -1;
-  private static final long STREAM_IDS_PER_PARTITION = 10_000_000_000L;
 
   private final Uuid topicId;
   private final int partition;
@@ -104,15 +104,6 @@ final class PartitionCursor {
     return startOffset;
   }
 
-  boolean wasReadByVersion1(long offset) {
-    return offset < version1EndOffset;
-  }
-
-  /** Notes that the messages from {@code offset} on are new ones. */
-  void markTruncated(long offset) {
-    version1EndOffset = Math.min(version1EndOffset, offset);
-  }
-
   long getSiteId() {
     return deriveSiteId(topicId);
   }
@@ -122,12 +113,11 @@ final class PartitionCursor {
   }
 
   long getStreamId(Optional<Integer> leaderEpoch) {
-    return partition * STREAM_IDS_PER_PARTITION + leaderEpoch.orElse(0);
+    return OffsetStreams.getStreamId(partition, leaderEpoch.orElse(0));
   }
 
-  /** Returns the stream of the reports of unread offsets, which no leader epoch can reach. */
   long getLossStreamId() {
-    return (partition + 1L) * STREAM_IDS_PER_PARTITION - 1;
+    return OffsetStreams.getLossStreamId(partition);
   }
 
   /** Uses {@code offset} as a sequence, and returns how many unused ones directly precede it. */

@@ -7,10 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.List;
 import java.util.Properties;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A local copy of the group's last positions, which Kafka forgets when a topic is deleted or an
- * operator resets an offset. It serves only alarms and refusals, so a lost file loses no record.
+ * operator resets an offset. It serves only alarms, so a lost file loses no record.
  */
 final class PositionFile {
   private static final Logger LOG = LoggerFactory.getLogger(PositionFile.class);
@@ -41,16 +39,6 @@ final class PositionFile {
 
   @Nullable StoredPosition findPosition(TopicPartition partition) {
     return StoredPosition.parseText(positions.getProperty(partition.toString(), ""));
-  }
-
-  List<StoredPosition> listPositions() {
-    return positions.values().stream()
-        .flatMap(text -> Stream.ofNullable(StoredPosition.parseText((String) text)))
-        .toList();
-  }
-
-  void removePosition(TopicPartition partition) {
-    changed |= positions.remove(partition.toString()) != null;
   }
 
   void putPosition(TopicPartition partition, StoredPosition position) {

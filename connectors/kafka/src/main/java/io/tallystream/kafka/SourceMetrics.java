@@ -25,7 +25,10 @@ final class SourceMetrics {
   final Metric blockedPartitions =
       registry.getMetric(
           "kafka_blocked_partitions",
-          "Alarm: partitions stopped at a corrupt batch or a missing id.");
+          "Alarm: partitions stopped at a corrupt batch, a missing id or the end of their admitted offsets.");
+  final Metric refusedTopics =
+      registry.getMetric(
+          "kafka_refused_topics", "Alarm: topics that are not read until they are adopted.");
   final Metric deferredSites =
       registry.getMetric(
           "kafka_deferred_sites", "Sites whose records wait for a limit of the cluster.");

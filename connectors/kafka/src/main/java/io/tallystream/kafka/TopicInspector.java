@@ -1,5 +1,6 @@
 package io.tallystream.kafka;
 
+import io.tallystream.kafka.registry.TopicIdentity;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
@@ -51,14 +53,39 @@ final class TopicInspector implements AutoCloseable {
   Map<String, Uuid> readTopicIds() {
     Map<String, Uuid> idsByName = new HashMap<>();
     describeTopics().forEach((name, topic) -> idsByName.put(name, topic.topicId()));
-    if (idsByName.containsValue(Uuid.ZERO_UUID)) {
-      throw new KafkaException("the broker reports no topic ids, which need Kafka 2.8 or later");
-    }
     return idsByName;
   }
 
-  String readKafkaClusterId() {
-    return getResult(admin.describeCluster().clusterId());
+  /** Describes each configured topic that exists. */
+  List<TopicIdentity> readTopics() {
+    Map<String, TopicDescription> topics = describeTopics();
+    String kafkaClusterId = getResult(admin.describeCluster().clusterId());
+    return topics.values().stream()
+        .map(
+            topic ->
+                new TopicIdentity(
+                    kafkaClusterId,
+                    topic.name(),
+                    topic.topicId().toString(),
+                    PartitionCursor.deriveSiteId(topic.topicId()),
+                    topic.partitions().size()))
+        .toList();
+  }
+
+  /** Like {@link #readTopics}, but throws unless a broker answers and every topic exists. */
+  List<TopicIdentity> requireTopics() {
+    List<TopicIdentity> topics;
+    try {
+      topics = readTopics();
+    } catch (RetriableException unreachable) {
+      throw new KafkaException("no broker answers at " + options.bootstrapServers(), unreachable);
+    }
+    for (String name : options.topics()) {
+      if (topics.stream().noneMatch(topic -> topic.name().equals(name))) {
+        throw new KafkaException("topic=%s does not exist".formatted(name));
+      }
+    }
+    return topics;
   }
 
   long readLogStart(TopicPartition partition) {
@@ -182,6 +209,9 @@ final class TopicInspector implements AutoCloseable {
       } catch (UnknownTopicOrPartitionException deleted) {
         // The topic is absent from the result.
       }
+    }
+    if (topicsByName.values().stream().anyMatch(topic -> topic.topicId().equals(Uuid.ZERO_UUID))) {
+      throw new KafkaException("the broker reports no topic ids, which need Kafka 2.8 or later");
     }
     return topicsByName;
   }

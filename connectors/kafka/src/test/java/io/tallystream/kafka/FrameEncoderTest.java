@@ -2,22 +2,18 @@ package io.tallystream.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.Frame;
-import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.kafka.EpochVerifier.Verdict;
 import io.tallystream.protocol.site.Placeholder;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -31,10 +27,8 @@ class FrameEncoderTest {
   private static final Uuid TOPIC_ID = new Uuid(12, 5);
   private static final String RECORD = "{\"volume\": 1}";
 
-  private final List<CorrectionIds.CorrectionId> acceptedCorrections = new ArrayList<>();
   private FrameEncoder encoder;
-  private boolean hasLeader = true;
-  private boolean coversAllSites = true;
+  private Verdict epochVerdict = Verdict.VALID;
   private PartitionCursor cursor = new PartitionCursor(TOPIC_ID, 2);
 
   FrameEncoderTest() throws IOException {
@@ -74,111 +68,12 @@ class FrameEncoderTest {
   }
 
   @Test
-  void rejectsAMessageAsAWholeAgainIfVersion1HasReadIt() {
-    OffsetAndMetadata commit = new OffsetAndMetadata(1, "tallystream-1 " + TOPIC_ID + " -1 0");
-    cursor.resumeAt(
-        commit, StoredPosition.parseText(StoredPosition.parseCommit(commit).formatText()));
-    cursor.rewindTo(new OffsetAndMetadata(0));
-    addMessage(0, 0, formatLine(0, "1") + "END");
-    addMessage(0, 1, formatLine(5, "1") + "END");
-    assertThat(describeFrames())
-        .containsExactly("1/2 5+1 data", "9/20000000000 0+1 reject", "9/20000000000 1+1 reject");
-  }
-
-  @Test
-  void rejectsAMessageAsAWholeAgainIfItsRejectOfVersion1IsCorrected() {
-    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 0, 0));
-    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 1, 2));
-    addMessage(0, 0, formatLine(0, "1") + "END");
-    addMessage(0, 1, formatLine(5, "1") + "END");
-    assertThat(describeFrames())
-        .containsExactly("1/2 5+1 data", "9/20000000000 0+1 reject", "9/20000000000 1+1 reject");
-  }
-
-  /** Expected to fail; see "Known issues" in README.md. */
-  @Test
-  void billsNoLineOfAMessageWhoseRejectOfVersion1IsOpen() {
-    // The cluster has the reject under the message's position, and no correction yet.
-    acceptedCorrections.add(new CorrectionIds.CorrectionId(20_000_000_000L, 0));
-    addMessage(0, 0, formatLine(0, "1") + "END");
-    List<String> frames = describeFrames();
-    assertThat(frames).contains("9/20000000000 0+1 reject");
-    assumeFalse(
-        frames.contains("1/2 0+1 data"),
-        "failed as expected: a correction would bill the line again");
-  }
-
-  /** Expected to fail; see "Known issues" in README.md. */
-  @Test
-  void encodesAnInvalidMessageWithoutALeader() {
-    hasLeader = false;
-    assumeTrue(addMessage(0, 0, "{"), "failed as expected: the message awaits a leader");
-    assertThat(describeFrames()).containsExactly("9/20000000000 0+1 reject");
-  }
-
-  @Test
-  void encodesNoMessageAfterAnInvalidOneUntilALeaderAnswers() {
-    hasLeader = false;
-    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 1, 0));
-    assertThat(addMessage(0, 0, formatLine(0, "1"))).isTrue();
-    assertThat(addMessage(0, 1, formatLine(1, "1") + "END")).isFalse();
-    encoder.retryCorrectionCheck();
-    assertThat(addMessage(0, 3, formatLine(4, "1"))).isFalse();
+  void addsNoLineOfAMessageThatNeedsADamagedEpoch() {
+    epochVerdict = Verdict.CORRUPT;
+    assertThat(addMessage(4, 0, formatLine(0, "1"))).isTrue();
+    assertThat(addMessage(4, 1, RECORD)).isFalse();
+    assertThat(addMessage(4, 1, formatLine(1, "1") + formatLine(2, "true") + "END")).isFalse();
     assertThat(describeFrames()).containsExactly("1/2 0+1 data");
-
-    hasLeader = true;
-    encoder.retryCorrectionCheck();
-    addMessage(0, 1, formatLine(1, "1") + "END");
-    addMessage(0, 2, formatLine(2, "1") + formatLine(3, "true"));
-    addMessage(0, 3, formatLine(4, "1"));
-    assertThat(describeFrames())
-        .containsExactly(
-            "1/2 2+1 data", "1/2 3+1 reject", "1/2 4+1 data", "9/20000000000 1+1 reject");
-  }
-
-  @Test
-  void billsNoMessageWithARegistryPrefixWhoseRejectOfVersion1IsCorrected() {
-    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 100, 0));
-    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 101, 0));
-    addMessage(0, 0, "\0\0\0\0\7" + formatLine(0, "1"));
-    addMessage(0, 100, "\0\0\0\0\7" + formatLine(1, "1"));
-    hasLeader = false;
-    assertThat(addMessage(0, 101, "\0\0\0\0\7" + formatLine(2, "1"))).isFalse();
-    assertThat(describeFrames()).containsExactly("1/2 0+1 data", "9/20000000000 100+1 reject");
-    hasLeader = true;
-    encoder.retryCorrectionCheck();
-    addMessage(0, 101, "\0\0\0\0\7" + formatLine(2, "1"));
-    addMessage(0, 102, "\0\0\0\0\7" + formatLine(3, "1"));
-    assertThat(describeFrames()).containsExactly("1/2 3+1 data", "9/20000000000 101+1 reject");
-  }
-
-  @Test
-  void billsNoMessageWithARegistryPrefixWhoseRejectWasPlannedAfterTheUpgradeAndCorrected() {
-    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 100_000, 3));
-    addMessage(0, 0, "\0\0\0\0\7" + formatLine(0, "1"));
-    addMessage(0, 100_000, "\0\0\0\0\7" + formatLine(1, "1"));
-    assertThat(describeFrames()).containsExactly("1/2 0+1 data", "9/20000000000 100000+1 reject");
-  }
-
-  /** Expected to fail; see "Known issues" in README.md. */
-  @Test
-  void billsNoLineOfAnInvalidMessageWhoseRejectWasPlannedAfterTheUpgradeAndCorrected() {
-    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 0, 3));
-    addMessage(0, 0, formatLine(0, "1") + "END");
-    assumeFalse(
-        describeFrames().contains("1/2 0+1 data"), "failed as expected: the line is billed again");
-  }
-
-  @Test
-  void sendsNothingForACorrectedMessageWithASiteCredential() throws IOException {
-    coversAllSites = false;
-    configureEncoder(MissingIds.STOP, false);
-    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 0, 0));
-    acceptedCorrections.add(CorrectionIds.deriveId(20_000_000_000L, 1, 0));
-    addMessage(0, 0, "\0\0\0\0\7" + formatLine(0, "1"));
-    addMessage(0, 1, formatLine(1, "1") + "END");
-    addMessage(0, 2, formatLine(2, "1"));
-    assertThat(describeFrames()).containsExactly("1/2 2+1 data");
   }
 
   @Test
@@ -261,20 +156,7 @@ class FrameEncoderTest {
             Schema.of(Field.ofInteger("volume")),
             new KafkaOptions(
                 "", List.of(), "", 1, missingIds, compactionAllowed, Path.of(""), Map.of()),
-            new SourceMetrics().undecodableMessages,
-            (siteId, streamId, firstSequence, count) ->
-                !hasLeader
-                    ? OptionalLong.empty()
-                    : OptionalLong.of(
-                        acceptedCorrections.stream()
-                            .filter(id -> siteId == 9 && id.streamId() == streamId)
-                            .filter(
-                                id ->
-                                    id.sequence() >= firstSequence
-                                        && id.sequence() - firstSequence < count)
-                            .count()),
-            () -> true,
-            coversAllSites);
+            new SourceMetrics().undecodableMessages);
   }
 
   private boolean addMessage(int leaderEpoch, long offset, String value) {
@@ -283,19 +165,21 @@ class FrameEncoderTest {
 
   private boolean addMessage(int leaderEpoch, long offset, byte[] value) {
     return encoder.addMessage(
-        cursor,
-        new ConsumerRecord<>(
-            "usage",
-            2,
-            offset,
-            0,
-            TimestampType.CREATE_TIME,
-            0,
-            0,
-            null,
-            value,
-            new RecordHeaders(),
-            Optional.of(leaderEpoch)));
+            cursor,
+            new ConsumerRecord<>(
+                "usage",
+                2,
+                offset,
+                0,
+                TimestampType.CREATE_TIME,
+                0,
+                0,
+                null,
+                value,
+                new RecordHeaders(),
+                Optional.of(leaderEpoch)),
+            message -> epochVerdict)
+        == FrameEncoder.Outcome.ADDED;
   }
 
   private List<String> describeFrames() {

@@ -2,17 +2,15 @@ package io.tallystream.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.tallystream.kafka.KafkaClusterMarkers.GroupOffsets;
 import io.tallystream.kafka.StoredPosition.Owner;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.proto.KafkaTopic;
+import io.tallystream.protocol.sources.kafka.AdmittedOffsets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -26,6 +24,9 @@ class OffsetAuditorTest {
   private static final Owner OWNER = new Owner("cluster", "kafka");
   private static final long LOG_START = 3;
 
+  private static final AdmittedOffsets ALL_OFFSETS =
+      new AdmittedOffsets(KafkaTopic.getDefaultInstance(), 0);
+
   @TempDir Path directory;
   private final SourceMetrics metrics = new SourceMetrics();
 
@@ -34,7 +35,7 @@ class OffsetAuditorTest {
     OffsetAndMetadata commit =
         new OffsetAndMetadata(9, "tallystream-1 " + TOPIC_ID + " 20000000000 7");
     OffsetAuditor.Start start =
-        createAuditor(MissingIds.OFFSET).findStart(PARTITION, TOPIC_ID, commit);
+        createAuditor(MissingIds.OFFSET).findStart(PARTITION, TOPIC_ID, ALL_OFFSETS, commit);
     assertThat(start.cursor().getOffset()).isEqualTo(9);
     assertThat(start.cursor().takeSequence(20_000_000_000L, 9)).isEqualTo(2);
     assertThat(start.skipReason()).isEmpty();
@@ -44,50 +45,38 @@ class OffsetAuditorTest {
   void remembersWhatVersion1HasReadAfterTheOffsetsAreDeleted() {
     OffsetAuditor auditor = createAuditor(MissingIds.STOP);
     auditor.findStart(
-        PARTITION, TOPIC_ID, new OffsetAndMetadata(9, "tallystream-1 " + TOPIC_ID + " -1 0"));
-    PartitionCursor cursor = auditor.findStart(PARTITION, TOPIC_ID, null).cursor();
+        PARTITION,
+        TOPIC_ID,
+        ALL_OFFSETS,
+        new OffsetAndMetadata(9, "tallystream-1 " + TOPIC_ID + " -1 0"));
+    PartitionCursor cursor = auditor.findStart(PARTITION, TOPIC_ID, ALL_OFFSETS, null).cursor();
     assertThat(cursor.getOffset()).isZero();
-    assertThat(cursor.wasReadByVersion1(8)).isTrue();
-    assertThat(cursor.wasReadByVersion1(9)).isFalse();
+    assertThat(cursor.toStoredPosition(OWNER, HistoryCheckpoints.EMPTY).version1EndOffset())
+        .isEqualTo(9);
   }
 
   @Test
   void refusesAnotherClustersCommit() {
     OffsetAndMetadata commit = createCommit(new Owner("other", "kafka"), TOPIC_ID, 9);
-    assertThatThrownBy(() -> createAuditor(MissingIds.STOP).findStart(PARTITION, TOPIC_ID, commit))
+    assertThatThrownBy(
+            () ->
+                createAuditor(MissingIds.STOP).findStart(PARTITION, TOPIC_ID, ALL_OFFSETS, commit))
         .hasMessageContaining("belong to cluster=other");
   }
 
   @Test
-  void readsAMirrorFromTheStartOnlyIfRecordsHaveTheirOwnIds() {
+  void ignoresTheTranslatedOffsetOfAMirror() {
     // MirrorMaker translates the offset and copies the metadata.
     String metadata = createCommit(new Owner("cluster", "origin"), OLD_TOPIC_ID, 1000).metadata();
     for (String copied : List.of(metadata, "tallystream-1 " + OLD_TOPIC_ID + " -1 0")) {
       OffsetAndMetadata commit = new OffsetAndMetadata(699, copied);
-      assertThatThrownBy(
-              () -> createAuditor(MissingIds.OFFSET).findStart(PARTITION, TOPIC_ID, commit))
-          .hasMessageContaining("would be billed again");
       assertThat(
               createAuditor(MissingIds.STOP)
-                  .findStart(PARTITION, TOPIC_ID, commit)
+                  .findStart(PARTITION, TOPIC_ID, ALL_OFFSETS, commit)
                   .cursor()
                   .getOffset())
           .isZero();
     }
-  }
-
-  @Test
-  void refusesAMirrorWithoutOffsetsUntilAnOperatorSetsThem() {
-    saveCommit(createCommit(new Owner("cluster", "origin"), OLD_TOPIC_ID, 1000));
-    OffsetAuditor auditor = createAuditor(MissingIds.OFFSET);
-    assertThatThrownBy(() -> auditor.findStart(PARTITION, TOPIC_ID, null))
-        .hasMessageContaining("--reset-offsets");
-    assertThat(
-            auditor
-                .findStart(PARTITION, TOPIC_ID, new OffsetAndMetadata(1000))
-                .cursor()
-                .getOffset())
-        .isEqualTo(1000);
   }
 
   @Test
@@ -96,85 +85,8 @@ class OffsetAuditorTest {
         new OffsetAndMetadata(
             110, createCommit(OWNER, TOPIC_ID, 110).metadata() + " start=100 v1=0"));
     OffsetAuditor.Start start =
-        createAuditor(MissingIds.OFFSET).findStart(PARTITION, TOPIC_ID, null);
+        createAuditor(MissingIds.OFFSET).findStart(PARTITION, TOPIC_ID, ALL_OFFSETS, null);
     assertThat(start.cursor().getOffset()).isEqualTo(100);
-  }
-
-  /** Expected to fail; see "Known issues" in README.md. The operator's offset was 100. */
-  @Test
-  void returnsToAnOffsetThatTheOperatorSetUnderVersion2() {
-    saveCommit(
-        new OffsetAndMetadata(110, createCommit(OWNER, TOPIC_ID, 110).metadata() + " 5:1:104"));
-    OffsetAuditor.Start start =
-        createAuditor(MissingIds.OFFSET).findStart(PARTITION, TOPIC_ID, null);
-    assumeTrue(start.cursor().getOffset() >= 100, "failed as expected: the copies are read");
-  }
-
-  @Test
-  void refusesARenamedMirrorAndAFailbackUntilAnOperatorSetsTheOffsets() {
-    saveCommit(addBatch(createCommit(new Owner("cluster", "origin"), OLD_TOPIC_ID, 200), 20));
-    OffsetAuditor auditor = createAuditor(MissingIds.OFFSET);
-    assertThat(auditor.mayReadMirror()).isTrue();
-    assertThat(createAuditor(MissingIds.STOP).mayReadMirror()).isFalse();
-    TopicPartition renamed = new TopicPartition("primary.usage", 2);
-    OffsetAndMetadata own = createCommit(OWNER, TOPIC_ID, 100);
-    for (Optional<OffsetAndMetadata> commit :
-        List.of(Optional.<OffsetAndMetadata>empty(), Optional.of(addBatch(own, 10)))) {
-      assertThatThrownBy(() -> auditor.checkKafkaCluster(Map.of(renamed, commit), null))
-          .hasMessageContaining("last read Kafka cluster=origin");
-    }
-    auditor.checkKafkaCluster(Map.of(renamed, Optional.of(new OffsetAndMetadata(200))), null);
-    // Another host has made the move, and a partition was added since.
-    auditor.checkKafkaCluster(
-        Map.of(
-            renamed,
-            Optional.of(addBatch(own, 30)),
-            new TopicPartition("primary.usage", 3),
-            Optional.empty()),
-        null);
-  }
-
-  @Test
-  void classifiesOnlyPositionsOfThisKafkaClusterAsAdvanced() {
-    assertThat(classifyCommit(Optional.empty())).isEqualTo(GroupOffsets.UNKNOWN);
-    assertThat(
-            classifyCommit(
-                Optional.of(createCommit(new Owner("cluster", "origin"), OLD_TOPIC_ID, 9))))
-        .isEqualTo(GroupOffsets.UNKNOWN);
-    assertThat(classifyCommit(Optional.of(new OffsetAndMetadata(9))))
-        .isEqualTo(GroupOffsets.SET_BY_OPERATOR);
-    assertThat(classifyCommit(Optional.of(createCommit(OWNER, TOPIC_ID, 0))))
-        .isEqualTo(GroupOffsets.AT_START);
-    assertThat(classifyCommit(Optional.of(createCommit(OWNER, TOPIC_ID, 9))))
-        .isEqualTo(GroupOffsets.ADVANCED);
-    saveCommit(createCommit(OWNER, TOPIC_ID, 9));
-    assertThat(classifyCommit(Optional.empty())).isEqualTo(GroupOffsets.ADVANCED);
-  }
-
-  @Test
-  void infersALostMarkerOnlyFromACommitWhoseStartAnOperatorHasSet() {
-    HistoryStatus restored =
-        new HistoryStatus(
-            "cluster", 0, 5, 1, false, List.of(), "", List.of(new HistoryStatus.Branch(1, 5)));
-    Map.of(0, GroupOffsets.ADVANCED, 4, GroupOffsets.AHEAD_OF_HISTORY)
-        .forEach(
-            (startOffset, expected) -> {
-              String metadata =
-                  createCommit(OWNER, TOPIC_ID, 9).metadata() + " start=" + startOffset + " v1=0";
-              OffsetAndMetadata commit = addBatch(new OffsetAndMetadata(9, metadata), 20);
-              assertThat(
-                      createAuditor(MissingIds.OFFSET)
-                          .classifyOffsets(Map.of(PARTITION, Optional.of(commit)), restored))
-                  .isEqualTo(expected);
-            });
-  }
-
-  private GroupOffsets classifyCommit(Optional<OffsetAndMetadata> commit) {
-    return createAuditor(MissingIds.OFFSET).classifyOffsets(Map.of(PARTITION, commit), null);
-  }
-
-  private static OffsetAndMetadata addBatch(OffsetAndMetadata commit, long batch) {
-    return new OffsetAndMetadata(commit.offset(), commit.metadata() + " " + batch + ":1:0");
   }
 
   @Test
@@ -183,7 +95,7 @@ class OffsetAuditorTest {
     for (int round = 0; round < 2; round++) {
       assertThat(
               auditor
-                  .findStart(PARTITION, TOPIC_ID, createCommit(OWNER, OLD_TOPIC_ID, 9))
+                  .findStart(PARTITION, TOPIC_ID, ALL_OFFSETS, createCommit(OWNER, OLD_TOPIC_ID, 9))
                   .cursor()
                   .getOffset())
           .isZero();
@@ -214,7 +126,7 @@ class OffsetAuditorTest {
   }
 
   private static String findSkipReason(OffsetAuditor auditor, OffsetAndMetadata commit) {
-    OffsetAuditor.Start start = auditor.findStart(PARTITION, TOPIC_ID, commit);
+    OffsetAuditor.Start start = auditor.findStart(PARTITION, TOPIC_ID, ALL_OFFSETS, commit);
     assertThat(start.cursor().getOffset()).isEqualTo(commit.offset());
     return start.skipReason();
   }

@@ -14,7 +14,6 @@ import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.RunList;
-import io.tallystream.protocol.TopicCorrections;
 import java.util.Arrays;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -133,8 +132,7 @@ public final class AcceptedIdsRoute {
       long siteId = runs.getSiteId(index);
       long firstSequence = runs.getFirstSequence(index);
       long count = runs.getCount(index);
-      if (!request.principal().maySendForSite(siteId)
-          && !TopicCorrections.mayHoldCorrections(siteId, runs.getStreamId(index))) {
+      if (!request.principal().maySendForSite(siteId)) {
         return createSiteRefusal(siteId);
       }
       if (firstSequence < 0 || count < 1 || count - 1 > Long.MAX_VALUE - firstSequence) {

@@ -1,31 +1,29 @@
-package io.tallystream.cli;
+package io.tallystream.cli.kafka;
 
-import io.tallystream.cli.send.AcceptedIds;
+import io.tallystream.cli.DirectoryOption;
+import io.tallystream.cli.ExitCode;
+import io.tallystream.cli.SenderOptions;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.job.SourceBacklogClient;
+import io.tallystream.cluster.admin.sources.SourceRegistryClient;
 import io.tallystream.cluster.config.ClusterConfig;
-import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.monitor.MetricsExporter;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.recovery.HistoryClient;
-import io.tallystream.kafka.KafkaOptions;
 import io.tallystream.kafka.KafkaSource;
 import io.tallystream.kafka.MissingIds;
 import io.tallystream.runtime.Principal;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -45,20 +43,19 @@ import picocli.CommandLine.Spec;
     footer = {
       "  tally kafka --directory my-cluster --bootstrap-server localhost:9092 --topic usage",
       "  tally kafka -d my-cluster --bootstrap-server kafka:9093 --topic usage --kafka-config tls.properties"
-    })
-final class KafkaCommand implements Callable<Integer> {
+    },
+    subcommands = {KafkaAdoptCommand.class, KafkaStatusCommand.class})
+public final class KafkaCommand implements Callable<Integer> {
   private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
+
+  /** A source outlasts any outage of the cluster. */
+  private static final Duration REGISTRY_TIMEOUT = Duration.ofDays(3650);
 
   @Spec private CommandSpec command;
 
   @Mixin private DirectoryOption directoryOption;
 
-  @Option(
-      names = "--bootstrap-server",
-      required = true,
-      paramLabel = "HOST:PORT",
-      description = "One or more brokers, separated by commas.")
-  private String bootstrapServers;
+  @Mixin private BrokerOptions brokerOptions;
 
   @Option(
       names = "--topic",
@@ -68,22 +65,10 @@ final class KafkaCommand implements Callable<Integer> {
   private List<String> topics;
 
   @Option(
-      names = "--group",
-      paramLabel = "NAME",
-      description = "The consumer group. Default: tallystream- and the cluster's id.")
-  private @Nullable String group;
-
-  @Option(
       names = "--consumers",
       paramLabel = "COUNT",
       description = "The number of consumer threads. Default: 2.")
   private int consumerCount = 2;
-
-  @Option(
-      names = "--kafka-config",
-      paramLabel = "FILE",
-      description = "A properties file for the Kafka client, for example with TLS or SASL.")
-  private @Nullable Path propertiesFile;
 
   @Option(
       names = "--missing-ids",
@@ -130,13 +115,21 @@ final class KafkaCommand implements Callable<Integer> {
         new NodeHttpClient(config, Principal.Kind.GATEWAY, clientOptions.credential());
     KafkaSource source =
         KafkaSource.startSource(
-            createKafkaOptions(config),
+            brokerOptions.createKafkaOptions(
+                config,
+                topics,
+                consumerCount,
+                missingIds,
+                compactionAllowed,
+                Objects.requireNonNullElse(
+                    stateDirectory, directoryOption.getDirectory().resolve("kafka"))),
             new KafkaSource.Target(
                 config.spec().clusterId(),
                 clientOptions,
                 new HistoryClient(config, httpClient)::readProgress,
                 new SourceBacklogClient(config, httpClient)::sendReport,
-                new AcceptedIds(config, clientOptions.credential())::countRange));
+                new SourceRegistryClient(config, httpClient, REGISTRY_TIMEOUT),
+                JobLoader.loadJob(config.job()).pipeline().window().isPresent()));
     KafkaSource.Status status;
     try (source) {
       Runtime.getRuntime().addShutdownHook(new Thread(source::stopConsumers));
@@ -153,35 +146,10 @@ final class KafkaCommand implements Callable<Integer> {
                 + status.deletedTopics()
                 + status.skippedOffsets()
                 + status.blockedPartitions()
+                + status.refusedTopics()
             == 0
         ? ExitCode.SUCCESS
         : ExitCode.FAILURE;
-  }
-
-  private KafkaOptions createKafkaOptions(ClusterConfig config) throws IOException {
-    Map<String, String> values = new HashMap<>();
-    if (propertiesFile != null) {
-      Properties properties = new Properties();
-      try (Reader reader = Files.newBufferedReader(propertiesFile)) {
-        properties.load(reader);
-      }
-      properties.forEach((name, value) -> values.put((String) name, (String) value));
-    }
-    String defaultGroup =
-        values.getOrDefault("group.id", "tallystream-" + config.spec().clusterId());
-    try {
-      return new KafkaOptions(
-          bootstrapServers,
-          topics,
-          Objects.requireNonNullElse(group, defaultGroup),
-          consumerCount,
-          missingIds,
-          compactionAllowed,
-          Objects.requireNonNullElse(stateDirectory, directoryOption.directory.resolve("kafka")),
-          values);
-    } catch (IllegalArgumentException invalid) {
-      throw new ConfigurationException(String.valueOf(invalid.getMessage()), invalid);
-    }
   }
 
   private void writeMetrics(KafkaSource source) {

@@ -1,0 +1,5 @@
+/** {@code tally kafka} and its subcommands. */
+@NullMarked
+package io.tallystream.cli.kafka;
+
+import org.jspecify.annotations.NullMarked;

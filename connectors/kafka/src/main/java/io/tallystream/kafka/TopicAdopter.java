@@ -1,0 +1,60 @@
+package io.tallystream.kafka;
+
+import io.tallystream.kafka.registry.Adoption;
+import io.tallystream.kafka.registry.ReceivedOffsets;
+import io.tallystream.kafka.registry.TopicIdentity;
+import io.tallystream.kafka.registry.TopicRefusedException;
+import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.proto.KafkaTopic;
+import io.tallystream.protocol.sources.SourceStore;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.apache.kafka.common.KafkaException;
+
+/** Completes an operator's request with what Kafka knows, and runs the {@link Adoption}. */
+public final class TopicAdopter {
+  private TopicAdopter() {}
+
+  /**
+   * Adopts the one topic of {@code options}, and returns the entries that have changed.
+   *
+   * @param awaitHistory returns a history that has every record acknowledged before the call
+   */
+  public static List<KafkaTopic> adoptTopic(
+      KafkaOptions options,
+      Adoption.Request request,
+      SourceStore store,
+      Supplier<HistoryStatus> awaitHistory)
+      throws KafkaSourceException {
+    try (TopicInspector inspector = new TopicInspector(options)) {
+      TopicIdentity topic = inspector.requireTopics().get(0);
+      List<TopicInspector.Progress> partitions = inspector.readProgress();
+      // The planner would reject an earlier source's unplanned records as outside the intervals.
+      HistoryStatus history = awaitHistory.get();
+      ReceivedOffsets received = ReceivedOffsets.readOffsets(store, topic.createEntry());
+      Map<Integer, Long> startOffsets = new TreeMap<>(request.startOffsets());
+      for (TopicInspector.Progress progress : partitions) {
+        int partition = progress.partition().partition();
+        if (request.defaultStart() == Adoption.DefaultStart.BEGINNING) {
+          startOffsets.putIfAbsent(partition, 0L);
+        } else if (request.defaultStart() == Adoption.DefaultStart.COMMITTED) {
+          startOffsets.computeIfAbsent(
+              partition,
+              index ->
+                  CommittedStart.findStartOffset(progress, history, received.getEndOffset(index)));
+        }
+        if (startOffsets.getOrDefault(partition, 0L) > progress.endOffset()) {
+          throw new TopicRefusedException(
+              "offset=%s is past end_offset=%s of topic=%s partition=%s, so new messages would be skipped"
+                  .formatted(
+                      startOffsets.get(partition), progress.endOffset(), topic.name(), partition));
+        }
+      }
+      return Adoption.adoptTopic(store, topic, request.withStartOffsets(startOffsets));
+    } catch (KafkaException | TopicRefusedException failure) {
+      throw new KafkaSourceException(failure);
+    }
+  }
+}

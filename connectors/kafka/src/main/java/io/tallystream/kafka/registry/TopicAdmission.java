@@ -1,0 +1,105 @@
+package io.tallystream.kafka.registry;
+
+import io.tallystream.protocol.proto.KafkaTopic;
+import io.tallystream.protocol.sources.SourceStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which topics a source may read, and registers those that need no operator's decision. */
+public final class TopicAdmission {
+  /**
+   * The result for a source's topics.
+   *
+   * @param entriesByName the topics that it may read
+   * @param refusals one explanation for each other topic
+   * @param deletedTopics earlier topics with the same names, whose deletion was not logged before
+   */
+  public record Decision(
+      Map<String, KafkaTopic> entriesByName,
+      List<String> refusals,
+      List<KafkaTopic> deletedTopics) {}
+
+  private final SourceStore store;
+  private final boolean billsByOffset;
+  private @Nullable RegisteredTopics registered;
+
+  /** {@code billsByOffset} says whether the source gives a record an id from its offset. */
+  public TopicAdmission(SourceStore store, boolean billsByOffset) {
+    this.store = store;
+    this.billsByOffset = billsByOffset;
+  }
+
+  /**
+   * Returns once every entry of the decision is published.
+   *
+   * @param hasBatchOfVersion1 whether release 0.1 has planned a batch. Its source rejected an
+   *     invalid message as a whole, so a second read would bill lines beside their correction.
+   */
+  public Decision admitTopics(List<TopicIdentity> topics, boolean hasBatchOfVersion1) {
+    while (true) {
+      if (registered == null || !registered.isCurrent(store)) {
+        registered = RegisteredTopics.readTopics(store);
+      }
+      Decision decision = new Decision(new TreeMap<>(), new ArrayList<>(), new ArrayList<>());
+      List<KafkaTopic> changes = new ArrayList<>();
+      for (TopicIdentity topic : topics) {
+        Optional<KafkaTopic> known = registered.findTopic(topic.topicId());
+        if (known.isPresent() && (known.get().getAdopted() || !billsByOffset)) {
+          decision.entriesByName().put(topic.name(), known.get());
+          continue;
+        }
+        List<KafkaTopic> predecessors = registered.listDeletedPredecessors(topic);
+        decision.deletedTopics().addAll(predecessors);
+        Optional<String> risk =
+            billsByOffset ? findCopyRisk(registered, topics) : findVersion1Risk(hasBatchOfVersion1);
+        if (risk.isPresent()) {
+          decision.refusals().add(describeRefusal(topic, risk.get()));
+          continue;
+        }
+        KafkaTopic entry =
+            TopicIntervals.openIntervals(
+                    topic.createEntry(), Collections.nCopies(topic.partitionCount(), 0L))
+                .setAdopted(billsByOffset)
+                .build();
+        decision.entriesByName().put(topic.name(), entry);
+        changes.add(entry);
+        changes.addAll(predecessors);
+      }
+      if (changes.isEmpty() || store.compareAndSet(registered.createUpdate(changes).build())) {
+        return decision;
+      }
+    }
+  }
+
+  /** Only the first topics of a new cluster are known to hold no copies of billed messages. */
+  private Optional<String> findCopyRisk(RegisteredTopics current, List<TopicIdentity> topics) {
+    List<String> topicIds = topics.stream().map(TopicIdentity::topicId).toList();
+    if (store.isUpgraded()) {
+      return Optional.of(
+          "if an earlier release has billed its messages from another topic, they would be billed again");
+    }
+    return current.listTopics().stream()
+        .filter(other -> other.getAdopted() || !topicIds.contains(other.getTopicId()))
+        .findFirst()
+        .map(
+            other ->
+                "if it has copies of another topic's messages, those without ids would be billed again");
+  }
+
+  private static Optional<String> findVersion1Risk(boolean hasBatchOfVersion1) {
+    return hasBatchOfVersion1
+        ? Optional.of(
+            "if release 0.1 has rejected one of its messages, corrected lines would be billed again")
+        : Optional.empty();
+  }
+
+  private static String describeRefusal(TopicIdentity topic, String risk) {
+    return "topic=%s with id=%s is not adopted: %s. Run 'tally kafka adopt' with --from-committed after an upgrade, --from-beginning for a new topic, or --replaces for a mirror; see docs/kafka.md"
+        .formatted(topic.name(), topic.topicId(), risk);
+  }
+}

@@ -1,0 +1,21 @@
+# A flipped bit in a Kafka leader epoch billed a batch twice
+
+A model-run review of external assumptions flipped one bit in a billed batch's leader epoch, and read the topic again: 120 records for 100 messages.
+An id from a position includes the epoch, and Kafka's checksum omits that field.
+
+| Option | Result |
+|---|---|
+| Leave the epoch out of the id | Changes every stored id, and takes new messages at truncated offsets for resends. |
+| Stop at an epoch that decreases or exceeds the leader's | Misses a flip of an epoch's first batch to the previous epoch. |
+| Compare with the broker's epoch boundaries (`OffsetsForLeaderEpoch`) | Can miss a flip that precedes an unclean restart, because the broker rebuilds the boundaries from the batches. |
+| **The boundaries, and no lower epoch in the batch after an epoch's first** | Chosen. |
+| Bill under the broker's epoch instead of stopping | The boundaries' file has no checksum either. |
+
+Only messages that need an id from their position are checked. That costs one request for each broker and poll, and four for each new epoch of a partition.
+
+`EpochVerifierTest` flips each of the 32 bits in each of six batches. `KafkaLeaderEpochIT` shows the reported case, a flip to the previous epoch and an unclean restart on a real broker.
+
+A wrong guess: the restart was expected to add the damaged epoch to the boundaries. A single broker of 3.7.2 or 4.4.0 instead dropped all boundaries before its new epoch, which stops the source too. Only a unit test exercises the check of the next batch.
+
+Two faults together can still pass: the first or last batch of an epoch flips so that the epochs keep ascending, and the broker then rebuilds or replicates its boundaries from that batch.
+The result equals a truncation followed by a producer's retry, which `--missing-ids=offset` bills twice by definition.
