@@ -55,6 +55,7 @@ public final class InvariantChecker {
             new RepairRestoresAllCopies(cluster, history),
             new SavedRecordsAreBilledOnce(history),
             new OnlyAdmittedOffsetsAreBilled(history),
+            new FilesAreBilledAsRegistered(cluster, history, publications::getPublishedBatch),
             new OutputsAreVisibleOnce(cluster, history),
             new TotalsAreBatchPrefix(history),
             new NothingIsDroppedSilently(history),

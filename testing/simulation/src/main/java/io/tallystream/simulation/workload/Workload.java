@@ -21,6 +21,7 @@ public final class Workload {
 
   private static final int OVERFLOW_FRAME_RECORDS = 2_060;
 
+  private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final RandomGenerator random;
   private final TrafficProfile profile;
@@ -30,6 +31,7 @@ public final class Workload {
   private boolean producing = true;
 
   public Workload(SimulatedCluster cluster, TrafficProfile profile) {
+    this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.random = simulator.getRandom();
     this.profile = profile;
@@ -64,6 +66,11 @@ public final class Workload {
   /** Moves one site to sequence 0 of {@code streamId}, and returns that site's id. */
   public long startStream(long streamId) {
     return sites.get(0).startStream(streamId);
+  }
+
+  /** Also sends files through the source registry, from the first site's host. */
+  public void startFileSenders() {
+    new FileSenders(cluster, sites.get(0).getHost(), history, () -> producing).scheduleNextSend();
   }
 
   /** Starts or stops the production of new frames. Pending ones are still resent. */
