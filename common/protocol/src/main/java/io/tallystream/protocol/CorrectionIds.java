@@ -21,6 +21,9 @@ public final class CorrectionIds {
   /** The reason of a record whose id names an offset that its Kafka topic does not admit. */
   public static final String NOT_ADMITTED_REASON = "offset_not_admitted";
 
+  /** The reason of a record with the id that release 0.1 derives for a row of a registered file. */
+  public static final String REGISTERED_FILE_REASON = "file_already_registered";
+
   /** The low bits of a correction's stream id, which {@link #derivePartialId} varies. */
   public static final int MISSED_WINDOW_MASK = 0xFFFF;
 
@@ -55,7 +58,9 @@ public final class CorrectionIds {
 
   /** Returns whether the usage of a reject with {@code reason} may be billed under another id. */
   public static boolean isPossibleCopy(String reason) {
-    return reason.equals(REPEATED_REASON) || reason.equals(NOT_ADMITTED_REASON);
+    return reason.equals(REPEATED_REASON)
+        || reason.equals(NOT_ADMITTED_REASON)
+        || reason.equals(REGISTERED_FILE_REASON);
   }
 
   /** Returns whether a reject with {@code reason} has the id of another, accepted record. */

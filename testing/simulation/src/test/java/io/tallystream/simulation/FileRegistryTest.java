@@ -21,7 +21,8 @@ class FileRegistryTest {
     run.runWithRandomFaults();
     // A short run may end before two updates have competed.
     run.getWorkload().setProducing(true);
-    run.waitUntil("a conflict of two updates", () -> run.getCoverage().containsKey("file_update_conflict"));
+    run.waitUntil(
+        "a conflict of two updates", () -> run.getCoverage().containsKey("file_update_conflict"));
     run.finishRun();
 
     assertThat(run.getCoverage())

@@ -86,8 +86,7 @@ public final class Metadata {
       return Optional.empty();
     }
     PlanBuilder builder =
-        new PlanBuilder(
-            ids.getSequenceIndex(), history, sources.getKafkaAdmission(), entry.getFormatVersion());
+        new PlanBuilder(ids.getSequenceIndex(), history, sources, entry.getFormatVersion());
     preparedPlan = builder;
     return Optional.of(
         () -> indexAllocation(entry.getAllocation(), entry.getFormatVersion(), builder));

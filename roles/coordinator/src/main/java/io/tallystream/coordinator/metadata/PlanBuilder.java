@@ -5,12 +5,13 @@ import io.tallystream.coordinator.metadata.ids.RepeatedCorrections;
 import io.tallystream.coordinator.metadata.ids.SequenceIndex;
 import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
 import io.tallystream.coordinator.metadata.resends.VerdictPlanner;
-import io.tallystream.coordinator.metadata.sources.KafkaAdmission;
+import io.tallystream.coordinator.metadata.sources.SourceRegistry;
 import io.tallystream.coordinator.metadata.timelines.CorrectedIds;
 import io.tallystream.coordinator.metadata.timelines.HistoryChain;
 import io.tallystream.coordinator.metadata.timelines.LateIds;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
@@ -25,6 +26,7 @@ import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.MissedWindows;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.QuarantinedRecord;
+import io.tallystream.protocol.sources.FileKeys;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -39,7 +41,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   private final SequenceIndex index;
   private final CorrectedIds correctedIds;
   private final LateIds lateIds;
-  private final KafkaAdmission kafkaAdmission;
+  private final SourceRegistry sources;
   private final int formatVersion;
   private final List<LateRecords> lateRecords = new ArrayList<>();
   private final BatchPlan.Builder plan = BatchPlan.newBuilder();
@@ -60,11 +62,11 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   private long maxAcceptedEventTime = Long.MIN_VALUE;
 
   PlanBuilder(
-      SequenceIndex index, HistoryChain history, KafkaAdmission kafkaAdmission, int formatVersion) {
+      SequenceIndex index, HistoryChain history, SourceRegistry sources, int formatVersion) {
     this.index = index;
     correctedIds = history.getCorrectedIds();
     lateIds = history.getLateIds();
-    this.kafkaAdmission = kafkaAdmission;
+    this.sources = sources;
     this.formatVersion = formatVersion;
   }
 
@@ -200,16 +202,35 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   }
 
   private void quarantineIds(long firstSequence, long count) {
+    if (isBlockedFileStream(blockRuns.getSiteId(runIndex), blockRuns.getStreamId(runIndex))) {
+      range.addQuarantinedRecords(
+          createQuarantine(
+              rangeRecordCount,
+              new IntervalSet.Interval(0, count),
+              CorrectionIds.REGISTERED_FILE_REASON));
+      return;
+    }
     long startIndex = 0;
     for (IntervalSet.Interval excluded :
-        kafkaAdmission.listExcludedIndexes(
-            blockRuns.getSiteId(runIndex), blockRuns.getStreamId(runIndex), firstSequence, count)) {
+        sources
+            .getKafkaAdmission()
+            .listExcludedIndexes(
+                blockRuns.getSiteId(runIndex),
+                blockRuns.getStreamId(runIndex),
+                firstSequence,
+                count)) {
       quarantineCorrectedIds(firstSequence, startIndex, excluded.start());
       range.addQuarantinedRecords(
           createQuarantine(rangeRecordCount, excluded, CorrectionIds.NOT_ADMITTED_REASON));
       startIndex = excluded.end();
     }
     quarantineCorrectedIds(firstSequence, startIndex, count);
+  }
+
+  private boolean isBlockedFileStream(long siteId, long streamId) {
+    return HashedSites.isHashedStream(siteId, streamId)
+        && sources.hasFingerprint(
+            FileKeys.computeBlockedFingerprint(new StreamKey(siteId, streamId)));
   }
 
   /** The indexes count from {@code firstSequence}. */

@@ -12,6 +12,7 @@ import io.tallystream.coordinator.metadata.timelines.HistoryChain;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.PackedIdSet;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -22,6 +23,7 @@ import io.tallystream.protocol.proto.LateRecords;
 import io.tallystream.protocol.proto.LateRuns;
 import io.tallystream.protocol.proto.MissedWindows;
 import io.tallystream.protocol.proto.SourceUpdate;
+import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.protocol.sources.SourceCommands;
 import io.tallystream.protocol.sources.kafka.KafkaEntries;
 import io.tallystream.protocol.sources.kafka.OffsetStreams;
@@ -65,6 +67,22 @@ class PlanBuilderTest {
 
     assertThat(planQuarantines(runs))
         .containsExactly("1=offset_not_admitted", "4=offset_not_admitted", "5=offset_not_admitted");
+  }
+
+  @Test
+  void quarantinesOnlyTheBlockedStreamOfARegisteredFile() {
+    StreamKey stream = new StreamKey(1L << 60, 1L << 50);
+    sources.applyUpdate(
+        SourceUpdate.newBuilder()
+            .addNewFingerprints(FileKeys.computeBlockedFingerprint(stream))
+            .build(),
+        1);
+    RunList runs = new RunList();
+    runs.addRun(stream.siteId(), stream.streamId() + 1, 0, 1, 0);
+    runs.addRun(stream.siteId(), stream.streamId(), 0, 2, 0);
+
+    assertThat(planQuarantines(runs))
+        .containsExactly("1=file_already_registered", "2=file_already_registered");
   }
 
   @Test
@@ -179,8 +197,7 @@ class PlanBuilderTest {
   }
 
   private PlanBuilder planRuns(RunList runs) {
-    PlanBuilder builder =
-        new PlanBuilder(index, history, sources.getKafkaAdmission(), /* formatVersion= */ 3);
+    PlanBuilder builder = new PlanBuilder(index, history, sources, /* formatVersion= */ 3);
     builder.planRanges(
         BatchAllocation.newBuilder()
             .addRanges(AllocatedRange.newBuilder().addBlockRuns(runs.encodeRuns()))

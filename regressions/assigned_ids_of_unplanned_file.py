@@ -1,4 +1,4 @@
-"""A file that release 0.1 sent is not planned yet. One copy is lost, the other is on a stopped worker, and this release bills the file again.
+"""A file that release 0.1 sent is not planned yet. One copy is lost, the other is on a stopped worker, and this release sends the file again.
 
 --control loses no copy."""
 from harness import IS_CONTROL, Cluster, create_records, format_records, report_result, require_condition, run_isolated, write_file

@@ -1,4 +1,4 @@
-"""This release sends a file with --assign-ids. The `tally` of 0.1, with a copy of cluster.conf that lacks format_version, bills it again.
+"""This release sends a file with --assign-ids. The `tally` of 0.1, with a copy of cluster.conf that lacks format_version, sends it again.
 
 The script posts the ids that 0.1 derives, so it needs no build of that release. --control repeats the send with this release."""
 from harness import IS_CONTROL, Cluster, format_records, report_result, run_isolated, write_file
