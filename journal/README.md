@@ -7,6 +7,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 
 | Entry | Summary |
 |---|---|
+| [A registry of files without ids](source-registry.md) | A file is compared with a logged hash and sent only after its entry is published, which costs one batch interval and refuses every edit. |
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | Nothing measurable in the reference workload, 3 to 14% more CPU with 300 workers, and a second without input after a restart of all nodes. |
 | [Finality, expiry and watermark holds](finality-and-expiry.md) | A logged bound evicts keys, expiry names its fields, and a logged hold keeps our own senders from making records late. |
 | [Possible losses](possible-loss.md) | A logged version of each worker's directory shows when two domains have lost data together. |

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cli.send.ChunkSpool.AssignedIds;
 import io.tallystream.cli.send.EarlierFiles.SentPrefixes;
+import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.proto.FileEntryOrBuilder;
@@ -142,12 +143,10 @@ final class FileRegistrar {
     adoptLongestPrefix(entry, sentPrefixes.versions());
     checkNewRows(source, entry, value.isEmpty(), sentPrefixes, update);
     addVersion(entry, version);
-    StreamKey wholeFileStream = EarlierFiles.deriveWholeFileStream(version);
     if (original.isEmpty()
-        && !wholeFileStream.equals(getStream(entry))
+        && !sentPrefixes.versions().contains(version)
         && entry.getFirstSequence() < rows.getRowCount()) {
-      update.addAllNewFingerprints(
-          listAbsentFingerprints(List.of(FileKeys.computeBlockedFingerprint(wholeFileStream))));
+      blockStream(EarlierFiles.deriveWholeFileStream(version), update);
     }
     update.addChanges(SourceCommands.createChange(entryKey, value, entry.build().toByteString()));
     return new Registration(selectIds(entry), Optional.of(update.build()));
@@ -196,11 +195,7 @@ final class FileRegistrar {
       }
       return;
     }
-    update.addUnusedIds(
-        SourceUpdate.UnusedIds.newBuilder()
-            .setSiteId(entry.getSiteId())
-            .setStreamId(entry.getStreamId())
-            .setFirstSequence(hashedCount));
+    requireUnusedIds(getStream(entry), hashedCount, update);
     if (billedRowCount == null) {
       if (sourceName == null && sample.hasSampledRow(hashedCount)) {
         throw FileRefusals.createEditedCopy(hashedCount);
@@ -220,6 +215,24 @@ final class FileRegistrar {
       }
       entry.setFirstSequence(billedRowCount);
     }
+  }
+
+  /** Has the planner reject the rows that release 0.1 sends, or has sent without a plan so far. */
+  private void blockStream(StreamKey stream, SourceUpdate.Builder update) {
+    if (HashedSites.isHashedStream(stream.siteId(), stream.streamId())) {
+      requireUnusedIds(stream, 0, update);
+      update.addAllNewFingerprints(
+          listAbsentFingerprints(List.of(FileKeys.computeBlockedFingerprint(stream))));
+    }
+  }
+
+  private static void requireUnusedIds(
+      StreamKey stream, long firstSequence, SourceUpdate.Builder update) {
+    update.addUnusedIds(
+        SourceUpdate.UnusedIds.newBuilder()
+            .setSiteId(stream.siteId())
+            .setStreamId(stream.streamId())
+            .setFirstSequence(firstSequence));
   }
 
   private boolean isUpgradeUnfinished() {

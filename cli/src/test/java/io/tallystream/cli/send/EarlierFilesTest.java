@@ -98,6 +98,14 @@ class EarlierFilesTest {
     assertThat(isBlocked(THREE_ROW_STREAM)).isTrue();
   }
 
+  @Test
+  void adoptsAStreamOfVersionOneThatIsPlannedBeforeTheRegistration() {
+    sender.concurrentActions.add(() -> sender.addRecords(TWO_ROW_STREAM, "a/b"));
+    sender.sendFile("a/b", "name", 0L);
+    sender.assertBilled("a/b");
+    assertThat(isBlocked(TWO_ROW_STREAM)).isFalse();
+  }
+
   /** Releases 0.1 and 0.2 hashed a CSV string with its padding. */
   @Test
   void needsTheBilledRowCountOfAFileWithPaddedStrings() {
