@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -166,6 +167,31 @@ class SecurityIT {
           .isEqualTo(HANDSHAKE_FAILED);
     }
     Files.delete(getCredentialFile("foreign"));
+  }
+
+  @Test
+  void onlyGatewaysAndAdministratorsUseTheSourceRegistry() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("without-ids.csv"),
+            "subscriber_id,event_time,uplink_bytes,downlink_bytes\n9,2027-01-01T00:00:00Z,1,1\n");
+    // The row is declared billed, so that the other tests' totals do not change.
+    Function<String, Tally.Result> registerFile =
+        credential ->
+            runTally(
+                "send",
+                file,
+                "--assign-ids",
+                "--source-name=north",
+                "--billed-rows=1",
+                "-d",
+                directory,
+                "--credential",
+                getCredentialFile(credential));
+
+    assertThat(registerFile.apply("site/1").errors()).contains("source registry with status=403");
+    registerFile.apply("gateway/default").requireSuccess();
+    assertThat(runTally("files", "list", "-d", directory).requireSuccess()).contains("north");
   }
 
   @Test
