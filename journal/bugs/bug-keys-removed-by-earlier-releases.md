@@ -18,4 +18,8 @@ One change was built: replaying the batches of earlier releases with today's rul
 
 **Counts of a `flatMap`.** 0.1.0 counted a record as rejected once for each partition that rejected it. Once it has deleted the rejects, only sums are left: of two records, one that two partitions rejected gives the same sums as two that one partition rejected each. So those batches cannot be recounted. A recount of batches whose rejects remain was not tried.
 
+`audit reconcile` now prints `unknown` for those counts. A flag in the audit checkpoints would have missed every cluster that 0.3.0 had already checkpointed. The first branch
+of the metadata log still ends at the last batch of 0.1.0, so nothing new is stored. A site is unknown if it had two rejects or more as of that batch, or of the oldest retained one.
+`regressions/flat_map_counts_of_first_release.py` opens a cluster that 0.1.0 wrote, and replaces the engine's expected failure: stored plans must replay with their old counts.
+
 **An absent key in a JAR built for 0.1** is no bug: a value range that includes 0 states the default, as [the manual](../../docs/job-api.md#lookup-tables) says. On a real cluster, a JAR compiled against 0.1.0 joined an absent key as 0 with the range 0 to 100, and rejected it as `lookup_key_absent` with 1 to 100.

@@ -1,7 +1,6 @@
 package io.tallystream.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
@@ -43,9 +42,9 @@ class EarlierPlanVersionsTest {
   }
 
   @Test
-  void countsARecordOnceThatSeveralPartitionsRejectedUnderVersion1() {
+  void countsARejectOnceForEachPartitionOnlyUnderVersion1() {
     assertThat(countRejectsOfOneRecord(3)).isOne();
-    assumeFalse(countRejectsOfOneRecord(0) > 1, "failed as expected: one reject per partition");
+    assertThat(countRejectsOfOneRecord(0)).isEqualTo(3);
   }
 
   /**

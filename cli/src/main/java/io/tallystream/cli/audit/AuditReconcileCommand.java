@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -34,6 +36,8 @@ final class AuditReconcileCommand extends ReadCommand {
   private static final List<String> COUNTERS =
       Stream.concat(AuditReader.COUNTERS.stream(), Stream.of("pending")).toList();
   private static final int RECEIVED = 0;
+  private static final int BILLED = COUNTERS.indexOf("billed");
+  private static final int REJECTED = COUNTERS.indexOf("rejected");
   private static final int PENDING = COUNTERS.size() - 1;
 
   @Option(names = "--by-site", description = "Print one row per site instead of the sum.")
@@ -77,7 +81,25 @@ final class AuditReconcileCommand extends ReadCommand {
     } else {
       EncodedRowsCodec.appendValues(rows, totals);
     }
-    printTable(batch, rows);
+    Set<Long> unknownSiteIds =
+        UnknownOutcomes.findSites(
+            ledger, ledgerTotals, pending.path("last_inexact_batch").asLong());
+    printTable(
+        batch,
+        unknownSiteIds.isEmpty()
+            ? rows
+            : UnknownOutcomes.replaceCounts(
+                rows, row -> !bySite || unknownSiteIds.contains(rows.getLong(0, row))));
+    if (!unknownSiteIds.isEmpty()) {
+      printNote(
+          "For %d sites, only the sum of billed and rejected is known, because release 0.1.0 counted a record of a flatMap once for each partition that rejected it. The totals are not affected."
+              .formatted(unknownSiteIds.size()));
+    }
+    for (long siteId : unknownSiteIds) {
+      long[] counters = Objects.requireNonNull(countersBySite.get(siteId));
+      counters[BILLED] += counters[REJECTED];
+      counters[REJECTED] = 0;
+    }
     for (JsonNode alarm : pending.path("alarms")) {
       printNote(alarm.path("cause").asText() + " " + alarm.path("next_step").asText());
     }
@@ -98,10 +120,6 @@ final class AuditReconcileCommand extends ReadCommand {
       printNote(
           "NOT BALANCED as of batch %d: %d records are unaccounted for, and %d sites have a negative count."
               .formatted(batch, difference, negativeSiteCount));
-      if (negativeSiteCount > 0) {
-        printNote(
-            "If release 0.1.0 ran a job with a flatMap here, billed and rejected are unreliable: it counted a record once for each partition that rejected it. The totals are not affected by that.");
-      }
       return ExitCode.FAILURE;
     }
     if (pending

@@ -1,6 +1,8 @@
 package io.tallystream.cluster.routes;
 
+import io.tallystream.api.job.Transform;
 import io.tallystream.cluster.context.NodeContext;
+import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.status.ClusterStatus.AlarmStatus;
@@ -16,12 +18,20 @@ import java.util.Map;
  * {@code GET /v1/pending} on the leader: the records per site that are stored and not yet visible.
  */
 public final class PendingRoute {
-  record Body(long publishedBatch, Map<Long, Long> sites, List<AlarmStatus> alarms) {}
+  /** Up to {@code lastInexactBatch}, a record may count as rejected once for each partition. */
+  record Body(
+      long publishedBatch,
+      long lastInexactBatch,
+      Map<Long, Long> sites,
+      List<AlarmStatus> alarms) {}
 
   private PendingRoute() {}
 
   public static void addRoute(NodeContext context, Coordinator coordinator) {
     NodeEnvironment environment = context.environment();
+    boolean hasFlatMap =
+        JobLoader.loadJob(context.config().job()).pipeline().source().getTransforms().stream()
+            .anyMatch(Transform.FlatMap.class::isInstance);
     context
         .routes()
         .addRoute(
@@ -30,11 +40,19 @@ public final class PendingRoute {
             Access.READ,
             HttpHandler.runOnLoop(
                 environment.getEventLoop(),
-                (request, responder) -> answerRequest(environment, coordinator, responder)));
+                (request, responder) ->
+                    answerRequest(environment, coordinator, hasFlatMap, responder)));
   }
 
   private static void answerRequest(
-      NodeEnvironment environment, Coordinator coordinator, HttpResponder responder) {
+      NodeEnvironment environment,
+      Coordinator coordinator,
+      boolean hasFlatMap,
+      HttpResponder responder) {
+    // An upgrade may have added a flatMap, and replaced JARs are not kept.
+    boolean mayHaveSplitRecords =
+        hasFlatMap
+            || !coordinator.getMetadata().getJobRegistry().getVersion().getJarHash().isEmpty();
     coordinator
         .findPendingRecords()
         .ifPresentOrElse(
@@ -46,6 +64,7 @@ public final class PendingRoute {
                             Json.formatJson(
                                 new Body(
                                     pending.publishedBatch(),
+                                    mayHaveSplitRecords ? pending.lastVersion1Batch() : 0,
                                     pending.countBySite(),
                                     pending.alarms())),
                         json -> responder.sendResponse(HttpResponse.createJson(200, json)),

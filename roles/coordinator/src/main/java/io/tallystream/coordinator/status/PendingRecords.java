@@ -12,10 +12,12 @@ import java.util.TreeMap;
  * The stored records, resends included, that the leader knows of and that no batch up to {@code
  * publishedBatch} covers. Immutable, so it can be counted off the event loop.
  *
+ * @param lastVersion1Batch the last batch that release 0.1 planned, or 0
  * @param alarms those about acknowledged records that these may omit
  */
 public record PendingRecords(
     long publishedBatch,
+    long lastVersion1Batch,
     List<ByteString> encodedRuns,
     List<FrameRange> resends,
     List<AlarmStatus> alarms) {
