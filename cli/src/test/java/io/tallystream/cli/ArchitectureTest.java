@@ -173,7 +173,17 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"api", "benchmarks", "client", "cluster", "engine", "metering", "worker"})
+  @ValueSource(
+      strings = {
+        "ledger",
+        "api",
+        "benchmarks",
+        "client",
+        "cluster",
+        "engine",
+        "metering",
+        "worker"
+      })
   void packagesHaveNoCycle(String module) {
     slices()
         .matching("io.tallystream.(**)")

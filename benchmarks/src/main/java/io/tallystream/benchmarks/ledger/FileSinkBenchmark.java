@@ -16,7 +16,7 @@ import io.tallystream.api.sink.WriteToken;
 import io.tallystream.benchmarks.system.Directories;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobCompiler;
-import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.filesink.FileSink;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.StateCommit;

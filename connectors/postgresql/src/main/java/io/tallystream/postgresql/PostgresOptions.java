@@ -1,6 +1,6 @@
 package io.tallystream.postgresql;
 
-import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.protocol.config.Timeouts;
 import java.util.function.ToLongFunction;

@@ -3,6 +3,7 @@ package io.tallystream.ledger;
 import io.tallystream.ledger.audit.AuditScrubber;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.audit.DamagedItemException;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;

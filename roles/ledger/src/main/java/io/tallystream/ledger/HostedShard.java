@@ -2,6 +2,7 @@ package io.tallystream.ledger;
 
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.contract.WriteQueue;
 import io.tallystream.ledger.filesink.FileSink;
 import io.tallystream.ledger.store.StoreContext;

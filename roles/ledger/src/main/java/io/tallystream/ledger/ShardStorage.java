@@ -4,6 +4,7 @@ import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.audit.AuditTrail;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.contract.ContractEnforcer;
 import io.tallystream.ledger.contract.ContractMetrics;
 import io.tallystream.ledger.contract.DurableShardState;

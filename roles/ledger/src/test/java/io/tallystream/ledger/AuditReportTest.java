@@ -3,6 +3,7 @@ package io.tallystream.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.read.AuditReader;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.ReadFailure;

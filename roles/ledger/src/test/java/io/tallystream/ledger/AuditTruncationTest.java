@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.audit.StoredAudit;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.History;

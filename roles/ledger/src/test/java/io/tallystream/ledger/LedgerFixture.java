@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.Sink;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.read.BatchDetails;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.LedgerStatus;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.ledger.audit.RejectExport.AddedField;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.read.AuditReader;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.ReadFailure;

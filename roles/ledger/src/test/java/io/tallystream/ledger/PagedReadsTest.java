@@ -6,6 +6,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.ledger.audit.RejectExport.AddedField;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.read.RowQuery;
 import io.tallystream.ledger.read.RowScan;
 import io.tallystream.ledger.store.EncodedRowsCodec;

@@ -5,6 +5,7 @@ import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_DUPLICATE
 import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_RETRY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowQuery;

@@ -3,6 +3,7 @@ package io.tallystream.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.sink.PackedRows;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.read.RowQuery;
 import io.tallystream.ledger.read.RowScan;
 import java.util.ArrayList;

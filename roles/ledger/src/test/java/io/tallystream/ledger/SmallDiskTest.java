@@ -3,6 +3,7 @@ package io.tallystream.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.runtime.log.ReserveFile;

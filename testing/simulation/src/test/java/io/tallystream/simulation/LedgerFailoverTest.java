@@ -3,7 +3,7 @@ package io.tallystream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.http.HttpResponse;
-import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;

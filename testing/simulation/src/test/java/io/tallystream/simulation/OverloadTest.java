@@ -3,7 +3,7 @@ package io.tallystream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.config.CoordinatorSettings;
-import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.model.WindowedUsageModel;

@@ -2,7 +2,7 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.RejectFilter;

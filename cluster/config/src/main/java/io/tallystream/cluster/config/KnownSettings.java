@@ -2,7 +2,7 @@ package io.tallystream.cluster.config;
 
 import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.log.MetadataLogSettings;
-import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.postgresql.PostgresSettings;
 import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.Setting;

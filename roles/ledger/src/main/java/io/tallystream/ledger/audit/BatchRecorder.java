@@ -9,7 +9,6 @@ import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PublishedBatch;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
-import io.tallystream.ledger.contract.ControlTotalsCheck;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.CorrectionIds;

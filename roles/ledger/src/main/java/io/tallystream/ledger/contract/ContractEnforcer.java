@@ -19,6 +19,7 @@ import io.tallystream.api.sink.SinkState;
 import io.tallystream.api.sink.WriteToken;
 import io.tallystream.ledger.audit.AuditSchemas;
 import io.tallystream.ledger.audit.AuditStore;
+import io.tallystream.ledger.audit.ControlTotalsCheck;
 import io.tallystream.ledger.audit.DamagedItemException;
 import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.ledger.store.StateSink;

@@ -1,7 +1,7 @@
 package io.tallystream.ledger.contract;
 
 import io.tallystream.api.sink.WriteToken;
-import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StorageTasks;
 import io.tallystream.protocol.Messenger;

@@ -9,7 +9,6 @@ import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.audit.AuditTrail;
 import io.tallystream.ledger.contract.ContractMetrics;
 import io.tallystream.ledger.contract.DurableShardState;
-import io.tallystream.ledger.copy.CopySource;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StateSink;

@@ -2,7 +2,7 @@ package io.tallystream.simulation.cluster;
 
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
-import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.filesink.FileSink;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.config.ClusterSpec;

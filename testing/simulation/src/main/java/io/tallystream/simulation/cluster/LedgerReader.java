@@ -7,7 +7,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.http.HttpResponse;
-import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.LedgerRead.Kind;
 import io.tallystream.simulation.model.Rows;

@@ -2,7 +2,7 @@ package io.tallystream.simulation.cluster;
 
 import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.log.MetadataLogSettings;
-import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.simulation.runtime.Simulator;

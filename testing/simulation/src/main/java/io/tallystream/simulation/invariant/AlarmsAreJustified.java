@@ -3,7 +3,7 @@ package io.tallystream.simulation.invariant;
 import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.time.PlanClock;
 import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
-import io.tallystream.ledger.LedgerSettings;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.runtime.SimulatedHost;

@@ -1,4 +1,4 @@
-package io.tallystream.ledger.copy;
+package io.tallystream.ledger.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.tallystream.ledger;
+package io.tallystream.ledger.config;
 
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -101,7 +101,7 @@ public final class LedgerSettings {
   private LedgerSettings() {}
 
   /** Call it on the main event loop, once for each opening of a store. */
-  static StoreContext createStoreContext(NodeEnvironment environment, ClusterSpec cluster) {
+  public static StoreContext createStoreContext(NodeEnvironment environment, ClusterSpec cluster) {
     return new StoreContext(
         environment.getDisk(),
         environment.getMetrics(),

@@ -1,4 +1,4 @@
-package io.tallystream.ledger.contract;
+package io.tallystream.ledger.audit;
 
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.proto.ControlTotals;
@@ -25,7 +25,7 @@ public final class ControlTotalsCheck {
   }
 
   /** Throws {@link MalformedDataException} unless the totals of all shards match the manifest. */
-  static void checkTotals(
+  public static void checkTotals(
       Publish publish, ControlTotals ownTotals, int shardIndex, int shardCount) {
     List<ControlTotals> shardTotals = publish.getShardTotalsList();
     if (shardTotals.isEmpty()) {

@@ -1,4 +1,4 @@
-package io.tallystream.ledger.copy;
+package io.tallystream.ledger.read;
 
 import io.tallystream.api.sink.Commit;
 import io.tallystream.api.sink.PublishedBatch;

@@ -1,0 +1,5 @@
+/** The ledger's settings. */
+@NullMarked
+package io.tallystream.ledger.config;
+
+import org.jspecify.annotations.NullMarked;
