@@ -14,8 +14,8 @@ import io.tallystream.cluster.config.KnownSettings;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.Policy;
 import io.tallystream.coordinator.log.MetadataLog;
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.Setting;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import java.lang.reflect.Field;
@@ -175,6 +175,7 @@ class ArchitectureTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "protocol",
         "ledger",
         "api",
         "benchmarks",

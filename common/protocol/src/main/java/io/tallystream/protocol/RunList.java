@@ -7,7 +7,7 @@ import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.SinkManifest;
-import io.tallystream.protocol.time.EventTimeLimits;
+import io.tallystream.protocol.config.EventTimeLimits;
 import java.util.Arrays;
 
 /**

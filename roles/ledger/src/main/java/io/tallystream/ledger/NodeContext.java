@@ -3,12 +3,12 @@ package io.tallystream.ledger;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.ledger.read.QueryRouter;
 import io.tallystream.protocol.AlarmType;
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.runtime.NodeEnvironment;
 import org.jspecify.annotations.Nullable;
 

@@ -3,9 +3,9 @@ package io.tallystream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.config.CoordinatorSettings;
-import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.PartitionCommit;
+import io.tallystream.protocol.transport.MessengerSettings;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.workload.TrafficProfile;

@@ -2,8 +2,8 @@ package io.tallystream.cluster.context;
 
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.http.HttpRoutes;
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.runtime.NodeEnvironment;
 
 /** What the assembly of every role receives. */

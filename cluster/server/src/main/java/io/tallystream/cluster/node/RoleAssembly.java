@@ -28,7 +28,7 @@ import io.tallystream.postgresql.MonitoredSinkFactory;
 import io.tallystream.postgresql.PostgresOptions;
 import io.tallystream.postgresql.PostgresSink;
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.MembershipTracker;
+import io.tallystream.protocol.membership.MembershipTracker;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.worker.Worker;
 import io.tallystream.worker.execution.ExecutionSettings;

@@ -5,6 +5,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.config.EventTimeLimits;
 import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.StreamTimesSnapshot;
 import io.tallystream.table.RowHashTable;

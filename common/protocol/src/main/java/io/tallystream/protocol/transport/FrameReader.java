@@ -4,7 +4,6 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.runtime.Connection;
 import java.util.EnumMap;

@@ -3,8 +3,6 @@ package io.tallystream.protocol.transport;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tallystream.protocol.HealthIntervals;
-import io.tallystream.protocol.Messenger;
-import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.RecentPeak;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;

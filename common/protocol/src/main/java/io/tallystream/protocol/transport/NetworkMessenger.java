@@ -3,8 +3,6 @@ package io.tallystream.protocol.transport;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.Messenger;
-import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;

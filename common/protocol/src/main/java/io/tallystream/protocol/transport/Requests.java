@@ -1,6 +1,5 @@
 package io.tallystream.protocol.transport;
 
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.RequestHeader;

@@ -6,6 +6,7 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.config.EventTimeLimits;
 import io.tallystream.protocol.proto.BatchTimes;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,6 @@ package io.tallystream.protocol.transport;
 import static io.tallystream.protocol.transport.TestLink.createSlice;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.transport.Requests.Deadline;
 import io.tallystream.protocol.transport.Requests.Responder;

@@ -1,6 +1,5 @@
 package io.tallystream.coordinator.leader;
 
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -13,6 +12,7 @@ import io.tallystream.protocol.proto.Heartbeat;
 import io.tallystream.protocol.proto.LogCopyResponse;
 import io.tallystream.protocol.proto.RefusedSites;
 import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.ArrayList;

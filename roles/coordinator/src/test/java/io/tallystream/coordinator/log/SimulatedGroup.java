@@ -1,9 +1,9 @@
 package io.tallystream.coordinator.log;
 
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.simulation.runtime.MessageFaults;

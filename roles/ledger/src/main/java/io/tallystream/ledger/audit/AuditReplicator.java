@@ -1,7 +1,6 @@
 package io.tallystream.ledger.audit;
 
 import io.tallystream.ledger.store.StorageTasks;
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -15,6 +14,7 @@ import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LedgerMessage;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.EventLoop;

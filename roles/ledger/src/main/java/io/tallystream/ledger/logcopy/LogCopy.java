@@ -1,6 +1,5 @@
 package io.tallystream.ledger.logcopy;
 
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.OutageTracker;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
@@ -8,6 +7,7 @@ import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LogCopyRequest;
 import io.tallystream.protocol.proto.LogCopyResponse;
 import io.tallystream.protocol.proto.Publish;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.runtime.ThrottledWarning;

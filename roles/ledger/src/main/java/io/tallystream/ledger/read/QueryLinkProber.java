@@ -1,8 +1,8 @@
 package io.tallystream.ledger.read;
 
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.transport.LinkMonitor;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
 import java.util.HashMap;

@@ -1,7 +1,6 @@
 package io.tallystream.ledger.read;
 
 import io.tallystream.protocol.LedgerViews;
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -15,6 +14,7 @@ import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.transport.LinkMonitor;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.protocol.transport.Requests.Deadline;

@@ -1,7 +1,6 @@
 package io.tallystream.ledger.read;
 
 import io.tallystream.protocol.LedgerViews;
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -11,6 +10,7 @@ import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.LedgerProcessClaim;
 import io.tallystream.protocol.proto.LedgerView;
 import io.tallystream.protocol.proto.LedgerViewMessage;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.HashSet;

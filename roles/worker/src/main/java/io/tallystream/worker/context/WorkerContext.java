@@ -1,13 +1,13 @@
 package io.tallystream.worker.context;
 
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.MembershipTracker;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Setting;
+import io.tallystream.protocol.membership.MembershipTracker;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.StorageMessage;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics.Metric;

@@ -2,8 +2,8 @@ package io.tallystream.worker.context;
 
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
-import io.tallystream.protocol.config.MembershipTracker;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.membership.MembershipTracker;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.WorkerMember;

@@ -2,8 +2,8 @@ package io.tallystream.worker.execution;
 
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobSandbox;
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.worker.storage.WorkerStorage;

@@ -1,6 +1,5 @@
 package io.tallystream.worker.execution;
 
-import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
@@ -12,6 +11,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.SeedRequest;
+import io.tallystream.protocol.transport.MessengerSettings;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
 import java.util.ArrayList;

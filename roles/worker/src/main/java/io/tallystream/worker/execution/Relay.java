@@ -2,13 +2,13 @@ package io.tallystream.worker.execution;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.MessengerSettings;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.RelayAssignment;
 import io.tallystream.protocol.proto.RelayMessage;
 import io.tallystream.protocol.proto.Routes;
 import io.tallystream.protocol.proto.ShuffleMessage;
+import io.tallystream.protocol.transport.MessengerSettings;
 import io.tallystream.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;

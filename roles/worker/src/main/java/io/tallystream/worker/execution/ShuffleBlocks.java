@@ -5,7 +5,7 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.transport.Messenger;
 import java.util.Arrays;
 
 /**

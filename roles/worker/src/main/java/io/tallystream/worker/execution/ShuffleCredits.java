@@ -1,9 +1,9 @@
 package io.tallystream.worker.execution;
 
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.RelayCredit;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package io.tallystream.worker.ingest;
 
-import io.tallystream.protocol.MessengerSettings;
+import io.tallystream.protocol.transport.MessengerSettings;
 import io.tallystream.worker.context.WorkerContext;
 
 /**

@@ -1,7 +1,6 @@
 package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.Schema;
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.ActiveCopy;
 import io.tallystream.protocol.proto.BlockInterval;
@@ -12,6 +11,7 @@ import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.StorageMessage;
 import io.tallystream.protocol.proto.UnreadableData;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;

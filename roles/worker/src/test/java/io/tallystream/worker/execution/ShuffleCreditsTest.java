@@ -2,9 +2,9 @@ package io.tallystream.worker.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.transport.LinkState;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.EventLoop;

@@ -1,9 +1,9 @@
 package io.tallystream.simulation.runtime;
 
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.transport.LinkState;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
 import java.util.ArrayList;

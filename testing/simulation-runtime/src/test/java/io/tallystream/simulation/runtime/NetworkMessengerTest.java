@@ -3,7 +3,6 @@ package io.tallystream.simulation.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.tallystream.protocol.Messenger;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -12,6 +11,7 @@ import io.tallystream.protocol.proto.Envelope.BodyCase;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.Revocations;
 import io.tallystream.protocol.proto.ShuffleMessage;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.runtime.Network.Audience;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.tallystream.simulation.invariant;
 
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.config.EventTimeLimits;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.Manifest;
-import io.tallystream.protocol.time.EventTimeLimits;
 import io.tallystream.simulation.model.BatchHistory;
 import io.tallystream.simulation.workload.SentRecord;
 import java.util.HashMap;

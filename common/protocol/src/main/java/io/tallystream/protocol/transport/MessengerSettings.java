@@ -1,4 +1,4 @@
-package io.tallystream.protocol;
+package io.tallystream.protocol.transport;
 
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.runtime.net.NettyNetwork;

@@ -1,4 +1,4 @@
-package io.tallystream.protocol.config;
+package io.tallystream.protocol.membership;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;

@@ -1,4 +1,4 @@
-package io.tallystream.protocol.time;
+package io.tallystream.protocol.config;
 
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.protocol.proto.BatchTimes;

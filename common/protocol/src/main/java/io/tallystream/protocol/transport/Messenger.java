@@ -1,10 +1,7 @@
-package io.tallystream.protocol;
+package io.tallystream.protocol.transport;
 
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.transport.LinkState;
-import io.tallystream.protocol.transport.Priority;
-import io.tallystream.protocol.transport.Requests;
 import java.util.function.Consumer;
 
 /**

@@ -1,12 +1,17 @@
-package io.tallystream.protocol.config;
+package io.tallystream.protocol.membership;
 
-import io.tallystream.protocol.Messenger;
+import io.tallystream.protocol.config.ClusterDefinition;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Members;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MembershipRequest;
 import io.tallystream.protocol.proto.MembershipResponse;
 import io.tallystream.protocol.proto.WorkerMember;
+import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.NodeRefusedException;
 import java.util.ArrayList;
