@@ -8,7 +8,7 @@ import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.job.analysis.DeterminismScanner;
 import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.runtime.process.OwnerOnlyFiles;
+import io.tallystream.runtime.security.OwnerOnlyFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -12,7 +12,7 @@ import io.tallystream.client.RefusedFrame;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.formats.RowWriter;
 import io.tallystream.formats.TextFormat;
-import io.tallystream.runtime.process.OwnerOnlyFiles;
+import io.tallystream.runtime.security.OwnerOnlyFiles;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

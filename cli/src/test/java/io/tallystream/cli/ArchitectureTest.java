@@ -175,6 +175,7 @@ class ArchitectureTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "runtime",
         "protocol",
         "ledger",
         "api",

@@ -1,6 +1,6 @@
 package io.tallystream.cli.audit;
 
-import io.tallystream.runtime.process.OwnerOnlyFiles;
+import io.tallystream.runtime.security.OwnerOnlyFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -3,7 +3,7 @@ package io.tallystream.cluster.config;
 import com.typesafe.config.ConfigException;
 import com.typesafe.config.ConfigFactory;
 import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.runtime.process.OwnerOnlyFiles;
+import io.tallystream.runtime.security.OwnerOnlyFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -25,7 +25,7 @@ import io.tallystream.protocol.membership.MembershipFile;
 import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.runtime.process.OverlayDisk;
-import io.tallystream.runtime.process.OwnerOnlyFiles;
+import io.tallystream.runtime.security.OwnerOnlyFiles;
 import io.tallystream.worker.context.HistoryWitness;
 import io.tallystream.worker.storage.StoredBlocks;
 import java.io.IOException;

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.sun.nio.file.ExtendedOpenOption;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.DiskFile;
+import io.tallystream.runtime.security.OwnerOnlyFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,7 +2,6 @@ package io.tallystream.runtime.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallystream.runtime.process.OwnerOnlyFiles;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;

@@ -17,7 +17,7 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Principal;
-import io.tallystream.runtime.process.OwnerOnlyFiles;
+import io.tallystream.runtime.security.OwnerOnlyFiles;
 import io.tallystream.worker.context.HistoryWitness;
 import io.tallystream.worker.context.WorkerMembership;
 import java.io.IOException;

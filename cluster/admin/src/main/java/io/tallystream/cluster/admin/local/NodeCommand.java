@@ -4,7 +4,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.node.NodeMain;
 import io.tallystream.cluster.process.JvmDefaults;
 import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.runtime.process.OwnerOnlyFiles;
+import io.tallystream.runtime.security.OwnerOnlyFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,4 +1,4 @@
-package io.tallystream.runtime.process;
+package io.tallystream.runtime.security;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
