@@ -1,8 +1,8 @@
 package io.tallystream.engine;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.protocol.proto.ScreeningRequest;
-import io.tallystream.protocol.proto.ScreeningResult;
+import io.tallystream.protocol.proto.IsolatedRunRequest;
+import io.tallystream.protocol.proto.IsolatedRunResult;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
@@ -14,7 +14,9 @@ import java.util.function.Supplier;
 public interface JobSandbox {
   /** How much one call of a function may use before its task is stopped. */
   enum Limit {
-    /** Far less than makes a record poison. A task that is stopped by mistake is screened. */
+    /**
+     * Far less than makes a record poison. A task that is stopped by mistake is run in isolation.
+     */
     STRICT,
     /** For a job version whose calls have exceeded the strict limit and then returned. */
     TOLERANT,
@@ -39,8 +41,8 @@ public interface JobSandbox {
    */
   <T> T runTask(Limit limit, Supplier<T> task);
 
-  /** Returns what {@link TaskScreen} finds for the task, in a JVM whose loss costs nothing. */
-  ScreeningResult screenTask(
-      ScreeningRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs)
+  /** Returns what {@link IsolatedTask} finds for the task, in a JVM whose loss costs nothing. */
+  IsolatedRunResult isolateTask(
+      IsolatedRunRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs)
       throws IOException;
 }

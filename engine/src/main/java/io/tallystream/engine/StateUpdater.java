@@ -134,7 +134,7 @@ final class StateUpdater {
     int[] origins = input.getOrigins();
     int end = 0;
     if (!functions.isEmpty()
-        && !CallMonitor.getCurrent().isScreening()
+        && !CallMonitor.getCurrent().isIsolated()
         && !isFirstRowReproducible()) {
       rejections.rejectNondeterministic(origins[0], STEP_NAME);
       end = input.findOriginEnd(0);

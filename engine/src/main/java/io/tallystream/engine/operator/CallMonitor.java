@@ -15,7 +15,7 @@ public final class CallMonitor {
   /** A chain of causes can be cyclic. */
   private static final int MAX_CAUSE_COUNT = 32;
 
-  /** Receives the errors of functions during a screening. */
+  /** Receives the errors of functions during an isolated run. */
   public interface ErrorHandler {
     /** Returns to let the task continue without the record, or throws to end it. */
     void handleError(String stepName, long recordKey, Error error);
@@ -49,12 +49,12 @@ public final class CallMonitor {
     step = null;
   }
 
-  /** Starts a screening, or with null ends it. */
+  /** Starts an isolated run, or with null ends it. */
   public void setErrorHandler(@Nullable ErrorHandler handler) {
     errorHandler = handler;
   }
 
-  public boolean isScreening() {
+  public boolean isIsolated() {
     return errorHandler != null;
   }
 

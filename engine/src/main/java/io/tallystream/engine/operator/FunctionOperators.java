@@ -13,8 +13,8 @@ import java.util.function.Predicate;
 
 /**
  * The operators that call a job's functions. Each has its own loop, so that each call site sees few
- * functions and the JIT compiler can inline them. An {@link Error} fails the task, except in a
- * screening.
+ * functions and the JIT compiler can inline them. An {@link Error} fails the task, except in an
+ * isolated run.
  */
 final class FunctionOperators {
   private FunctionOperators() {}

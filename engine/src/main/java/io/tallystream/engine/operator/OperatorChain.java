@@ -112,7 +112,7 @@ public final class OperatorChain {
       int rejectedCount = rejections.getCount();
       if (step.probe().isPresent()
           && operator.input.getRowCount() > 0
-          && !CallMonitor.getCurrent().isScreening()) {
+          && !CallMonitor.getCurrent().isIsolated()) {
         Operator probe = step.probe().get();
         long firstDigest = runProbe(probe, operator.input, context);
         if (firstDigest != runProbe(probe, operator.input, context)) {

@@ -51,7 +51,7 @@ public final class Rejections {
 
   /**
    * Rejects an origin because the function of {@code stepName} threw {@code exception}. An error
-   * need not recur in a replay, so it is thrown again unless the task is only screened.
+   * need not recur in a replay, so it is thrown again unless the task is only run in isolation.
    */
   public void rejectOrigin(int origin, String stepName, Throwable exception) {
     if (exception instanceof Error error && !(error instanceof AssertionError)) {

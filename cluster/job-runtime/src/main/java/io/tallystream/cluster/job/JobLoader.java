@@ -49,7 +49,7 @@ public final class JobLoader implements JobResolver {
    */
   private final Map<JobVersion, LoadedJob> jobsByVersion = new LinkedHashMap<>(16, 0.75f, true);
 
-  // The latest JAR, whose classes a screening loads again after each poison record.
+  // The latest JAR, whose classes an isolated run loads again after each poison record.
   private String expandedJarHash = "";
   private List<JobArchive> expandedArchives = List.of();
 

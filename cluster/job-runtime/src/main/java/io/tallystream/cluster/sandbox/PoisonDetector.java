@@ -3,15 +3,15 @@ package io.tallystream.cluster.sandbox;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.IsolatedTask;
 import io.tallystream.engine.JobCompiler;
 import io.tallystream.engine.JobResolver;
 import io.tallystream.engine.JobSandbox;
-import io.tallystream.engine.TaskScreen;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.IsolatedRunRequest;
+import io.tallystream.protocol.proto.IsolatedRunResult;
 import io.tallystream.protocol.proto.JobVersion;
-import io.tallystream.protocol.proto.ScreeningRequest;
-import io.tallystream.protocol.proto.ScreeningResult;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +23,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Screens tasks in the child process, and stops each call that exceeds the timeout.
+ * Isolates tasks in the child process, and stops each call that exceeds the timeout.
  *
  * <p>A full timeout for each of a thousand records would take hours. So once several calls have
  * failed in one loop, a later call is stopped early while it is in that same loop.
@@ -82,16 +82,16 @@ final class PoisonDetector {
     return usable;
   }
 
-  ScreeningResult screenTask(
-      ScreeningRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs) {
+  IsolatedRunResult isolateTask(
+      IsolatedRunRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs) {
     startTask(request.getHeader().getJobVersion());
-    TaskScreen screen = new TaskScreen(request, this::describeError);
-    Future<ScreeningResult> result =
-        thread.submitTask(() -> screen.runTask(compileJob(request), stateChunks, inputs));
+    IsolatedTask isolatedTask = new IsolatedTask(request, this::describeError);
+    Future<IsolatedRunResult> result =
+        thread.submitTask(() -> isolatedTask.runTask(compileJob(request), stateChunks, inputs));
     while (JobThread.awaitTick(result)) {
       try {
         if (!observeCall()) {
-          return abandonTask(screen);
+          return abandonTask(isolatedTask);
         }
       } catch (OutOfMemoryError full) {
         // The function has filled the heap, and gets the same error.
@@ -100,7 +100,7 @@ final class PoisonDetector {
     return JobThread.getResult(result);
   }
 
-  private CompiledJob compileJob(ScreeningRequest request) {
+  private CompiledJob compileJob(IsolatedRunRequest request) {
     if (functions != null) {
       functions.releaseFunctions();
     }
@@ -110,7 +110,7 @@ final class PoisonDetector {
   }
 
   /** Loads the request's job version from new classes, for the calling thread. */
-  private Pipeline loadPipeline(ScreeningRequest request) {
+  private Pipeline loadPipeline(IsolatedRunRequest request) {
     JobVersion jobVersion = request.getHeader().getJobVersion();
     ByteSlice jar = ByteStrings.toSlice(request.getJar());
     resolver.discardClassLoaders();
@@ -219,7 +219,7 @@ final class PoisonDetector {
         || error.getClass().getName().equals("java.lang.ThreadDeath")) {
       throw error;
     } else {
-      cause = TaskScreen.describeThrown(error);
+      cause = IsolatedTask.describeThrown(error);
     }
     if (observed) {
       callFailed = true;
@@ -261,7 +261,7 @@ final class PoisonDetector {
   }
 
   /** Reports the call in progress and the records before it. Another process finds the rest. */
-  private ScreeningResult abandonTask(TaskScreen screen) {
+  private IsolatedRunResult abandonTask(IsolatedTask isolatedTask) {
     synchronized (this) {
       usable = false;
     }
@@ -270,6 +270,6 @@ final class PoisonDetector {
     } catch (JobSandbox.LimitError unattributed) {
       // The call has no record, or the task is over its limit.
     }
-    return screen.getResult(false);
+    return isolatedTask.getResult(false);
   }
 }

@@ -4,8 +4,8 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobSandbox;
-import io.tallystream.protocol.proto.ScreeningRequest;
-import io.tallystream.protocol.proto.ScreeningResult;
+import io.tallystream.protocol.proto.IsolatedRunRequest;
+import io.tallystream.protocol.proto.IsolatedRunResult;
 import java.io.IOException;
 import java.util.Deque;
 import java.util.List;
@@ -36,7 +36,7 @@ public final class ProcessSandbox implements JobSandbox {
 
   private final CompiledJob job;
   private final long timeoutMillis;
-  private final ScreeningProcess child;
+  private final IsolatedRunProcess child;
   private final Deque<JobThread> idleThreads = new ConcurrentLinkedDeque<>();
   private final AtomicLong stopCount = new AtomicLong();
 
@@ -49,7 +49,7 @@ public final class ProcessSandbox implements JobSandbox {
   public ProcessSandbox(CompiledJob job, JobConfig config, long timeoutMillis) {
     this.job = job;
     this.timeoutMillis = timeoutMillis;
-    child = new ScreeningProcess(config, job.getPartitionCount(), timeoutMillis);
+    child = new IsolatedRunProcess(config, job.getPartitionCount(), timeoutMillis);
   }
 
   @Override
@@ -97,10 +97,10 @@ public final class ProcessSandbox implements JobSandbox {
   }
 
   @Override
-  public ScreeningResult screenTask(
-      ScreeningRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs)
+  public IsolatedRunResult isolateTask(
+      IsolatedRunRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs)
       throws IOException {
-    return child.screenTask(request, stateChunks, inputs);
+    return child.isolateTask(request, stateChunks, inputs);
   }
 
   private @Nullable String findExcess(JobThread.CallUsage usage, Limit limit) {

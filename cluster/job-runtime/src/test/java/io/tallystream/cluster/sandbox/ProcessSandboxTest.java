@@ -11,8 +11,8 @@ import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobSandbox;
 import io.tallystream.engine.testkit.TestRange;
 import io.tallystream.protocol.proto.BatchHeader;
-import io.tallystream.protocol.proto.ScreeningRequest;
-import io.tallystream.protocol.proto.ScreeningResult;
+import io.tallystream.protocol.proto.IsolatedRunRequest;
+import io.tallystream.protocol.proto.IsolatedRunResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -188,9 +188,9 @@ class ProcessSandboxTest {
       records.setString(0, records.addRows(1), defect);
     }
     TestRange range = TestRange.encodeRange(0, 1, 0, records, 10);
-    ScreeningResult result =
-        sandbox.screenTask(
-            ScreeningRequest.newBuilder()
+    IsolatedRunResult result =
+        sandbox.isolateTask(
+            IsolatedRunRequest.newBuilder()
                 .setHeader(BatchHeader.newBuilder().setBatch(1).setRangeCount(1).setPlanVersion(3))
                 .setRange(range.plan())
                 .setMaxPoisonCount(defects.length)

@@ -159,7 +159,7 @@ final class CommandExecutor {
       }
       case MOVE ->
           countEvent("partition_moves_total", "Partitions moved to balance or drain workers.");
-      case ASSIGNMENT, EVACUATION, SCREENING -> {}
+      case ASSIGNMENT, EVACUATION, ISOLATED_RUN -> {}
     }
   }
 

@@ -14,15 +14,15 @@ import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
+import io.tallystream.protocol.proto.IsolatedRunResult;
+import io.tallystream.protocol.proto.IsolatedRunStatus;
 import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.MembershipRequest;
 import io.tallystream.protocol.proto.PoisonRecords;
 import io.tallystream.protocol.proto.QuarantinedRecord;
-import io.tallystream.protocol.proto.ScreeningResult;
 import io.tallystream.protocol.proto.SuspectBatch;
 import io.tallystream.protocol.proto.TaskId;
-import io.tallystream.protocol.proto.TaskScreening;
 import io.tallystream.protocol.proto.WorkerMember;
 import java.util.List;
 import java.util.Map;
@@ -133,20 +133,20 @@ class LeaderOperationsTest {
   @Test
   void quarantinesRecordOnceTwoWorkersHaveFoundIt() {
     TaskId task = planFailingBatch(false);
-    reportScreening(0, TaskScreening.newBuilder().setTask(task).setFailed(true));
+    reportIsolatedRun(0, IsolatedRunStatus.newBuilder().setTask(task).setFailed(true));
     cluster.waitUntil(
-        "screenings on the replicas",
+        "isolated runs on the replicas",
         () ->
             cluster.workers.subList(0, 3).stream()
                 .allMatch(
                     worker ->
                         worker.received.stream()
                             .anyMatch(envelope -> envelope.getBatchLaunch().hasMaxPoisonCount())));
-    reportScreening(0, createFinding(task));
+    reportIsolatedRun(0, createFinding(task));
     cluster.simulator.runFor(30_000);
     assertThat(cluster.getMetadata().getPlans().getReplanCount()).isZero();
     assertThat(cluster.listAlarmCodes()).contains("job_error");
-    reportScreening(1, createFinding(task));
+    reportIsolatedRun(1, createFinding(task));
     cluster.waitUntil("a replan", () -> cluster.getMetadata().getPlans().getReplanCount() == 1);
     assertThat(cluster.getMetadata().getPlan(3).getRanges(0).getQuarantinedRecordsList())
         .extracting(QuarantinedRecord::getRecordIndex)
@@ -164,7 +164,7 @@ class LeaderOperationsTest {
             .filter(worker -> worker.getPartitions().contains(0))
             .findFirst()
             .orElseThrow();
-    reportScreening(cluster.workers.indexOf(owner), createFinding(task));
+    reportIsolatedRun(cluster.workers.indexOf(owner), createFinding(task));
     cluster.simulator.runFor(2_000);
     assertThat(cluster.workers).filteredOn(worker -> worker.getPartitions().contains(0)).hasSize(2);
     assertThat(owner.lastPoll.getSuspectBatchesList())
@@ -174,12 +174,12 @@ class LeaderOperationsTest {
 
   @Test
   void replansWithUpgradeWhenJobFailsWidely() {
-    TaskScreening.Builder screening =
-        TaskScreening.newBuilder()
+    IsolatedRunStatus.Builder isolatedRun =
+        IsolatedRunStatus.newBuilder()
             .setTask(planFailingBatch(false))
-            .setResult(ScreeningResult.newBuilder().setOverLimit(true));
-    reportScreening(0, screening);
-    reportScreening(1, screening);
+            .setResult(IsolatedRunResult.newBuilder().setOverLimit(true));
+    reportIsolatedRun(0, isolatedRun);
+    reportIsolatedRun(1, isolatedRun);
     assertThat(cluster.waitForAlarm("job_fails_widely").cause())
         .startsWith("Batch 3 is not published");
     ControlCommand upgrade =
@@ -262,16 +262,16 @@ class LeaderOperationsTest {
         .build();
   }
 
-  private static TaskScreening.Builder createFinding(TaskId task) {
-    return TaskScreening.newBuilder()
+  private static IsolatedRunStatus.Builder createFinding(TaskId task) {
+    return IsolatedRunStatus.newBuilder()
         .setTask(task)
         .setResult(
-            ScreeningResult.newBuilder()
+            IsolatedRunResult.newBuilder()
                 .addRecords(PoisonRecords.newBuilder().setReason("timeout").addRecordIndexes(4)));
   }
 
-  private void reportScreening(int workerIndex, TaskScreening.Builder screening) {
-    cluster.getWorker(workerIndex).reportChange = report -> report.addScreenings(screening);
+  private void reportIsolatedRun(int workerIndex, IsolatedRunStatus.Builder isolatedRun) {
+    cluster.getWorker(workerIndex).reportChange = report -> report.addIsolatedRuns(isolatedRun);
   }
 
   private void sendMembershipRequest(NodeSpec node, List<BlockInterval> heldBlocks) {

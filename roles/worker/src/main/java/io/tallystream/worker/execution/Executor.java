@@ -36,7 +36,7 @@ public final class Executor {
   private final AttemptSet attempts;
   private final ShuffleInbox inbox = new ShuffleInbox();
   private final StageTimer stageTimer;
-  private final TaskScreener screener;
+  private final TaskIsolator isolator;
   private final MapRunner mapRunner;
   private final ReduceRunner reduceRunner;
   private final LedgerWriter ledgerWriter;
@@ -84,22 +84,22 @@ public final class Executor {
     this.incarnation = incarnation;
     this.reportSender = reportSender;
     attempts = new AttemptSet(context);
-    screener =
-        new TaskScreener(
+    isolator =
+        new TaskIsolator(
             context,
             this::scheduleAdvance,
             () -> context.environment().getEventLoop().execute(this::requestReport));
-    mapRunner = new MapRunner(context, screener);
+    mapRunner = new MapRunner(context, isolator);
     stageTimer = new StageTimer(context);
     reduceRunner =
-        new ReduceRunner(context, attempts, inbox, screener, stageTimer, this::scheduleAdvance);
+        new ReduceRunner(context, attempts, inbox, isolator, stageTimer, this::scheduleAdvance);
     ledgerWriter = new LedgerWriter(context, attempts, this::scheduleAdvance);
     rejectFetcher =
         new RejectFetcher(
             attempts, context.environment().getComputeExecutor(), this::scheduleAdvance);
     warmStates = new WarmStates(context, attempts, this::scheduleAdvance);
     stateFetcher = new StateFetcher(context, attempts, warmStates, this::scheduleAdvance);
-    jobSampler = new JobSampler(context, worker, screener, this::requestReport);
+    jobSampler = new JobSampler(context, worker, isolator, this::requestReport);
   }
 
   /**
@@ -153,7 +153,7 @@ public final class Executor {
     if (poll.getReplanCount() != replanCount) {
       handleReplan(poll.getReplanCount());
     }
-    screener.handlePoll(poll);
+    isolator.handlePoll(poll);
     boolean publishedMore = poll.getPublishedBatch() > publishedBatch;
     publishedBatch = Math.max(publishedBatch, poll.getPublishedBatch());
     if (poll.hasAssignment() && poll.getAssignment().getIncarnation() == incarnation) {
@@ -182,7 +182,7 @@ public final class Executor {
     inbox.clearHeaders();
     mapRunner.cancelTasks(Long.MAX_VALUE);
     jobSampler.handleReplan();
-    screener.handleReplan();
+    isolator.handleReplan();
     context.jobErrors().clear();
   }
 
@@ -198,7 +198,7 @@ public final class Executor {
       return;
     }
     if (launch.hasMaxPoisonCount()) {
-      screener.screenRanges(launch);
+      isolator.isolateRanges(launch);
     } else {
       inbox.addHeader(launch.getHeader(), context.getMonotonicMillis());
       stageTimer.recordLaunch(launch.getHeader().getBatch());
@@ -271,7 +271,7 @@ public final class Executor {
         .addAllStageTimes(stageTimer.listTimes())
         .setMaxHeapBytes(context.environment().getMaxHeapBytes());
     mapRunner.addToReport(report);
-    report.setJobSamples(jobSampler.getStatus()).addAllScreenings(screener.listScreenings());
+    report.setJobSamples(jobSampler.getStatus()).addAllIsolatedRuns(isolator.listIsolatedRuns());
     Map<Long, BitSet> receivedByBatch = new TreeMap<>();
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       long nextBatch = attempt.getAppliedBatch() + 1;

@@ -26,7 +26,7 @@ final class GuardedTask {
   }
 
   void startTask(BatchHeader header, boolean reduce, int index) {
-    currentTask = TaskScreener.createTaskId(header, reduce, index);
+    currentTask = TaskIsolator.createTaskId(header, reduce, index);
   }
 
   /** Calls {@code computation}, which does no I/O. */

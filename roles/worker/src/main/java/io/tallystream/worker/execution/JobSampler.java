@@ -46,7 +46,7 @@ final class JobSampler {
 
   private final ExecutorContext context;
   private final WorkerContext worker;
-  private final TaskScreener screener;
+  private final TaskIsolator isolator;
   private final Runnable onAwaitedResult;
   private final JobSampleStatus.Builder status = JobSampleStatus.newBuilder();
   private long sampledBatch;
@@ -59,9 +59,9 @@ final class JobSampler {
   JobSampler(
       ExecutorContext context,
       WorkerContext worker,
-      TaskScreener screener,
+      TaskIsolator isolator,
       Runnable onAwaitedResult) {
-    this.screener = screener;
+    this.isolator = isolator;
     this.onAwaitedResult = onAwaitedResult;
     status.setSamplesConfiguredJob(context.job().isSampled(BatchHeader.getDefaultInstance()));
     this.context = context;
@@ -188,7 +188,7 @@ final class JobSampler {
       return;
     }
     GuardedTask guard =
-        new GuardedTask(context, screener.getDefaultLimit(header), Stream.of(header));
+        new GuardedTask(context, isolator.getDefaultLimit(header), Stream.of(header));
     pendingCount++;
     context
         .environment()

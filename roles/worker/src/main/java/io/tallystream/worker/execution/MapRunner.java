@@ -27,7 +27,7 @@ final class MapRunner {
   private record MapOutput(List<Outgoing> messages, long byteCount) {}
 
   private final ExecutorContext context;
-  private final TaskScreener screener;
+  private final TaskIsolator isolator;
   private final ShuffleCredits credits;
   private final LookupServer lookupServer;
   private final MapOutputMeter outputMeter = new MapOutputMeter();
@@ -37,8 +37,8 @@ final class MapRunner {
   private long routesVersion;
   private int runningCount;
 
-  MapRunner(ExecutorContext context, TaskScreener screener) {
-    this.screener = screener;
+  MapRunner(ExecutorContext context, TaskIsolator isolator) {
+    this.isolator = isolator;
     this.context = context;
     lookupServer = new LookupServer(context);
     credits =
@@ -120,7 +120,7 @@ final class MapRunner {
   }
 
   private void runMap(BatchLaunch launch, PlanRange range, ShuffleRoutes targets) {
-    JobSandbox.Limit limit = screener.findLimit(launch.getHeader(), false, range.getRangeIndex());
+    JobSandbox.Limit limit = isolator.findLimit(launch.getHeader(), false, range.getRangeIndex());
     if (limit == null) {
       return;
     }
@@ -155,7 +155,7 @@ final class MapRunner {
             },
             failure -> {
               runningCount--;
-              screener.recordFailure(guard.getCurrentTask(), failure);
+              isolator.recordFailure(guard.getCurrentTask(), failure);
               startTasks();
               context.jobErrors().recordFailure(batch, failure);
               LOGGER.warn(

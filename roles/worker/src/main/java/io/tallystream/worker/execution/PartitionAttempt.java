@@ -35,7 +35,7 @@ final class PartitionAttempt {
     EXPORT_SEED(Phase.SEEDING),
     REDUCE(Phase.RUNNING),
     CHECKPOINT(Phase.RUNNING),
-    SCREEN(Phase.RUNNING),
+    ISOLATED_RUN(Phase.RUNNING),
     READ_LOOKUP_TABLE(Phase.SEEDING, Phase.RUNNING);
 
     private final Phase firstPhase;

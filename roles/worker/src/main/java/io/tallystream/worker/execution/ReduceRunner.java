@@ -43,7 +43,7 @@ final class ReduceRunner {
   private final ExecutorContext context;
   private final AttemptSet attempts;
   private final ShuffleInbox inbox;
-  private final TaskScreener screener;
+  private final TaskIsolator isolator;
   private final StageTimer stageTimer;
   private final Runnable onProgress;
 
@@ -52,10 +52,10 @@ final class ReduceRunner {
       ExecutorContext context,
       AttemptSet attempts,
       ShuffleInbox inbox,
-      TaskScreener screener,
+      TaskIsolator isolator,
       StageTimer stageTimer,
       Runnable onProgress) {
-    this.screener = screener;
+    this.isolator = isolator;
     this.context = context;
     this.attempts = attempts;
     this.inbox = inbox;
@@ -163,7 +163,7 @@ final class ReduceRunner {
     return !context.jobErrors().describeRecentError().isEmpty();
   }
 
-  /** Takes the complete inputs that may run now under one limit, or starts their screening. */
+  /** Takes the complete inputs that may run now under one limit, or starts their isolated run. */
   private @Nullable Work takeWork(PartitionAttempt attempt, PartitionState state) {
     JobSandbox.Limit workLimit = null;
     List<BatchInput> inputs = new ArrayList<>();
@@ -174,9 +174,9 @@ final class ReduceRunner {
       if (input == null) {
         break;
       }
-      JobSandbox.Limit limit = screener.findLimit(input.header(), true, attempt.partition);
+      JobSandbox.Limit limit = isolator.findLimit(input.header(), true, attempt.partition);
       if (limit == null && inputs.isEmpty()) {
-        screener.screenIfSuspect(attempt, state, input);
+        isolator.isolateIfSuspect(attempt, state, input);
       }
       if (limit == null || (workLimit != null && limit != workLimit)) {
         break;
@@ -216,7 +216,7 @@ final class ReduceRunner {
         },
         failure -> {
           context.jobErrors().recordFailure(guard.getCurrentTask().getBatch(), failure);
-          screener.recordFailure(guard.getCurrentTask(), failure);
+          isolator.recordFailure(guard.getCurrentTask(), failure);
         });
   }
 

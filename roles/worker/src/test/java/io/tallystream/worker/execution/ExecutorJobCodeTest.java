@@ -9,11 +9,11 @@ import io.tallystream.engine.JobSandbox;
 import io.tallystream.engine.JobSandbox.Limit;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.IsolatedRunRequest;
+import io.tallystream.protocol.proto.IsolatedRunResult;
 import io.tallystream.protocol.proto.JobSampleStatus;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.PoisonRecords;
-import io.tallystream.protocol.proto.ScreeningRequest;
-import io.tallystream.protocol.proto.ScreeningResult;
 import io.tallystream.protocol.proto.SuspectBatch;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.io.IOException;
@@ -24,8 +24,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Job code that fails, differs between workers, or has yet to be fetched. */
 class ExecutorJobCodeTest {
-  private static final ScreeningResult POISON =
-      ScreeningResult.newBuilder()
+  private static final IsolatedRunResult POISON =
+      IsolatedRunResult.newBuilder()
           .addRecords(PoisonRecords.newBuilder().addRecordIndexes(3))
           .build();
 
@@ -66,11 +66,11 @@ class ExecutorJobCodeTest {
   }
 
   @Test
-  void blocksStoppedMapTaskUntilScreeningFindsItClean() {
+  void blocksStoppedMapTaskUntilIsolatedRunFindsItClean() {
     BatchLaunch.Builder launch = failMapTask();
     cluster.launchMaps(2, launch);
     assertThat(cluster.writes).isEmpty();
-    screenRange(launch);
+    isolateRange(launch);
     cluster.launchMaps(2, launch);
     assertThat(cluster.listTotals(1)).hasSize(KEY_COUNT).containsOnly(5L);
     assertThat(cluster.getWorker(2).limits).endsWith(Limit.VERIFIED);
@@ -81,24 +81,24 @@ class ExecutorJobCodeTest {
   @Test
   void neverRerunsMapTaskWithPoisonRecord() {
     BatchLaunch.Builder launch = failMapTask();
-    cluster.getWorker(2).screeningResult = POISON;
-    screenRange(launch);
-    screenRange(launch);
+    cluster.getWorker(2).isolatedRunResult = POISON;
+    isolateRange(launch);
+    isolateRange(launch);
     cluster.simulator.runFor(60_000);
     cluster.launchMaps(2, launch);
-    assertThat(cluster.pollWorker(2).getScreenings(0).getResult()).isEqualTo(POISON);
-    assertThat(cluster.getWorker(2).screenings)
-        .extracting(ScreeningRequest::getMaxPoisonCount)
+    assertThat(cluster.pollWorker(2).getIsolatedRuns(0).getResult()).isEqualTo(POISON);
+    assertThat(cluster.getWorker(2).isolatedRuns)
+        .extracting(IsolatedRunRequest::getMaxPoisonCount)
         .containsExactly(9);
     assertThat(cluster.writes).isEmpty();
   }
 
   @Test
-  void rerunsTaskAfterDelayIfScreeningFailsTwice() {
+  void rerunsTaskAfterDelayIfIsolatedRunFailsTwice() {
     BatchLaunch.Builder launch = failMapTask();
-    cluster.getWorker(2).screeningResult = null;
-    screenRange(launch);
-    assertThat(cluster.getWorker(2).screenings).hasSize(2);
+    cluster.getWorker(2).isolatedRunResult = null;
+    isolateRange(launch);
+    assertThat(cluster.getWorker(2).isolatedRuns).hasSize(2);
     cluster.launchMaps(2, launch);
     assertThat(cluster.writes).isEmpty();
     cluster.simulator.runFor(10_000);
@@ -108,15 +108,15 @@ class ExecutorJobCodeTest {
 
   @Test
   void screensReduceTasksOfSuspectBatchBeforeItRunsThem() {
-    cluster.getWorker(1).screeningResult = POISON;
+    cluster.getWorker(1).isolatedRunResult = POISON;
     cluster.commonPoll.addSuspectBatches(
         SuspectBatch.newBuilder().setPlanHash(createHeader(1, 1).getPlanHash()));
     cluster.pollWorker(0);
     cluster.pollWorker(1);
     cluster.runBatch(1, 5);
-    assertThat(cluster.getWorker(0).screenings).hasSize(1);
+    assertThat(cluster.getWorker(0).isolatedRuns).hasSize(1);
     assertThat(cluster.listOutputs(1)).extracting(PartitionOutput::getPartition).containsExactly(0);
-    assertThat(cluster.pollWorker(1).getScreenings(0).getTask().getReduce()).isTrue();
+    assertThat(cluster.pollWorker(1).getIsolatedRuns(0).getTask().getReduce()).isTrue();
   }
 
   @Test
@@ -195,11 +195,11 @@ class ExecutorJobCodeTest {
     cluster.launchMaps(2, launch);
     mapper.jobOverrides.restoreMethod("mapRange");
     assertThat(mapper.limits).containsOnly(Limit.STRICT);
-    assertThat(cluster.pollWorker(2).getScreenings(0).getFailed()).isTrue();
+    assertThat(cluster.pollWorker(2).getIsolatedRuns(0).getFailed()).isTrue();
     return launch;
   }
 
-  private void screenRange(BatchLaunch.Builder launch) {
+  private void isolateRange(BatchLaunch.Builder launch) {
     cluster.sendMessage(
         "c0", "w2", Envelope.newBuilder().setBatchLaunch(launch.clone().setMaxPoisonCount(9)));
   }

@@ -37,7 +37,7 @@ class PartitionAttemptTest {
   @CsvSource({
     "LOADING, '[LOAD]', -1",
     "SEEDING, '[EXPORT_SEED, READ_LOOKUP_TABLE]', -1",
-    "RUNNING, '[REDUCE, CHECKPOINT, SCREEN, READ_LOOKUP_TABLE]', 7",
+    "RUNNING, '[REDUCE, CHECKPOINT, ISOLATED_RUN, READ_LOOKUP_TABLE]', 7",
     "ENDED, '[]', 7",
   })
   void allowsTasksByPhase(Phase phase, String expectedTasks, long expectedCommittedBatch) {

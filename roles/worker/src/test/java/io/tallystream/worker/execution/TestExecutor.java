@@ -9,9 +9,9 @@ import io.tallystream.http.HttpRoutes;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.IsolatedRunRequest;
+import io.tallystream.protocol.proto.IsolatedRunResult;
 import io.tallystream.protocol.proto.Membership;
-import io.tallystream.protocol.proto.ScreeningRequest;
-import io.tallystream.protocol.proto.ScreeningResult;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.simulation.runtime.SimulatedHost;
@@ -33,10 +33,10 @@ final class TestExecutor implements JobSandbox {
   final CallOverrides storageOverrides = new CallOverrides();
   final HttpRoutes routes = new HttpRoutes();
   final List<Limit> limits = new ArrayList<>();
-  final List<ScreeningRequest> screenings = new ArrayList<>();
+  final List<IsolatedRunRequest> isolatedRuns = new ArrayList<>();
 
-  /** What a screening finds; null if its child process is lost. */
-  ScreeningResult screeningResult = ScreeningResult.getDefaultInstance();
+  /** What an isolated run finds; null if its child process is lost. */
+  IsolatedRunResult isolatedRunResult = IsolatedRunResult.getDefaultInstance();
 
   TestExecutor(ExecutorCluster cluster, ClusterSpec spec, String name) {
     this.name = name;
@@ -90,13 +90,13 @@ final class TestExecutor implements JobSandbox {
   }
 
   @Override
-  public ScreeningResult screenTask(
-      ScreeningRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs)
+  public IsolatedRunResult isolateTask(
+      IsolatedRunRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs)
       throws IOException {
-    screenings.add(request);
-    if (screeningResult == null) {
+    isolatedRuns.add(request);
+    if (isolatedRunResult == null) {
       throw new IOException("the child process was killed");
     }
-    return screeningResult;
+    return isolatedRunResult;
   }
 }

@@ -2,10 +2,10 @@ package io.tallystream.simulation.cluster;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.IsolatedTask;
 import io.tallystream.engine.JobSandbox;
-import io.tallystream.engine.TaskScreen;
-import io.tallystream.protocol.proto.ScreeningRequest;
-import io.tallystream.protocol.proto.ScreeningResult;
+import io.tallystream.protocol.proto.IsolatedRunRequest;
+import io.tallystream.protocol.proto.IsolatedRunResult;
 import io.tallystream.simulation.runtime.Simulator;
 import java.io.IOException;
 import java.util.List;
@@ -21,13 +21,13 @@ record SimulatedSandbox(Simulator simulator, CompiledJob childJob) implements Jo
   }
 
   @Override
-  public ScreeningResult screenTask(
-      ScreeningRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs)
+  public IsolatedRunResult isolateTask(
+      IsolatedRunRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs)
       throws IOException {
     if (simulator.drawChance(CHILD_FAILURE_PROBABILITY)) {
       throw new IOException("the child process was killed");
     }
-    return new TaskScreen(request, TaskScreen::describeThrown)
+    return new IsolatedTask(request, IsolatedTask::describeThrown)
         .runTask(childJob, stateChunks, inputs);
   }
 }

@@ -2,12 +2,12 @@ package io.tallystream.coordinator.leader.jobs;
 
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.IsolatedRunResult;
+import io.tallystream.protocol.proto.IsolatedRunStatus;
 import io.tallystream.protocol.proto.PoisonRecords;
 import io.tallystream.protocol.proto.QuarantinedRecord;
 import io.tallystream.protocol.proto.RangeQuarantine;
-import io.tallystream.protocol.proto.ScreeningResult;
 import io.tallystream.protocol.proto.TaskId;
-import io.tallystream.protocol.proto.TaskScreening;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,7 +16,9 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** What the workers' screenings say about one plan. A finding counts once enough workers agree. */
+/**
+ * What the workers' isolated runs say about one plan. A finding counts once enough workers agree.
+ */
 final class PoisonEvidence {
   private static final long LARGE_BATCH_RECORD_COUNT = 10_000;
   private static final int MAX_POISON_PERCENT = 1;
@@ -25,7 +27,7 @@ final class PoisonEvidence {
   private final int requiredWitnessCount;
 
   /** By task, each worker's result. */
-  private final Map<TaskId, List<ScreeningResult>> resultsByTask = new LinkedHashMap<>();
+  private final Map<TaskId, List<IsolatedRunResult>> resultsByTask = new LinkedHashMap<>();
 
   private boolean pending;
 
@@ -35,12 +37,12 @@ final class PoisonEvidence {
   }
 
   /** Adds one worker's status of a task. */
-  void addScreening(TaskScreening screening) {
-    pending |= screening.getPending();
-    if (screening.hasResult()) {
+  void addIsolatedRun(IsolatedRunStatus isolatedRun) {
+    pending |= isolatedRun.getPending();
+    if (isolatedRun.hasResult()) {
       resultsByTask
-          .computeIfAbsent(screening.getTask(), task -> new ArrayList<>())
-          .add(screening.getResult());
+          .computeIfAbsent(isolatedRun.getTask(), task -> new ArrayList<>())
+          .add(isolatedRun.getResult());
     }
   }
 
@@ -64,7 +66,7 @@ final class PoisonEvidence {
     return pending || !listUnconfirmedTasks().isEmpty();
   }
 
-  /** Returns the tasks with a finding that too few workers have screened. */
+  /** Returns the tasks with a finding that too few workers have run in isolation. */
   List<TaskId> listUnconfirmedTasks() {
     return resultsByTask.entrySet().stream()
         .filter(
@@ -80,7 +82,7 @@ final class PoisonEvidence {
     return resultsByTask.values().stream()
             .anyMatch(
                 results ->
-                    results.stream().filter(ScreeningResult::getOverLimit).count()
+                    results.stream().filter(IsolatedRunResult::getOverLimit).count()
                         >= requiredWitnessCount)
         || listQuarantines().stream().mapToInt(RangeQuarantine::getRecordsCount).sum()
             > getMaxPoisonCount();
@@ -89,9 +91,9 @@ final class PoisonEvidence {
   /** Returns the records that enough workers found in the same task. */
   List<RangeQuarantine> listQuarantines() {
     SortedMap<Integer, SortedMap<Integer, String>> reasonsByRange = new TreeMap<>();
-    for (List<ScreeningResult> results : resultsByTask.values()) {
+    for (List<IsolatedRunResult> results : resultsByTask.values()) {
       Map<Long, Integer> witnessCounts = new HashMap<>();
-      for (ScreeningResult result : results) {
+      for (IsolatedRunResult result : results) {
         for (PoisonRecords records : result.getRecordsList()) {
           for (int recordIndex : records.getRecordIndexesList()) {
             long recordKey = (long) records.getRangeIndex() << 32 | recordIndex;

@@ -13,12 +13,12 @@ import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.IsolatedRunResult;
+import io.tallystream.protocol.proto.IsolatedRunStatus;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.RangeQuarantine;
-import io.tallystream.protocol.proto.ScreeningResult;
 import io.tallystream.protocol.proto.SuspectBatch;
 import io.tallystream.protocol.proto.TaskId;
-import io.tallystream.protocol.proto.TaskScreening;
 import io.tallystream.protocol.proto.WorkerPoll;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,12 +31,12 @@ import java.util.function.Consumer;
 
 /**
  * Turns failed tasks into confirmed poison records. Its state is soft: the workers keep reporting
- * their failures and screenings until the batch has an intent or another plan.
+ * their failures and isolated runs until the batch has an intent or another plan.
  */
 public final class PoisonSearch {
 
   /**
-   * A replan voids the screenings in progress, so it waits this long for those of later batches.
+   * A replan voids the isolated runs in progress, so it waits this long for those of later batches.
    */
   private static final long LATER_BATCH_TIMEOUT_MILLIS = 20_000;
 
@@ -45,7 +45,7 @@ public final class PoisonSearch {
   private final Metadata metadata;
   private final Consumer<Command> executor;
 
-  /** The plans whose map tasks are screened, and those whose reduce tasks are. */
+  /** The plans whose map tasks are run in isolation, and those whose reduce tasks are. */
   private final Set<Long> mapPlanHashes = new HashSet<>();
 
   private final Set<Long> reducePlanHashes = new HashSet<>();
@@ -66,12 +66,12 @@ public final class PoisonSearch {
     metadata = context.metadata;
   }
 
-  /** Tells the worker which batches to screen. */
+  /** Tells the worker which batches to run in isolation. */
   public void addToPoll(WorkerPoll.Builder poll) {
     poll.addAllSuspectBatches(suspectBatches);
   }
 
-  /** Requests the missing screenings, and returns the quarantines once a replan is due. */
+  /** Requests the missing isolated runs, and returns the quarantines once a replan is due. */
   List<RangeQuarantine> advanceSearch() {
     SortedMap<Long, PoisonEvidence> evidenceByBatch = collectEvidence();
     List<SuspectBatch> suspects = new ArrayList<>();
@@ -91,7 +91,7 @@ public final class PoisonSearch {
           }
           if (mapPlanHashes.contains(planHash) && requestsDue) {
             nextRequestMillis = context.getMonotonicMillis() + Timeouts.REPORT_MILLIS;
-            requestMapScreenings(metadata.getPlan(batch), evidence.getMaxPoisonCount());
+            requestMapIsolatedRuns(metadata.getPlan(batch), evidence.getMaxPoisonCount());
           }
         });
     suspectBatches = suspects;
@@ -104,7 +104,7 @@ public final class PoisonSearch {
     if (mapPlanHashes.isEmpty()
         && reducePlanHashes.isEmpty()
         && state.workers.getWorkers().stream()
-            .allMatch(worker -> worker.getReport().getScreeningsCount() == 0)) {
+            .allMatch(worker -> worker.getReport().getIsolatedRunsCount() == 0)) {
       return evidenceByBatch;
     }
     Set<Long> planHashes = new HashSet<>();
@@ -116,23 +116,23 @@ public final class PoisonSearch {
     mapPlanHashes.retainAll(planHashes);
     reducePlanHashes.retainAll(planHashes);
     for (WorkerView worker : state.workers.getWorkers()) {
-      for (TaskScreening screening : worker.getReport().getScreeningsList()) {
-        TaskId task = screening.getTask();
+      for (IsolatedRunStatus isolatedRun : worker.getReport().getIsolatedRunsList()) {
+        TaskId task = isolatedRun.getTask();
         PoisonEvidence evidence = evidenceByBatch.get(task.getBatch());
         if (evidence == null
             || !planHashes.contains(task.getPlanHash())
-            || !(worker.isLive() || screening.hasResult())) {
+            || !(worker.isLive() || isolatedRun.hasResult())) {
           continue;
         }
-        evidence.addScreening(screening);
-        if (!screening.getResult().getStartFailure().isEmpty()) {
+        evidence.addIsolatedRun(isolatedRun);
+        if (!isolatedRun.getResult().getStartFailure().isEmpty()) {
           context.alarms.raiseAlarm(
               JobAlarms.SCREENING_UNAVAILABLE,
               worker.name,
               "%s cannot start the process that finds poison records: %s"
-                  .formatted(worker.name, screening.getResult().getStartFailure()));
+                  .formatted(worker.name, isolatedRun.getResult().getStartFailure()));
         }
-        if (isUnresolved(screening)) {
+        if (isUnresolved(isolatedRun)) {
           // Map tasks need no state, so one search covers every batch that is planned.
           if (task.getReduce()) {
             reducePlanHashes.add(task.getPlanHash());
@@ -152,10 +152,10 @@ public final class PoisonSearch {
     return evidenceByBatch;
   }
 
-  private static boolean isUnresolved(TaskScreening screening) {
-    return screening.hasResult()
-        ? !screening.getResult().equals(ScreeningResult.getDefaultInstance())
-        : screening.getFailed();
+  private static boolean isUnresolved(IsolatedRunStatus isolatedRun) {
+    return isolatedRun.hasResult()
+        ? !isolatedRun.getResult().equals(IsolatedRunResult.getDefaultInstance())
+        : isolatedRun.getFailed();
   }
 
   private int getRequiredWitnessCount() {
@@ -167,17 +167,17 @@ public final class PoisonSearch {
     int partition = task.getIndex();
     if (state.attempts.getAttempts(partition).stream()
         .noneMatch(
-            attempt -> attempt.worker.isLive() && !hasScreening(attempt.worker, task, false))) {
+            attempt -> attempt.worker.isLive() && !hasIsolatedRun(attempt.worker, task, false))) {
       new AttemptPlacer(state, metadata, context.getMonotonicMillis())
           .placeAttempt(
               partition,
-              worker -> !hasScreening(worker, task, false),
-              Command.StartReason.SCREENING)
+              worker -> !hasIsolatedRun(worker, task, false),
+              Command.StartReason.ISOLATED_RUN)
           .ifPresent(executor);
     }
   }
 
-  private void requestMapScreenings(BatchPlan plan, int maxPoisonCount) {
+  private void requestMapIsolatedRuns(BatchPlan plan, int maxPoisonCount) {
     BatchHeader header = plan.getManifest().getHeader();
     Map<WorkerView, BatchLaunch.Builder> launches = new TreeMap<>();
     for (PlanRange range : plan.getRangesList()) {
@@ -193,7 +193,7 @@ public final class PoisonSearch {
               .blocks
               .getSegment(interval)
               .listLiveReplicas(interval.getStart(), interval.getEnd())) {
-        if (!range.getRejectsOnly() && !hasScreening(replica, task, true)) {
+        if (!range.getRejectsOnly() && !hasIsolatedRun(replica, task, true)) {
           launches.computeIfAbsent(replica, worker -> BatchLaunch.newBuilder()).addRanges(range);
         }
       }
@@ -211,12 +211,12 @@ public final class PoisonSearch {
                             .setMaxPoisonCount(maxPoisonCount))));
   }
 
-  private static boolean hasScreening(WorkerView worker, TaskId task, boolean includesPending) {
-    return worker.getReport().getScreeningsList().stream()
+  private static boolean hasIsolatedRun(WorkerView worker, TaskId task, boolean includesPending) {
+    return worker.getReport().getIsolatedRunsList().stream()
         .anyMatch(
-            screening ->
-                screening.getTask().equals(task)
-                    && (screening.hasResult() || (includesPending && screening.getPending())));
+            isolatedRun ->
+                isolatedRun.getTask().equals(task)
+                    && (isolatedRun.hasResult() || (includesPending && isolatedRun.getPending())));
   }
 
   private List<RangeQuarantine> selectQuarantines(SortedMap<Long, PoisonEvidence> evidenceByBatch) {

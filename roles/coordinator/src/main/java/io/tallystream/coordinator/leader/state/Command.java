@@ -25,7 +25,7 @@ public sealed interface Command {
     MOVE,
     EVACUATION,
     /** A second worker is to repeat a failed reduce task. */
-    SCREENING
+    ISOLATED_RUN
   }
 
   /** Why an attempt stops. */

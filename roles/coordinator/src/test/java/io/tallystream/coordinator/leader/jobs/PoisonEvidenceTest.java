@@ -3,13 +3,13 @@ package io.tallystream.coordinator.leader.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.IsolatedRunResult;
+import io.tallystream.protocol.proto.IsolatedRunStatus;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PoisonRecords;
 import io.tallystream.protocol.proto.QuarantinedRecord;
 import io.tallystream.protocol.proto.RangeQuarantine;
-import io.tallystream.protocol.proto.ScreeningResult;
 import io.tallystream.protocol.proto.TaskId;
-import io.tallystream.protocol.proto.TaskScreening;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,13 +20,13 @@ class PoisonEvidenceTest {
   void quarantinesOnlyWhatTwoWorkersFoundInOneTask() {
     PoisonEvidence evidence = createEvidence(100);
 
-    evidence.addScreening(createScreening(0, 3, 4));
-    evidence.addScreening(createScreening(1, 3));
+    evidence.addIsolatedRun(createIsolatedRun(0, 3, 4));
+    evidence.addIsolatedRun(createIsolatedRun(1, 3));
     assertThat(evidence.listQuarantines()).isEmpty();
     assertThat(evidence.listUnconfirmedTasks()).hasSize(2);
 
-    evidence.addScreening(createScreening(0, 4, 5));
-    evidence.addScreening(createScreening(1));
+    evidence.addIsolatedRun(createIsolatedRun(0, 4, 5));
+    evidence.addIsolatedRun(createIsolatedRun(1));
     assertThat(evidence.isIncomplete()).isFalse();
     assertThat(evidence.listQuarantines())
         .flatMap(RangeQuarantine::getRecordsList)
@@ -38,10 +38,10 @@ class PoisonEvidenceTest {
   @CsvSource({"9999, 9999, false", "10000, 100, false", "10000, 101, true"})
   void limitsOnlyALargeBatchToOnePercent(int recordCount, int poisonCount, boolean expected) {
     PoisonEvidence evidence = createEvidence(recordCount);
-    TaskScreening screening = createScreening(0, IntStream.range(0, poisonCount).toArray());
+    IsolatedRunStatus isolatedRun = createIsolatedRun(0, IntStream.range(0, poisonCount).toArray());
 
-    evidence.addScreening(screening);
-    evidence.addScreening(screening);
+    evidence.addIsolatedRun(isolatedRun);
+    evidence.addIsolatedRun(isolatedRun);
 
     assertThat(evidence.isOverLimit()).isEqualTo(expected);
   }
@@ -54,14 +54,14 @@ class PoisonEvidenceTest {
         2);
   }
 
-  private static TaskScreening createScreening(int partition, int... recordIndexes) {
-    ScreeningResult.Builder result = ScreeningResult.newBuilder();
+  private static IsolatedRunStatus createIsolatedRun(int partition, int... recordIndexes) {
+    IsolatedRunResult.Builder result = IsolatedRunResult.newBuilder();
     if (recordIndexes.length > 0) {
       result.addRecords(
           PoisonRecords.newBuilder()
               .addAllRecordIndexes(IntStream.of(recordIndexes).boxed().toList()));
     }
-    return TaskScreening.newBuilder()
+    return IsolatedRunStatus.newBuilder()
         .setTask(TaskId.newBuilder().setReduce(true).setIndex(partition))
         .setResult(result)
         .build();

@@ -6,8 +6,8 @@ import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.process.JvmDefaults;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.proto.ScreeningRequest;
-import io.tallystream.protocol.proto.ScreeningResult;
+import io.tallystream.protocol.proto.IsolatedRunRequest;
+import io.tallystream.protocol.proto.IsolatedRunResult;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -26,10 +26,10 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The entry point of a worker's child process. It reads a {@link Setup} and then one task after the
- * other from standard input, and writes each {@link ScreeningResult} to standard output. Every part
- * is its length as 4 bytes, and its bytes.
+ * other from standard input, and writes each {@link IsolatedRunResult} to standard output. Every
+ * part is its length as 4 bytes, and its bytes.
  */
-public final class ScreeningMain {
+public final class IsolatedRunMain {
   private static final long IDLE_TIMEOUT_SECONDS = 60;
 
   /** The configured job, and the limits of one call of its functions. */
@@ -41,7 +41,7 @@ public final class ScreeningMain {
       long timeoutMillis,
       long functionBytes) {}
 
-  private ScreeningMain() {}
+  private IsolatedRunMain() {}
 
   public static void main(String[] arguments) {
     DataOutputStream output = new DataOutputStream(System.out);
@@ -50,13 +50,13 @@ public final class ScreeningMain {
     Optional<?> unused =
         ProcessHandle.current()
             .parent()
-            .map(worker -> worker.onExit().thenRun(ScreeningMain::exitProcess));
+            .map(worker -> worker.onExit().thenRun(IsolatedRunMain::exitProcess));
     try {
       serveTasks(new DataInputStream(new BufferedInputStream(System.in)), output);
     } catch (EOFException closed) {
       // The worker has ended.
     } catch (IOException | RuntimeException | Error failure) {
-      System.err.println("The screening process failed with " + failure.getClass().getName());
+      System.err.println("The isolated run process failed with " + failure.getClass().getName());
     }
     exitProcess();
   }
@@ -94,13 +94,13 @@ public final class ScreeningMain {
     ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     while (detector.isUsable()) {
       Future<?> idleExit =
-          timer.schedule(ScreeningMain::exitProcess, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      ScreeningRequest request =
-          ByteStrings.parseMessage(ScreeningRequest.parser(), readPart(input));
+          timer.schedule(IsolatedRunMain::exitProcess, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      IsolatedRunRequest request =
+          ByteStrings.parseMessage(IsolatedRunRequest.parser(), readPart(input));
       idleExit.cancel(false);
       List<ByteSlice> stateChunks = readParts(input, request.getStateChunkCount());
-      ScreeningResult result =
-          detector.screenTask(request, stateChunks, readParts(input, request.getInputCount()));
+      IsolatedRunResult result =
+          detector.isolateTask(request, stateChunks, readParts(input, request.getInputCount()));
       writePart(output, ByteSlice.wrap(result.toByteArray()));
       output.flush();
     }

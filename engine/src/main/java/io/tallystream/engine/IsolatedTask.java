@@ -3,9 +3,9 @@ package io.tallystream.engine;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.operator.CallMonitor;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.IsolatedRunRequest;
+import io.tallystream.protocol.proto.IsolatedRunResult;
 import io.tallystream.protocol.proto.PoisonRecords;
-import io.tallystream.protocol.proto.ScreeningRequest;
-import io.tallystream.protocol.proto.ScreeningResult;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,18 +18,18 @@ import java.util.function.Function;
  * Runs one task only to list its poison records: those on which a function throws an {@link Error}.
  * The task continues without each of them, as it will once they are quarantined.
  */
-public final class TaskScreen {
+public final class IsolatedTask {
   private static final String REASON_PREFIX = "poison_record: ";
 
-  private final ScreeningRequest request;
+  private final IsolatedRunRequest request;
   private final Function<Error, String> describeError;
   private final SortedMap<Long, String> reasonsByRecordKey = new TreeMap<>();
 
   /**
-   * Prepares a screening. {@code describeError} returns what the function did, or throws the error
-   * if the record is not at fault.
+   * Prepares an isolated run. {@code describeError} returns what the function did, or throws the
+   * error if the record is not at fault.
    */
-  public TaskScreen(ScreeningRequest request, Function<Error, String> describeError) {
+  public IsolatedTask(IsolatedRunRequest request, Function<Error, String> describeError) {
     this.request = request;
     this.describeError = describeError;
   }
@@ -38,7 +38,7 @@ public final class TaskScreen {
     return "threw " + error.getClass().getName();
   }
 
-  public ScreeningResult runTask(
+  public IsolatedRunResult runTask(
       CompiledJob job, List<ByteSlice> stateChunks, List<ByteSlice> inputs) {
     CallMonitor monitor = CallMonitor.getCurrent();
     monitor.setErrorHandler(this::addRecord);
@@ -64,8 +64,8 @@ public final class TaskScreen {
   /**
    * Returns the records found so far; {@code finished} says whether the task has run to its end.
    */
-  public synchronized ScreeningResult getResult(boolean finished) {
-    ScreeningResult.Builder result = ScreeningResult.newBuilder();
+  public synchronized IsolatedRunResult getResult(boolean finished) {
+    IsolatedRunResult.Builder result = IsolatedRunResult.newBuilder();
     if (reasonsByRecordKey.size() > request.getMaxPoisonCount()) {
       return result.setOverLimit(true).build();
     }

@@ -7,12 +7,12 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchLaunch;
+import io.tallystream.protocol.proto.IsolatedRunRequest;
+import io.tallystream.protocol.proto.IsolatedRunResult;
+import io.tallystream.protocol.proto.IsolatedRunStatus;
 import io.tallystream.protocol.proto.PlanRange;
-import io.tallystream.protocol.proto.ScreeningRequest;
-import io.tallystream.protocol.proto.ScreeningResult;
 import io.tallystream.protocol.proto.SuspectBatch;
 import io.tallystream.protocol.proto.TaskId;
-import io.tallystream.protocol.proto.TaskScreening;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.worker.execution.PartitionAttempt.Task;
@@ -30,44 +30,44 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Remembers which tasks failed in the job's code, keeps them from running again, and screens the
+ * Remembers which tasks failed in the job's code, keeps them from running again, and isolates the
  * tasks that the leader suspects, one at a time.
  */
-final class TaskScreener {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TaskScreener.class);
+final class TaskIsolator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskIsolator.class);
 
-  /** How long a task stays blocked by a failure that no screening has explained. */
+  /** How long a task stays blocked by a failure that no isolated run has explained. */
   private static final long RETRY_DELAY_MILLIS = Timeouts.LOSS_MILLIS;
 
-  private static final ScreeningResult CLEAN = ScreeningResult.getDefaultInstance();
-  private static final ScreeningResult INCONCLUSIVE =
-      ScreeningResult.newBuilder().setInconclusive(true).build();
+  private static final IsolatedRunResult CLEAN = IsolatedRunResult.getDefaultInstance();
+  private static final IsolatedRunResult INCONCLUSIVE =
+      IsolatedRunResult.newBuilder().setInconclusive(true).build();
 
   private static final class Entry {
-    final TaskScreening.Builder status;
+    final IsolatedRunStatus.Builder status;
     long updateMillis;
 
     Entry(TaskId task) {
-      status = TaskScreening.newBuilder().setTask(task);
+      status = IsolatedRunStatus.newBuilder().setTask(task);
     }
   }
 
-  private record Screening(
-      Entry entry, BatchHeader header, Callable<ScreeningResult> task, Runnable onFinished) {}
+  private record IsolatedRun(
+      Entry entry, BatchHeader header, Callable<IsolatedRunResult> task, Runnable onFinished) {}
 
   private final ExecutorContext context;
   private final Runnable onProgress;
   private final Runnable reportSender;
   private final TaskExecutor executor;
   private final Map<TaskId, Entry> entries = new LinkedHashMap<>();
-  private final Deque<Screening> queue = new ArrayDeque<>();
+  private final Deque<IsolatedRun> queue = new ArrayDeque<>();
   private List<SuspectBatch> suspectBatches = List.of();
   private long intentBatch;
   private long tolerantVersionNumber = -1;
   private boolean running;
 
   /** {@code reportSender} tells the leader of a failure or a result before its next poll. */
-  TaskScreener(ExecutorContext context, Runnable onProgress, Runnable reportSender) {
+  TaskIsolator(ExecutorContext context, Runnable onProgress, Runnable reportSender) {
     this.context = context;
     this.onProgress = onProgress;
     this.reportSender = reportSender;
@@ -93,7 +93,7 @@ final class TaskScreener {
     entries.clear();
   }
 
-  List<TaskScreening> listScreenings() {
+  List<IsolatedRunStatus> listIsolatedRuns() {
     return entries.values().stream().map(entry -> entry.status.build()).toList();
   }
 
@@ -143,40 +143,40 @@ final class TaskScreener {
     }
   }
 
-  void screenRanges(BatchLaunch launch) {
+  void isolateRanges(BatchLaunch launch) {
     BatchHeader header = launch.getHeader();
     for (PlanRange range : launch.getRangesList()) {
       TaskId task = createTaskId(header, false, range.getRangeIndex());
-      if (needsScreening(task)) {
-        ScreeningRequest request =
+      if (needsIsolatedRun(task)) {
+        IsolatedRunRequest request =
             startRequest(header, launch.getMaxPoisonCount()).setRange(range).build();
         WorkerStorage.Reader reader = context.storage().createBlockReader(range.getBlocks());
-        addScreening(
+        addIsolatedRun(
             task,
             header,
-            () -> context.sandbox().screenTask(request, List.of(), reader.readAll()),
+            () -> context.sandbox().isolateTask(request, List.of(), reader.readAll()),
             () -> {});
       }
     }
   }
 
   /**
-   * Screens the next task of an idle attempt if its batch is suspect, and holds its state
+   * Isolates the next task of an idle attempt if its batch is suspect, and holds its state
    * meanwhile.
    */
-  void screenIfSuspect(
+  void isolateIfSuspect(
       PartitionAttempt attempt, PartitionState state, ShuffleInbox.BatchInput input) {
     TaskId task = createTaskId(input.header(), true, attempt.partition);
     Optional<SuspectBatch> suspect = findSuspect(input.header());
-    if (suspect.isPresent() && needsScreening(task)) {
-      ScreeningRequest request =
+    if (suspect.isPresent() && needsIsolatedRun(task)) {
+      IsolatedRunRequest request =
           startRequest(input.header(), suspect.get().getMaxPoisonCount()).build();
       List<ByteSlice> shuffleBlocks = List.copyOf(input.shuffleBlocks());
-      attempt.startTask(Task.SCREEN);
-      addScreening(
+      attempt.startTask(Task.ISOLATED_RUN);
+      addIsolatedRun(
           task,
           input.header(),
-          () -> context.sandbox().screenTask(request, state.writeCopy(), shuffleBlocks),
+          () -> context.sandbox().isolateTask(request, state.writeCopy(), shuffleBlocks),
           attempt::finishTask);
     }
   }
@@ -191,50 +191,51 @@ final class TaskScreener {
         .findFirst();
   }
 
-  private boolean needsScreening(TaskId task) {
+  private boolean needsIsolatedRun(TaskId task) {
     Entry entry = entries.get(task);
     return task.getBatch() > intentBatch
         && (entry == null || (!entry.status.getPending() && !entry.status.hasResult()));
   }
 
-  private ScreeningRequest.Builder startRequest(BatchHeader header, int maxPoisonCount) {
-    ScreeningRequest.Builder request =
-        ScreeningRequest.newBuilder().setHeader(header).setMaxPoisonCount(maxPoisonCount);
+  private IsolatedRunRequest.Builder startRequest(BatchHeader header, int maxPoisonCount) {
+    IsolatedRunRequest.Builder request =
+        IsolatedRunRequest.newBuilder().setHeader(header).setMaxPoisonCount(maxPoisonCount);
     ByteSlice jar = context.job().findJar(header.getJobVersion().getJarHash());
     return jar == null ? request : request.setJar(ByteStrings.wrapSlice(jar));
   }
 
-  private void addScreening(
-      TaskId task, BatchHeader header, Callable<ScreeningResult> call, Runnable onFinished) {
+  private void addIsolatedRun(
+      TaskId task, BatchHeader header, Callable<IsolatedRunResult> call, Runnable onFinished) {
     Entry entry = entries.computeIfAbsent(task, Entry::new);
     entry.status.setPending(true);
-    queue.addLast(new Screening(entry, header, call, onFinished));
-    startNextScreening();
+    queue.addLast(new IsolatedRun(entry, header, call, onFinished));
+    startNextIsolatedRun();
   }
 
-  private void startNextScreening() {
+  private void startNextIsolatedRun() {
     while (!running && !queue.isEmpty()) {
-      Screening screening = queue.removeFirst();
-      if (entries.get(screening.entry().status.getTask()) != screening.entry()) {
-        screening.onFinished().run();
+      IsolatedRun isolatedRun = queue.removeFirst();
+      if (entries.get(isolatedRun.entry().status.getTask()) != isolatedRun.entry()) {
+        isolatedRun.onFinished().run();
         continue;
       }
       running = true;
       executor.submitTask(
-          () -> callWithRetry(screening.task()),
-          result -> finishScreening(screening, result),
+          () -> callWithRetry(isolatedRun.task()),
+          result -> finishIsolatedRun(isolatedRun, result),
           failure -> {
             LOGGER.warn(
-                "A screening of batch={} failed: {}",
-                screening.header().getBatch(),
+                "An isolated run of batch={} failed: {}",
+                isolatedRun.header().getBatch(),
                 JobErrorTracker.describeFailure(failure));
-            finishScreening(screening, INCONCLUSIVE);
+            finishIsolatedRun(isolatedRun, INCONCLUSIVE);
           });
     }
   }
 
   /** An inconclusive result delays the batch by seconds, which one lost child process need not. */
-  private static ScreeningResult callWithRetry(Callable<ScreeningResult> task) throws Exception {
+  private static IsolatedRunResult callWithRetry(Callable<IsolatedRunResult> task)
+      throws Exception {
     try {
       return task.call();
     } catch (IOException firstFailure) {
@@ -242,11 +243,11 @@ final class TaskScreener {
     }
   }
 
-  private void finishScreening(Screening screening, ScreeningResult result) {
+  private void finishIsolatedRun(IsolatedRun isolatedRun, IsolatedRunResult result) {
     running = false;
-    Entry entry = screening.entry();
+    Entry entry = isolatedRun.entry();
     if (entry.status.getFailed() && result.equals(CLEAN)) {
-      tolerantVersionNumber = screening.header().getJobVersion().getNumber();
+      tolerantVersionNumber = isolatedRun.header().getJobVersion().getNumber();
     }
     entry.status.setPending(false).setResult(result);
     entry.updateMillis = context.getMonotonicMillis();
@@ -254,8 +255,8 @@ final class TaskScreener {
         .getMetric(
             "task_screenings_total", "Tasks that ran in a child process to find poison records.")
         .increment();
-    screening.onFinished().run();
-    startNextScreening();
+    isolatedRun.onFinished().run();
+    startNextIsolatedRun();
     onProgress.run();
     if (!running) {
       reportSender.run();

@@ -4,8 +4,8 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.cluster.process.ChildJvm;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.proto.ScreeningRequest;
-import io.tallystream.protocol.proto.ScreeningResult;
+import io.tallystream.protocol.proto.IsolatedRunRequest;
+import io.tallystream.protocol.proto.IsolatedRunResult;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's child process, which runs {@link ScreeningMain}. It is started when it is needed. */
-final class ScreeningProcess {
+/**
+ * A worker's child process, which runs {@link IsolatedRunMain}. It is started when it is needed.
+ */
+final class IsolatedRunProcess {
   private static final long MIN_FUNCTION_BYTES = 256L << 20;
   private static final long MAX_FUNCTION_BYTES = 2048L << 20;
   private static final long MIN_ENGINE_BYTES = 128L << 20;
@@ -36,14 +38,14 @@ final class ScreeningProcess {
   private @Nullable Process process;
   private long processEngineBytes;
 
-  ScreeningProcess(JobConfig job, int partitionCount, long timeoutMillis) {
+  IsolatedRunProcess(JobConfig job, int partitionCount, long timeoutMillis) {
     this.job = job;
     this.partitionCount = partitionCount;
     this.timeoutMillis = timeoutMillis;
   }
 
-  synchronized ScreeningResult screenTask(
-      ScreeningRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs)
+  synchronized IsolatedRunResult isolateTask(
+      IsolatedRunRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs)
       throws IOException {
     List<ByteSlice> parts = new ArrayList<>();
     parts.add(
@@ -67,7 +69,7 @@ final class ScreeningProcess {
     try {
       started = restartProcess(MIN_ENGINE_BYTES + taskBytes);
     } catch (IOException failure) {
-      return ScreeningResult.newBuilder()
+      return IsolatedRunResult.newBuilder()
           .setInconclusive(true)
           .setStartFailure(failure.toString())
           .build();
@@ -75,17 +77,17 @@ final class ScreeningProcess {
     return exchangeTask(started, parts);
   }
 
-  private static ScreeningResult exchangeTask(Process child, List<ByteSlice> parts)
+  private static IsolatedRunResult exchangeTask(Process child, List<ByteSlice> parts)
       throws IOException {
     DataOutputStream output =
         new DataOutputStream(new BufferedOutputStream(child.getOutputStream()));
     for (ByteSlice part : parts) {
-      ScreeningMain.writePart(output, part);
+      IsolatedRunMain.writePart(output, part);
     }
     output.flush();
     return ByteStrings.parseMessage(
-        ScreeningResult.parser(),
-        ScreeningMain.readPart(new DataInputStream(child.getInputStream())));
+        IsolatedRunResult.parser(),
+        IsolatedRunMain.readPart(new DataInputStream(child.getInputStream())));
   }
 
   private Process restartProcess(long engineBytes) throws IOException {
@@ -93,12 +95,12 @@ final class ScreeningProcess {
       process.destroyForcibly();
     }
     Process started =
-        ChildJvm.createCommand(ScreeningMain.class, functionBytes + engineBytes).start();
+        ChildJvm.createCommand(IsolatedRunMain.class, functionBytes + engineBytes).start();
     process = started;
     processEngineBytes = engineBytes;
-    ScreeningMain.writeSetup(
+    IsolatedRunMain.writeSetup(
         new DataOutputStream(started.getOutputStream()),
-        new ScreeningMain.Setup(
+        new IsolatedRunMain.Setup(
             job.name(),
             job.options(),
             job.classpath().stream().map(Path::toString).toList(),
