@@ -18,7 +18,7 @@ class SiteTableLimitTest extends ScenarioTestBase {
 
     ledger.setMaxHeapBytes(4_000);
     assertThat(waitForAlarm("site ids may take")).contains("ledger-0");
-    waitForMessage(message -> message.envelope().getWorkerPoll().getOpeningsPerHour() == 1);
+    waitForMessage(message -> message.envelope().getWorkerPoll().getNewIntervalsPerHour() == 1);
 
     run.waitForBatches(10);
   }

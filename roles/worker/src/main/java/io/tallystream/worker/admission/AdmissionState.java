@@ -24,7 +24,7 @@ public final class AdmissionState {
 
   private final Map<Long, LimitedSite> limitedSites = new LinkedHashMap<>();
   private boolean stateMemoryFull;
-  private long openingsPerHour;
+  private long newIntervalsPerHour;
 
   /** Initially true, because the previous process may have deferred input during the same alarm. */
   private boolean mayHaveDeferredInput = true;
@@ -34,7 +34,7 @@ public final class AdmissionState {
       stateMemoryFull = poll.getStateMemoryFull();
       mayHaveDeferredInput &= stateMemoryFull;
     }
-    openingsPerHour = poll.getOpeningsPerHour();
+    newIntervalsPerHour = poll.getNewIntervalsPerHour();
   }
 
   public boolean isStateMemoryFull() {
@@ -50,8 +50,8 @@ public final class AdmissionState {
   }
 
   /** Returns the streams and gaps per hour that all sites may open here, or 0 for no limit. */
-  public long getOpeningsPerHour() {
-    return openingsPerHour;
+  public long getNewIntervalsPerHour() {
+    return newIntervalsPerHour;
   }
 
   public void recordLimitedSite(long siteId, String reason, long nowMillis) {

@@ -97,9 +97,9 @@ final class GapRateLimiter {
   private static final double MILLIS_PER_HOUR = 3_600_000;
 
   /** What every site keeps while the cluster is at its limit, so that it can open a stream. */
-  private static final long MIN_OPENINGS_PER_HOUR = 60;
+  private static final long MIN_NEW_INTERVALS_PER_HOUR = 60;
 
-  private final long maxOpeningsPerHour;
+  private final long maxNewIntervalsPerHour;
   private final AdmissionState admission;
   private final BooleanSupplier refusesNewSites;
   private final UnaryOperator<List<Long>> selectUnknownSites;
@@ -127,11 +127,11 @@ final class GapRateLimiter {
   private long continuationCount;
 
   GapRateLimiter(
-      long maxOpeningsPerHour,
+      long maxNewIntervalsPerHour,
       AdmissionState admission,
       BooleanSupplier refusesNewSites,
       UnaryOperator<List<Long>> selectUnknownSites) {
-    this.maxOpeningsPerHour = maxOpeningsPerHour;
+    this.maxNewIntervalsPerHour = maxNewIntervalsPerHour;
     this.admission = admission;
     this.refusesNewSites = refusesNewSites;
     this.selectUnknownSites = selectUnknownSites;
@@ -163,16 +163,16 @@ final class GapRateLimiter {
               new StreamKey(frame.siteId(), frame.streamId()), key -> new IntervalSet())
           .addInterval(frame.firstSequence() - 1, frame.getLastSequence());
     }
-    Map<Long, Long> openingCountsBySite = new LinkedHashMap<>();
+    Map<Long, Long> newIntervalCountsBySite = new LinkedHashMap<>();
     added.forEach(
         (key, intervals) -> {
           for (Interval interval : intervals.listIntervals()) {
             if (isLimited(key) && !touchesKnownInterval(key, interval)) {
-              openingCountsBySite.merge(key.siteId(), 1L, Long::sum);
+              newIntervalCountsBySite.merge(key.siteId(), 1L, Long::sum);
             }
           }
         });
-    Deferral deferral = chargeSites(openingCountsBySite, nowMillis);
+    Deferral deferral = chargeSites(newIntervalCountsBySite, nowMillis);
     if (deferral == null) {
       added.forEach(
           (key, intervals) ->
@@ -181,27 +181,27 @@ final class GapRateLimiter {
     return deferral;
   }
 
-  private @Nullable Deferral chargeSites(Map<Long, Long> openingCountsBySite, long nowMillis) {
-    long openingsPerHour = computeOpeningsPerHour();
+  private @Nullable Deferral chargeSites(Map<Long, Long> newIntervalCountsBySite, long nowMillis) {
+    long newIntervalsPerHour = computeNewIntervalsPerHour();
     Map<Long, Double> newRefillMillis = new LinkedHashMap<>();
-    for (Map.Entry<Long, Long> openings : openingCountsBySite.entrySet()) {
-      long siteId = openings.getKey();
-      double openingCount = openings.getValue();
-      double requiredMillis = MILLIS_PER_HOUR * Math.min(1, openingCount / openingsPerHour);
+    for (Map.Entry<Long, Long> newIntervals : newIntervalCountsBySite.entrySet()) {
+      long siteId = newIntervals.getKey();
+      double newIntervalCount = newIntervals.getValue();
+      double requiredMillis = MILLIS_PER_HOUR * Math.min(1, newIntervalCount / newIntervalsPerHour);
       double debtMillis =
           Math.max(0, refillMillisBySite.getOrDefault(siteId, (double) nowMillis) - nowMillis);
       if (debtMillis + requiredMillis > MILLIS_PER_HOUR) {
-        String reason = describeLimit(siteId, openingsPerHour);
+        String reason = describeLimit(siteId, newIntervalsPerHour);
         admission.recordLimitedSite(siteId, reason, nowMillis);
         double delayMillis = debtMillis + requiredMillis - MILLIS_PER_HOUR;
         return Deferral.createSiteLimit(
             (int) Math.ceil(Math.min(MILLIS_PER_HOUR, delayMillis)), reason);
       }
       double chargeMillis =
-          Math.max(requiredMillis, MILLIS_PER_HOUR * openingCount / maxOpeningsPerHour);
+          Math.max(requiredMillis, MILLIS_PER_HOUR * newIntervalCount / maxNewIntervalsPerHour);
       newRefillMillis.put(siteId, nowMillis + debtMillis + chargeMillis);
     }
-    Deferral deferral = chargeNewSites(openingCountsBySite, nowMillis);
+    Deferral deferral = chargeNewSites(newIntervalCountsBySite, nowMillis);
     if (deferral == null) {
       newRefillMillis.forEach((siteId, millis) -> putBounded(refillMillisBySite, siteId, millis));
     }
@@ -209,12 +209,13 @@ final class GapRateLimiter {
   }
 
   /** The least rate lets all the sites that a receiver can track connect after its restart. */
-  private @Nullable Deferral chargeNewSites(Map<Long, Long> openingCountsBySite, long nowMillis) {
+  private @Nullable Deferral chargeNewSites(
+      Map<Long, Long> newIntervalCountsBySite, long nowMillis) {
     if (!isClusterAtLimit()) {
       return null;
     }
     List<Long> newSiteIds =
-        openingCountsBySite.keySet().stream()
+        newIntervalCountsBySite.keySet().stream()
             .filter(id -> !refillMillisBySite.containsKey(id) && !continuingSites.containsKey(id))
             .toList();
     if (newSiteIds.isEmpty()) {
@@ -227,11 +228,11 @@ final class GapRateLimiter {
           "the ledger has no room for new sites, and has not confirmed that it knows site_id=%d; see the alarm site_table_full"
               .formatted(unknownSiteIds.get(0)));
     }
-    long openingsPerHour = Math.max(MAX_TRACKED_ENTRIES, admission.getOpeningsPerHour());
+    long newIntervalsPerHour = Math.max(MAX_TRACKED_ENTRIES, admission.getNewIntervalsPerHour());
     double chargeMillis =
         MILLIS_PER_HOUR
-            * newSiteIds.stream().mapToLong(openingCountsBySite::get).sum()
-            / openingsPerHour;
+            * newSiteIds.stream().mapToLong(newIntervalCountsBySite::get).sum()
+            / newIntervalsPerHour;
     int bucket = newSiteIds.size() == 1 ? SINGLE_SITE_BUCKET : MULTIPLE_SITE_BUCKET;
     if (unknownSiteIds.isEmpty()) {
       bucket = KNOWN_SITE_BUCKET;
@@ -241,7 +242,7 @@ final class GapRateLimiter {
     if (delayMillis > 0) {
       String reason =
           "site_id=%d is one of the new sites that together open more than %d streams per hour while the cluster's id index is at a limit"
-              .formatted(newSiteIds.get(0), openingsPerHour);
+              .formatted(newSiteIds.get(0), newIntervalsPerHour);
       admission.recordLimitedSite(newSiteIds.get(0), reason, nowMillis);
       return Deferral.createSiteLimit(
           (int) Math.ceil(Math.min(MILLIS_PER_HOUR, delayMillis)), reason);
@@ -251,7 +252,7 @@ final class GapRateLimiter {
   }
 
   private boolean isClusterAtLimit() {
-    return admission.getOpeningsPerHour() > 0 || refusesNewSites.getAsBoolean();
+    return admission.getNewIntervalsPerHour() > 0 || refusesNewSites.getAsBoolean();
   }
 
   private boolean isLimited(StreamKey key) {
@@ -291,20 +292,20 @@ final class GapRateLimiter {
   }
 
   /** While the cluster is at its limit, the sites share this worker's part of it evenly. */
-  private long computeOpeningsPerHour() {
-    long workerLimit = admission.getOpeningsPerHour();
+  private long computeNewIntervalsPerHour() {
+    long workerLimit = admission.getNewIntervalsPerHour();
     long share = workerLimit / Math.max(1, refillMillisBySite.size());
     return workerLimit == 0
-        ? maxOpeningsPerHour
-        : Math.min(maxOpeningsPerHour, Math.max(MIN_OPENINGS_PER_HOUR, share));
+        ? maxNewIntervalsPerHour
+        : Math.min(maxNewIntervalsPerHour, Math.max(MIN_NEW_INTERVALS_PER_HOUR, share));
   }
 
-  private String describeLimit(long siteId, long openingsPerHour) {
-    return openingsPerHour == maxOpeningsPerHour
+  private String describeLimit(long siteId, long newIntervalsPerHour) {
+    return newIntervalsPerHour == maxNewIntervalsPerHour
         ? "site_id=%d opens more than max_site_openings_per_hour=%d streams and sequence gaps"
-            .formatted(siteId, maxOpeningsPerHour)
+            .formatted(siteId, maxNewIntervalsPerHour)
         : "site_id=%d opens more than %d streams and sequence gaps per hour, its share while the cluster's id index is at a limit"
-            .formatted(siteId, openingsPerHour);
+            .formatted(siteId, newIntervalsPerHour);
   }
 
   private boolean touchesKnownInterval(StreamKey key, Interval interval) {

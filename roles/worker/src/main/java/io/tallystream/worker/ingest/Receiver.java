@@ -26,7 +26,7 @@ public final class Receiver {
   private final WorkerContext context;
   private final BlockLog log;
   private final BlockBuilder builder;
-  private final GapRateLimiter openingLimiter;
+  private final GapRateLimiter gapLimiter;
   private final CommitTimer commitTimer;
   private final long maxPendingBytes;
   private final long readWindowBytes;
@@ -37,7 +37,7 @@ public final class Receiver {
   private final Metric memoryDeferralCount;
   private final Metric fullDeferralCount;
   private final Metric stallDeferralCount;
-  private final Metric openingDeferralCount;
+  private final Metric newIntervalDeferralCount;
   private List<AppendListener> openListeners = new ArrayList<>();
   private long openBytes;
   private long pendingBytes;
@@ -49,7 +49,7 @@ public final class Receiver {
     this.context = context;
     this.log = log;
     builder = new BlockBuilder(context, expandsRecords);
-    openingLimiter =
+    gapLimiter =
         new GapRateLimiter(
             context.getSetting(IngestSettings.MAX_OPENINGS_PER_HOUR),
             context.admission(),
@@ -68,7 +68,7 @@ public final class Receiver {
         context.getMetric("ingest_log_full_deferrals_total", "Input deferred at the disk bound.");
     stallDeferralCount =
         context.getMetric("ingest_stall_deferrals_total", "Input deferred by stalled replication.");
-    openingDeferralCount =
+    newIntervalDeferralCount =
         context.getMetric(
             "ingest_opening_deferrals_total", "Input deferred for too many streams or gaps.");
     context.inputReporter().setRefusalReporter(this::reportRefusals);
@@ -164,8 +164,7 @@ public final class Receiver {
       deferral = checkRefusedSites(frame);
     }
     if (deferral == null) {
-      deferral =
-          countDeferral(openingLimiter.admitFrame(frame, cache, context.getMonotonicMillis()));
+      deferral = countDeferral(gapLimiter.admitFrame(frame, cache, context.getMonotonicMillis()));
     }
     if (deferral == null) {
       addFrame(frame, listener);
@@ -184,7 +183,7 @@ public final class Receiver {
       deferral = checkRefusedSites(frames.get(index));
     }
     if (deferral == null) {
-      deferral = countDeferral(openingLimiter.admitFrames(frames, context.getMonotonicMillis()));
+      deferral = countDeferral(gapLimiter.admitFrames(frames, context.getMonotonicMillis()));
     }
     if (deferral == null) {
       commitTimer.recordSynchronousSender();
@@ -230,12 +229,12 @@ public final class Receiver {
             .formatted(frame.siteId()));
   }
 
-  private @Nullable Deferral countDeferral(@Nullable Deferral openingDeferral) {
-    if (openingDeferral == null) {
+  private @Nullable Deferral countDeferral(@Nullable Deferral newIntervalDeferral) {
+    if (newIntervalDeferral == null) {
       return null;
     }
-    openingDeferralCount.increment();
-    return openingDeferral.limitDelay(MAX_SITE_DELAY_MILLIS);
+    newIntervalDeferralCount.increment();
+    return newIntervalDeferral.limitDelay(MAX_SITE_DELAY_MILLIS);
   }
 
   private void addFrame(ValidFrame frame, AppendListener listener) {

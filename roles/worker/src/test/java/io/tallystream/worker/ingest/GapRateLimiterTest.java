@@ -54,7 +54,7 @@ class GapRateLimiterTest {
 
   @Test
   void leavesEverySiteAMinimumWhileTheClusterIsAtItsLimit() {
-    admission.handlePoll(WorkerPoll.newBuilder().setOpeningsPerHour(1).build());
+    admission.handlePoll(WorkerPoll.newBuilder().setNewIntervalsPerHour(1).build());
     assertThat(countAdmitted(7, LongStream.range(0, 500).map(index -> 2 * index), 0)).isEqualTo(60);
     assertThat(countAdmitted(8, LongStream.of(0), 0)).isOne();
     assertThat(countAdmitted(7, LongStream.of(2_000), 60_000)).isOne();
@@ -63,7 +63,7 @@ class GapRateLimiterTest {
   @Test
   void limitsAFloodOfNewSiteIdsButNoSiteThatContinuedAStream() {
     assertThat(countAdmitted(7, LongStream.of(0, 1), 0)).isEqualTo(2);
-    admission.handlePoll(WorkerPoll.newBuilder().setOpeningsPerHour(100_000).build());
+    admission.handlePoll(WorkerPoll.newBuilder().setNewIntervalsPerHour(100_000).build());
 
     long admittedCount =
         LongStream.range(1_000, 501_000)
@@ -91,10 +91,10 @@ class GapRateLimiterTest {
   @Test
   void admitsContinuedStreamAfterItsSiteOpenedAndResentManyOthers() {
     assertThat(countAdmitted(7, LongStream.of(0, 1), 0)).isEqualTo(2);
-    List<ValidFrame> openings =
+    List<ValidFrame> newIntervals =
         LongStream.range(2, 200_002).mapToObj(streamId -> createFrame(7, streamId, 0)).toList();
-    assertThat(limiter.admitFrames(openings, HOUR_MILLIS)).isNull();
-    assertThat(limiter.admitFrames(openings.subList(200_000 - 65_536, 200_000), HOUR_MILLIS))
+    assertThat(limiter.admitFrames(newIntervals, HOUR_MILLIS)).isNull();
+    assertThat(limiter.admitFrames(newIntervals.subList(200_000 - 65_536, 200_000), HOUR_MILLIS))
         .isNull();
     assertThat(countAdmitted(7, LongStream.of(2, 3), HOUR_MILLIS)).isEqualTo(2);
     assertThat(countAdmitted(7, LongStream.of(5), HOUR_MILLIS)).isZero();
@@ -118,7 +118,7 @@ class GapRateLimiterTest {
     assertThat(LongStream.range(0, 5_000).filter(admitsCorrection).count()).isEqualTo(5_000);
     assertThat(countAdmitted(7, LongStream.of(0), 0)).isOne();
 
-    admission.handlePoll(WorkerPoll.newBuilder().setOpeningsPerHour(1).build());
+    admission.handlePoll(WorkerPoll.newBuilder().setNewIntervalsPerHour(1).build());
     assertThat(LongStream.range(5_000, 6_000).filter(admitsCorrection).count()).isEqualTo(59);
   }
 

@@ -231,17 +231,17 @@ class SiteServerTest {
 
   @Test
   void admitsADeferredStreamAfterTheAdvertisedDelay() {
-    int openingCount = 720;
+    int newIntervalCount = 720;
     TestWorkers cluster =
-        new TestWorkers(1, "ab", Map.of(IngestSettings.MAX_OPENINGS_PER_HOUR, openingCount));
+        new TestWorkers(1, "ab", Map.of(IngestSettings.MAX_OPENINGS_PER_HOUR, newIntervalCount));
     TestSite site = cluster.connectSite(0);
     long streamId = 1;
-    while (streamId < 3L * openingCount
+    while (streamId < 3L * newIntervalCount
         && site.waitForAnswer(site.sendFrame(streamId, 0, 1), 1_000) instanceof Acknowledgement) {
       streamId++;
     }
     long delayMillis = ((RetryLater) site.answers.get(site.answers.size() - 1)).delayMillis();
-    assertThat(delayMillis).isBetween(1L, 3_600_000L / openingCount);
+    assertThat(delayMillis).isBetween(1L, 3_600_000L / newIntervalCount);
 
     cluster.simulator.runFor(delayMillis);
     assertThat(site.waitForAnswer(site.sendFrame(streamId, 0, 1), 1_000))

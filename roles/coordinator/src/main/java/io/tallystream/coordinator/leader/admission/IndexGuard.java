@@ -18,7 +18,7 @@ public final class IndexGuard {
   private final LeaderContext context;
   private final ClusterState state;
   private final IndexPolicy policy;
-  private long workerOpeningsPerHour;
+  private long workerNewIntervalsPerHour;
 
   public IndexGuard(LeaderContext context, ClusterState state) {
     this.context = context;
@@ -59,14 +59,14 @@ public final class IndexGuard {
         decision = new IndexPolicy.Decision(1, decision.alarm());
       }
     }
-    workerOpeningsPerHour =
-        decision.openingsPerHour() == 0
+    workerNewIntervalsPerHour =
+        decision.newIntervalsPerHour() == 0
             ? 0
             : Math.max(
-                1, decision.openingsPerHour() / Math.max(1, state.workers.getWorkers().size()));
+                1, decision.newIntervalsPerHour() / Math.max(1, state.workers.getWorkers().size()));
   }
 
   public void addToPoll(WorkerPoll.Builder poll) {
-    poll.setOpeningsPerHour(workerOpeningsPerHour);
+    poll.setNewIntervalsPerHour(workerNewIntervalsPerHour);
   }
 }

@@ -27,11 +27,12 @@ final class IndexPolicy {
   /**
    * What the leader does about the index.
    *
-   * @param openingsPerHour the rate that the sites share; 0 if only each site's own limit applies
+   * @param newIntervalsPerHour the rate that the sites share; 0 if only each site's own limit
+   *     applies
    */
-  record Decision(long openingsPerHour, Optional<Alarm> alarm) {}
+  record Decision(long newIntervalsPerHour, Optional<Alarm> alarm) {}
 
-  private final long maxOpeningsPerHour;
+  private final long maxNewIntervalsPerHour;
   private final long maxBytes;
   private long intervalCount;
   private long updateMillis;
@@ -39,15 +40,15 @@ final class IndexPolicy {
   /** The added intervals that the rate has not covered yet. */
   private double debt;
 
-  IndexPolicy(long maxOpeningsPerHour, long heapBytes, long intervalCount, long nowMillis) {
-    this.maxOpeningsPerHour = maxOpeningsPerHour;
+  IndexPolicy(long maxNewIntervalsPerHour, long heapBytes, long intervalCount, long nowMillis) {
+    this.maxNewIntervalsPerHour = maxNewIntervalsPerHour;
     this.intervalCount = intervalCount;
     maxBytes = (long) (MAX_HEAP_SHARE * heapBytes);
     updateMillis = nowMillis;
   }
 
   Decision checkIndex(long newIntervalCount, long byteCount, long nowMillis) {
-    double allowance = (nowMillis - updateMillis) / MILLIS_PER_HOUR * maxOpeningsPerHour;
+    double allowance = (nowMillis - updateMillis) / MILLIS_PER_HOUR * maxNewIntervalsPerHour;
     debt = Math.max(0, debt - allowance + (newIntervalCount - intervalCount));
     intervalCount = newIntervalCount;
     updateMillis = nowMillis;
@@ -55,11 +56,12 @@ final class IndexPolicy {
       return new Decision(
           1, createSizeAlarm(INDEX_FULL, byteCount, "Sites may open only a few streams and gaps."));
     }
-    if (debt >= maxOpeningsPerHour) {
+    if (debt >= maxNewIntervalsPerHour) {
       String cause =
           "The sites open more than max_cluster_openings_per_hour=%d streams and sequence gaps, so each is limited to a share."
-              .formatted(maxOpeningsPerHour);
-      return new Decision(maxOpeningsPerHour, Optional.of(INDEX_GROWING.createAlarm("", cause)));
+              .formatted(maxNewIntervalsPerHour);
+      return new Decision(
+          maxNewIntervalsPerHour, Optional.of(INDEX_GROWING.createAlarm("", cause)));
     }
     return new Decision(
         0,

@@ -10,7 +10,7 @@ class IndexPolicyTest {
   private final IndexPolicy policy = new IndexPolicy(3_600, 1_000, 50_000, 0);
 
   @Test
-  void limitsSitesAfterOneHourOfOpeningsUntilTheRateHasCoveredTheExcess() {
+  void limitsSitesAfterOneHourOfNewIntervalsUntilTheRateHasCoveredTheExcess() {
     assertDecision(policy.checkIndex(53_599, 0, 0), 0, "");
     assertDecision(policy.checkIndex(53_700, 0, 0), 3_600, "id_index_growing");
     assertDecision(policy.checkIndex(53_700, 0, 99_000), 3_600, "id_index_growing");
@@ -24,8 +24,9 @@ class IndexPolicyTest {
     assertDecision(policy.checkIndex(50_000, 400, 0), 1, "id_index_full");
   }
 
-  private static void assertDecision(Decision decision, long openingsPerHour, String alarmCode) {
-    assertThat(decision.openingsPerHour()).isEqualTo(openingsPerHour);
+  private static void assertDecision(
+      Decision decision, long newIntervalsPerHour, String alarmCode) {
+    assertThat(decision.newIntervalsPerHour()).isEqualTo(newIntervalsPerHour);
     assertThat(decision.alarm().map(Alarm::getCode).orElse("")).isEqualTo(alarmCode);
   }
 }
