@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -164,6 +165,45 @@ class FieldExpiryTest {
     assertThat(delayed.getLedgerRows())
         .containsExactlyInAnyOrderElementsOf(punctual.getLedgerRows())
         .allMatch(row -> (Long) row.get(3) > 1);
+  }
+
+  @Test
+  void printedCallKeepsTheResultsOfARunningJob() {
+    Pipeline sessions =
+        KEYED
+            .process(
+                List.of(TOTAL, BURST_COUNT),
+                List.of(LAST_COUNTER, BURST_TEXT),
+                (row, state) -> {
+                  long sum = state.addLong(LAST_COUNTER, row.getLong(COUNTER));
+                  state.setString(
+                      BURST_TEXT, state.getString(BURST_TEXT) + (state.isNew() ? "new" : "x"));
+                  if (row.getLong(COUNTER) % 5 == 0) {
+                    state
+                        .setLong(TOTAL, sum)
+                        .setLong(BURST_COUNT, state.getString(BURST_TEXT).length());
+                  } else if (row.getLong(COUNTER) == 1) {
+                    state.clearState();
+                  } else if (row.getLong(COUNTER) == 2) {
+                    state.restartState();
+                  }
+                })
+            .allowOverwrite(TOTAL, BURST_COUNT);
+    JobTester unnamed = EarlierReleases.resumeJob(sessions.expireAfter(HOUR), START);
+    JobTester named = createTester(sessions.expireAfter(HOUR, LAST_COUNTER, BURST_TEXT));
+    Random random = new Random(1);
+
+    for (int batchIndex = 0; batchIndex < 100; batchIndex++) {
+      for (int count = random.nextInt(1_000); count > 0; count--) {
+        Object[] values = {random.nextInt(5_000), START, random.nextInt(20)};
+        unnamed.addRecord(values);
+        named.addRecord(values);
+      }
+      Duration duration = Duration.ofMinutes(random.nextInt(30));
+      assertThat(named.advanceTime(duration).runBatch().rejects())
+          .isEqualTo(unnamed.advanceTime(duration).runBatch().rejects());
+      assertThat(Set.copyOf(named.getLedgerRows())).isEqualTo(Set.copyOf(unnamed.getLedgerRows()));
+    }
   }
 
   private static void addIncrease(Row row, KeyedState state) {
