@@ -20,6 +20,8 @@ Keys that earlier releases evicted exist only in the ledger. `tally job seal-key
 
 `expireAfter(duration)` reset every private field, and a guard guessed which writes restarted a total. A cumulative counter of 3,500 was billed as 6,500. The job now names the fields. Each field has its own horizon in the state: with one for all, an upgrade that named another field would reset it only in the keys that no sweep had reached. Event-time stamps are offset by 2^56 in the row status, so an upgrade between the clocks expires nothing early and needs no new column.
 
+A first version exempted a key from expiry once `clearState` had made its output final. A model of the 0.3.0 behaviour showed 2,194 differences; `FieldExpiryTest.printedCallKeepsTheResultsOfARunningJob` now compares the two calls.
+
 Expiry by event time evicts nothing. Evicting by the watermark would make a delayed record late, or restart its key.
 
 For a site that its limits refused, expiry stopped for `watermark_max_lag`, and then only that site's keys were kept, until memory grew or another site used them. Stopping expiry time without a limit was the first idea, but that clock also ends idle streams, so one site would have kept every window open. The plan now logs a pause that applies only to keys. The cost: a site that is limited for long lets the state of a job with plan-time expiry reach `state_memory_full`.

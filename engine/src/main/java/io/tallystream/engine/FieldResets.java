@@ -112,7 +112,9 @@ final class FieldResets {
       return false;
     }
     boolean changedOutput = false;
-    for (int field = layout.keyFieldCount; field < layout.statusField; field++) {
+    // After clearState, the key's output is final.
+    int firstField = StateLayout.isOutputFinal(status) ? firstPrivateField : layout.keyFieldCount;
+    for (int field = firstField; field < layout.statusField; field++) {
       if (isFieldExpired(status, field) || (hasGap && namedFields.get(field))) {
         changedOutput |= clearField(rows, rowIndex, field) && field < firstPrivateField;
       }
@@ -164,11 +166,9 @@ final class FieldResets {
         && EVENT_TIME_OFFSET + input.getLong(eventTimeField) - updateMillis >= timeToLiveMillis;
   }
 
-  /** A new row has nothing to reset, and {@code clearState} has made a key's output final. */
+  /** A new row has nothing to reset. */
   private static boolean canExpire(long status) {
-    return status != 0
-        && !StateLayout.isOutputFinal(status)
-        && !StateLayout.lacksUpdateTime(status);
+    return status != 0 && !StateLayout.lacksUpdateTime(status);
   }
 
   private boolean clearField(RowStore rows, int rowIndex, int field) {

@@ -28,9 +28,6 @@ public final class JobCommands {
   /** The path at which a worker serves its partitions of a lookup table. */
   public static final String LOOKUP_TABLE_PATH = "/v1/lookup-table";
 
-  /** The option of the job {@code period-totals} that a period close sets. */
-  private static final String CLOSED_THROUGH = "closed_through";
-
   private JobCommands() {}
 
   public static ControlCommand createUpgrade(String commandId, JobUpgrade upgrade) {
