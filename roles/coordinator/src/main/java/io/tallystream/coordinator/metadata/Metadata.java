@@ -28,7 +28,6 @@ import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LedgerView;
 import io.tallystream.protocol.proto.LookupTableState;
-import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
@@ -168,14 +167,6 @@ public final class Metadata {
 
   public LedgerView getLedgerView() {
     return placement.getLedgerView();
-  }
-
-  public OptionalLong findOutputDigest(long batch, int shardIndex) {
-    return plans.findOutputDigest(batch, shardIndex);
-  }
-
-  public Manifest getPublishedManifest(long batch, int shardIndex) {
-    return plans.getPublishedManifest(batch, shardIndex);
   }
 
   public long getIntentBatch() {

@@ -181,10 +181,12 @@ public final class Publisher {
               .setEpoch(shard.getEpoch(context.epoch))
               .setGeneration(shard.getStatus().getGeneration())
               .setManifest(
-                  batch == 0 ? EMPTY_MANIFEST : metadata.getPublishedManifest(batch, shard.index))
+                  batch == 0
+                      ? EMPTY_MANIFEST
+                      : metadata.getPlans().getPublishedManifest(batch, shard.index))
               .setLogMark(context.committedLog.getEnd().getMark())
               .addAllShardTotals(totals);
-      metadata.findOutputDigest(batch, shard.index).ifPresent(publish::setOutputDigest);
+      metadata.getPlans().findOutputDigest(batch, shard.index).ifPresent(publish::setOutputDigest);
       context.sendMessage(shard.name, Envelope.newBuilder().setPublish(publish));
     }
   }
