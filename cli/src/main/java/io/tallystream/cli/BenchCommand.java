@@ -7,6 +7,7 @@ import io.tallystream.benchmarks.ProgressLog;
 import io.tallystream.benchmarks.Report;
 import io.tallystream.benchmarks.system.NetworkNamespace;
 import io.tallystream.benchmarks.workload.Workload;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.process.Json;
 import java.io.IOException;
 import java.nio.file.Path;

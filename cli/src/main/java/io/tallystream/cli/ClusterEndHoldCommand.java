@@ -1,5 +1,7 @@
 package io.tallystream.cli;
 
+import io.tallystream.cli.common.DirectoryOption;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.recovery.ClusterRecovery;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

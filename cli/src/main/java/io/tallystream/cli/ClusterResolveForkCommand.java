@@ -1,5 +1,7 @@
 package io.tallystream.cli;
 
+import io.tallystream.cli.common.DirectoryOption;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.recovery.ClusterRecovery;
 import io.tallystream.protocol.HistoryStatus;

@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import io.tallystream.cli.common.DirectoryOption;
 import io.tallystream.cluster.admin.local.RollingRestart;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

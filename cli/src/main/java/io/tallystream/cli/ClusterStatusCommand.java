@@ -1,5 +1,7 @@
 package io.tallystream.cli;
 
+import io.tallystream.cli.common.DirectoryOption;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.admin.credentials.RevocationPublisher;
 import io.tallystream.cluster.admin.local.LocalCluster;
 import io.tallystream.cluster.admin.local.LocalClusterStatus;

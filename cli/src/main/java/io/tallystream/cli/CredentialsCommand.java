@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import io.tallystream.cli.common.DirectoryOption;
 import io.tallystream.cluster.admin.credentials.RevocationPublisher;
 import io.tallystream.cluster.admin.credentials.SecureClusterSetup;
 import io.tallystream.cluster.config.ClusterConfig;

@@ -6,6 +6,7 @@ import io.tallystream.benchmarks.ProgressLog;
 import io.tallystream.benchmarks.Report;
 import io.tallystream.benchmarks.workload.Workload;
 import io.tallystream.benchmarks.workload.WorkloadParser;
+import io.tallystream.cli.common.ExitCode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -4,6 +4,7 @@ import io.tallystream.benchmarks.DistributedFeed;
 import io.tallystream.benchmarks.ProgressLog;
 import io.tallystream.benchmarks.feed.FeedPart;
 import io.tallystream.benchmarks.feed.FeedPartLog;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.Path;

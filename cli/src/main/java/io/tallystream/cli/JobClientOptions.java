@@ -1,6 +1,7 @@
 package io.tallystream.cli;
 
 import io.tallystream.cli.audit.LedgerTotals;
+import io.tallystream.cli.common.DirectoryOption;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.cluster.admin.sources.SourceRegistryClient;

@@ -4,6 +4,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.KeyBound;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cli.send.InputFile;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.job.JobClient;

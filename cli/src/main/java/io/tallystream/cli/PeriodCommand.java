@@ -1,6 +1,7 @@
 package io.tallystream.cli;
 
 import io.tallystream.api.job.JobParameters;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.command.JobStatus;

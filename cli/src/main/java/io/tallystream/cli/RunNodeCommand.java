@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.admin.local.NodeCommand;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.node.NodeMain;

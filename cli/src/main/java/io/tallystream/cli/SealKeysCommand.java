@@ -2,6 +2,7 @@ package io.tallystream.cli;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.job.JobLoader;

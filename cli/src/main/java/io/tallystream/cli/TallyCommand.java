@@ -3,6 +3,7 @@ package io.tallystream.cli;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cli.audit.AuditCommand;
 import io.tallystream.cli.audit.LedgerCommand;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cli.kafka.KafkaCommand;
 import io.tallystream.cli.send.SendCommand;
 import io.tallystream.cluster.admin.ClusterException;

@@ -175,6 +175,7 @@ class ArchitectureTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "cli",
         "runtime",
         "protocol",
         "ledger",

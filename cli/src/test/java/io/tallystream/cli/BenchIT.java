@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.process.Json;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.admin.local.LocalCluster;
 import io.tallystream.cluster.config.ClusterConfig;
 import java.nio.file.Files;

@@ -2,6 +2,7 @@ package io.tallystream.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.admin.local.Ports;
 import java.nio.file.Files;
 import java.nio.file.Path;

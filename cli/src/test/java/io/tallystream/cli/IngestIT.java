@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.process.Json;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -3,6 +3,7 @@ package io.tallystream.cli;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.cli.common.ExitCode;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.List;

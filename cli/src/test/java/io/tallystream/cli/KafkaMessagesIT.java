@@ -3,6 +3,7 @@ package io.tallystream.cli;
 import static io.tallystream.cli.KafkaFixture.formatRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.protocol.config.Role;
 import java.nio.file.Files;

@@ -4,6 +4,7 @@ import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.process.Json;
 import java.nio.file.Path;
 import java.util.List;

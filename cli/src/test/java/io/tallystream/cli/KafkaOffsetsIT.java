@@ -3,6 +3,7 @@ package io.tallystream.cli;
 import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.process.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;

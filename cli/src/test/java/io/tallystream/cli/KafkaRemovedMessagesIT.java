@@ -5,6 +5,7 @@ import static io.tallystream.cli.KafkaFixture.formatRecord;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.process.Json;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

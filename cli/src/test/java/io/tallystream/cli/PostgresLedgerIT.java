@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.admin.local.LocalCluster;
 import io.tallystream.cluster.admin.local.Ports;
 import io.tallystream.cluster.process.Json;

@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import io.tallystream.cli.common.ExitCode;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

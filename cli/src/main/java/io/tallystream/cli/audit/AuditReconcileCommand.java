@@ -5,7 +5,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
-import io.tallystream.cli.ExitCode;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.ledger.read.AuditReader;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.InputAlarms;

@@ -1,6 +1,6 @@
 package io.tallystream.cli.audit;
 
-import io.tallystream.cli.ExitCode;
+import io.tallystream.cli.common.ExitCode;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;

@@ -5,7 +5,7 @@ import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
-import io.tallystream.cli.ExitCode;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.protocol.proto.RejectFilter;
 import java.io.IOException;

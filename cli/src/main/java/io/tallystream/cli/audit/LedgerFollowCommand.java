@@ -1,7 +1,7 @@
 package io.tallystream.cli.audit;
 
 import io.tallystream.api.data.Columns;
-import io.tallystream.cli.ExitCode;
+import io.tallystream.cli.common.ExitCode;
 import java.io.ByteArrayOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileNotFoundException;

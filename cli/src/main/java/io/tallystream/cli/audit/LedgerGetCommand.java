@@ -1,7 +1,7 @@
 package io.tallystream.cli.audit;
 
 import io.tallystream.api.data.Field;
-import io.tallystream.cli.ExitCode;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.job.JobLoader;
 import java.io.IOException;
 import java.net.URLEncoder;

@@ -2,7 +2,7 @@ package io.tallystream.cli.audit;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
-import io.tallystream.cli.ExitCode;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.ledger.audit.RejectExport.AddedField;
 import io.tallystream.protocol.proto.RejectFilter;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.tallystream.cli.audit;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
-import io.tallystream.cli.DirectoryOption;
+import io.tallystream.cli.common.DirectoryOption;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.tallystream.cli.kafka;
 
-import io.tallystream.cli.ExitCode;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.kafka.MissingIds;
 import io.tallystream.kafka.TopicAdopter;
 import io.tallystream.kafka.registry.Adoption;

@@ -1,8 +1,8 @@
 package io.tallystream.cli.kafka;
 
-import io.tallystream.cli.DirectoryOption;
-import io.tallystream.cli.ExitCode;
-import io.tallystream.cli.SenderOptions;
+import io.tallystream.cli.common.DirectoryOption;
+import io.tallystream.cli.common.ExitCode;
+import io.tallystream.cli.common.SenderOptions;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.job.SourceBacklogClient;

@@ -1,6 +1,6 @@
 package io.tallystream.cli.kafka;
 
-import io.tallystream.cli.ExitCode;
+import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.kafka.registry.RegisteredTopics;
 import io.tallystream.protocol.sources.SourceStore;

@@ -1,6 +1,6 @@
 package io.tallystream.cli.kafka;
 
-import io.tallystream.cli.DirectoryOption;
+import io.tallystream.cli.common.DirectoryOption;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.Polling;

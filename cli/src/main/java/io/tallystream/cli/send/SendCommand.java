@@ -2,9 +2,9 @@ package io.tallystream.cli.send;
 
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
-import io.tallystream.cli.DirectoryOption;
-import io.tallystream.cli.ExitCode;
-import io.tallystream.cli.SenderOptions;
+import io.tallystream.cli.common.DirectoryOption;
+import io.tallystream.cli.common.ExitCode;
+import io.tallystream.cli.common.SenderOptions;
 import io.tallystream.cli.send.ChunkSpool.AssignedIds;
 import io.tallystream.cli.send.FileRegistrar.Declaration;
 import io.tallystream.cli.send.FileRegistrar.Registration;

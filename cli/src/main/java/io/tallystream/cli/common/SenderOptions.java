@@ -1,4 +1,4 @@
-package io.tallystream.cli;
+package io.tallystream.cli.common;
 
 import io.tallystream.client.ClientOptions;
 import io.tallystream.cluster.config.ClusterConfig;

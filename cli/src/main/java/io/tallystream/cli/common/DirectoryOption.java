@@ -1,4 +1,4 @@
-package io.tallystream.cli;
+package io.tallystream.cli.common;
 
 import io.tallystream.cluster.admin.local.LaunchOptions;
 import io.tallystream.cluster.admin.local.LocalCluster;
@@ -17,7 +17,7 @@ public final class DirectoryOption {
       required = true,
       paramLabel = "DIR",
       description = "The directory that holds the cluster's cluster.conf.")
-  Path directory;
+  public Path directory;
 
   public Path getDirectory() {
     return directory;

@@ -1,4 +1,4 @@
-package io.tallystream.cli;
+package io.tallystream.cli.common;
 
 /** The exit codes of every command. */
 public final class ExitCode {
