@@ -1,9 +1,15 @@
 package io.tallystream.protocol;
 
+import io.tallystream.api.data.Columns;
 import org.jspecify.annotations.Nullable;
 
 /** Names a stream. */
 public record StreamKey(long siteId, long streamId) {
+  /** Returns the first two fields of a row of records, rejects or runs. */
+  public static StreamKey fromRow(Columns rows, int row) {
+    return new StreamKey(rows.getLong(0, row), rows.getLong(1, row));
+  }
+
   // The generated methods go through method handles, which only the C2 compiler inlines.
   @Override
   public boolean equals(@Nullable Object other) {

@@ -1,8 +1,9 @@
 package io.tallystream.cluster.recovery;
 
-import io.tallystream.cluster.recovery.RecordIdSet.StreamKey;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.CorrectionIds.CorrectionId;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.StreamKey;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;

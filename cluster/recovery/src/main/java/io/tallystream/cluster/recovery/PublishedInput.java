@@ -1,12 +1,13 @@
 package io.tallystream.cluster.recovery;
 
 import com.google.protobuf.ByteString;
-import io.tallystream.cluster.recovery.RecordIdSet.StreamKey;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.DeferredBlock;

@@ -18,6 +18,7 @@ import io.tallystream.ledger.audit.StoredAudit;
 import io.tallystream.ledger.logcopy.LogCopyStore;
 import io.tallystream.ledger.store.Resources;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -151,7 +152,7 @@ public final class RecordExporter {
   private static void writeIds(Path path, RecordIdSet ids) throws IOException {
     try (OutputStream file = Files.newOutputStream(path)) {
       RowWriter writer = TextFormat.CSV.openWriter(file, AuditSchemas.RUNS);
-      writer.writeRows(ids.listRuns());
+      writer.writeRows(ids.listRuns(AuditSchemas.RUNS));
       writer.flush();
     }
   }

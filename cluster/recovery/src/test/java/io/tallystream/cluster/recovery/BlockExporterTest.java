@@ -22,9 +22,11 @@ import io.tallystream.protocol.Block;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchSummary;
@@ -129,7 +131,7 @@ class BlockExporterTest {
   @ValueSource(ints = {0, 3})
   void replacesRejectByItsCorrection(int planVersion) throws IOException {
     Columns reject = rejectBlock(addBlock(1, 0, 10), "record_too_old");
-    abandoned.getIds().addIds(new RecordIdSet.StreamKey(1, 1), 0, 1);
+    abandoned.getIds().addIds(new StreamKey(1, 1), 0, 1);
     CorrectionIds.CorrectionId id = CorrectionIds.deriveId(reject, 0, planVersion);
     addBlock(id.streamId(), id.sequence(), 10);
     assertExport(
@@ -143,7 +145,7 @@ class BlockExporterTest {
   void planQuarantinesCorrectedRejectEvenAfterAnotherResolution() throws IOException {
     Columns reject = rejectBlock(addBlock(1, 0, 10, 11), "record_too_old");
     CorrectionIds.CorrectionId id = CorrectionIds.deriveId(reject, 0, 3);
-    abandoned.getIds().addIds(new RecordIdSet.StreamKey(1, id.streamId()), id.sequence(), 1);
+    abandoned.getIds().addIds(new StreamKey(1, id.streamId()), id.sequence(), 1);
     assertExport(0, List.of("1,1,1,11,"), List.of("1,1,0,10,corrected"));
     RunList correctedIds = new RunList();
     correctedIds.addRun(1, 1, 0, 1, 0);
@@ -183,7 +185,7 @@ class BlockExporterTest {
   void exportsConflictWhoseOriginalWasCorrected() throws IOException {
     Columns reject = rejectBlock(addBlock(1, 0, 10), "record_too_old");
     CorrectionIds.CorrectionId id = CorrectionIds.deriveId(reject, 0, 3);
-    abandoned.getIds().addIds(new RecordIdSet.StreamKey(1, id.streamId()), id.sequence(), 1);
+    abandoned.getIds().addIds(new StreamKey(1, id.streamId()), id.sequence(), 1);
     rejectBlock(addBlock(1, 0, 77), JobSchemas.CONFLICT_REASON);
 
     assertExport(0, List.of(), List.of("1,1,0,10,corrected", "1,1,0,77,sequence_conflict"));
@@ -297,7 +299,7 @@ class BlockExporterTest {
 
     RecordIdSet ids = abandoned.collectDismissedIds();
     assertThat(ids.countIds()).isOne();
-    assertThat(ids.containsId(new RecordIdSet.StreamKey(1, 1), 0)).isTrue();
+    assertThat(ids.containsId(new StreamKey(1, 1), 0)).isTrue();
   }
 
   private StoredAudit.Visitor createVisitor() throws IOException {

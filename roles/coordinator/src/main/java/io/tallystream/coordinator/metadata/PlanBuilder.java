@@ -6,13 +6,13 @@ import io.tallystream.coordinator.metadata.ids.SequenceIndex;
 import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
 import io.tallystream.coordinator.metadata.resends.VerdictPlanner;
 import io.tallystream.coordinator.metadata.sources.SourceRegistry;
-import io.tallystream.coordinator.metadata.timelines.CorrectedIds;
 import io.tallystream.coordinator.metadata.timelines.HistoryChain;
 import io.tallystream.coordinator.metadata.timelines.LateIds;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.StreamKey;
@@ -39,7 +39,7 @@ import java.util.Set;
  */
 final class PlanBuilder implements SequenceIndex.RunVisitor {
   private final SequenceIndex index;
-  private final CorrectedIds correctedIds;
+  private final RecordIdSet correctedIds;
   private final LateIds lateIds;
   private final SourceRegistry sources;
   private final int formatVersion;

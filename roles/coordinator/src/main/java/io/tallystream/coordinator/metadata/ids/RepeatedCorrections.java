@@ -3,6 +3,7 @@ package io.tallystream.coordinator.metadata.ids;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.CorrectionIds.CorrectionId;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.StreamKey;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,16 +27,15 @@ public final class RepeatedCorrections {
   /** The XOR of each value's sequence with that of a correction gives the other id's sequence. */
   private final Map<StreamKey, Set<CorrectionId>> alternativesByStream = new HashMap<>();
 
-  /** The sequences, minus 1, of the runs that have not been passed to {@link #findOffsets}. */
-  private final Map<StreamKey, IntervalSet> laterIdsByStream = new HashMap<>();
+  /** The ids of the runs that have not been passed to {@link #findOffsets}. */
+  private final RecordIdSet laterIds = new RecordIdSet();
 
   /** An id of release 0.1 cannot be inverted, so this visits every stream of the runs' sites. */
   public RepeatedCorrections(SequenceIndex index, List<AcceptedRun> runs) {
     this.index = index;
     for (AcceptedRun run : runs) {
       alternativesByStream.put(run.stream(), new HashSet<>());
-      getLaterIds(run.stream())
-          .addInterval(run.firstSequence() - 1, run.firstSequence() - 1 + run.count());
+      laterIds.addIds(run.stream(), run.firstSequence(), run.count());
     }
     index.visitStreams(
         runs.stream().map(run -> run.stream().siteId()).collect(Collectors.toSet()),
@@ -48,15 +48,14 @@ public final class RepeatedCorrections {
 
   /** Returns the offsets of the repeated corrections in {@code run}. Call it in plan order. */
   public IntervalSet findOffsets(AcceptedRun run) {
-    getLaterIds(run.stream())
-        .removeInterval(run.firstSequence() - 1, run.firstSequence() - 1 + run.count());
+    laterIds.removeIds(run.stream(), run.firstSequence(), run.count());
     IntervalSet offsets = new IntervalSet();
     for (CorrectionId alternative : alternativesByStream.getOrDefault(run.stream(), Set.of())) {
       StreamKey stream = new StreamKey(run.stream().siteId(), alternative.streamId());
       for (long offset = 0; offset < run.count(); offset++) {
         long sequence = (run.firstSequence() + offset) ^ alternative.sequence();
         if (index.countIds(stream.siteId(), stream.streamId(), sequence, 1) > 0
-            && !getLaterIds(stream).containsInterval(sequence - 1, sequence)) {
+            && !laterIds.containsId(stream, sequence)) {
           offsets.addInterval(offset, offset + 1);
         }
       }
@@ -69,9 +68,5 @@ public final class RepeatedCorrections {
     if (alternatives != null && index.containsStream(siteId, otherId.streamId())) {
       alternatives.add(new CorrectionId(otherId.streamId(), id.sequence() ^ otherId.sequence()));
     }
-  }
-
-  private IntervalSet getLaterIds(StreamKey stream) {
-    return laterIdsByStream.computeIfAbsent(stream, absent -> new IntervalSet());
   }
 }

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.metadata.timelines;
 
 import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BillingHold;
 import io.tallystream.protocol.proto.DeferredBlock;
@@ -20,7 +21,7 @@ public final class HistoryChain {
       new ArrayList<>(List.of(HistoryBranch.getDefaultInstance()));
   private ForkResolution resolution = ForkResolution.getDefaultInstance();
   private ForkEvidence evidence = ForkEvidence.getDefaultInstance();
-  private CorrectedIds correctedIds = new CorrectedIds(List.of());
+  private RecordIdSet correctedIds = RecordIdSet.decodeRunLists(List.of());
   private LateIds lateIds = new LateIds(List.of());
   private boolean diverged;
 
@@ -113,7 +114,7 @@ public final class HistoryChain {
     }
   }
 
-  public CorrectedIds getCorrectedIds() {
+  public RecordIdSet getCorrectedIds() {
     return correctedIds;
   }
 
@@ -178,7 +179,7 @@ public final class HistoryChain {
 
   private void setResolution(ForkResolution next) {
     resolution = next;
-    correctedIds = new CorrectedIds(next.getCorrectedRunsList());
+    correctedIds = RecordIdSet.decodeRunLists(next.getCorrectedRunsList());
     lateIds = new LateIds(next.getLateRunsList());
   }
 

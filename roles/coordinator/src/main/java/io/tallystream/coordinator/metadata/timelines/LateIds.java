@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.metadata.timelines;
 
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.proto.LateRuns;
 import io.tallystream.protocol.proto.MissedWindows;
 import java.util.List;
@@ -8,19 +9,21 @@ import java.util.function.BiConsumer;
 
 /** An immutable index of the {@code late_runs} of all fork resolutions. */
 public final class LateIds {
-  private record Group(MissedWindows windows, CorrectedIds ids) {}
+  private record Group(MissedWindows windows, RecordIdSet ids) {}
 
   private final List<Group> groups;
-  private final CorrectedIds allIds;
+  private final RecordIdSet allIds;
 
   LateIds(List<LateRuns> lateRuns) {
     groups =
         lateRuns.stream()
             .map(
                 late ->
-                    new Group(late.getMissedWindows(), new CorrectedIds(List.of(late.getRuns()))))
+                    new Group(
+                        late.getMissedWindows(),
+                        RecordIdSet.decodeRunLists(List.of(late.getRuns()))))
             .toList();
-    allIds = new CorrectedIds(lateRuns.stream().map(LateRuns::getRuns).toList());
+    allIds = RecordIdSet.decodeRunLists(lateRuns.stream().map(LateRuns::getRuns).toList());
   }
 
   /** Visits the late ids of a run, as offsets from {@code firstSequence}. */
