@@ -7,7 +7,7 @@ import io.tallystream.cluster.monitor.CoordinatorReport;
 import io.tallystream.cluster.monitor.DashboardAssets;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.log.MetadataLog;
-import io.tallystream.coordinator.status.ClusterStatus.BatchTimeline;
+import io.tallystream.coordinator.status.ClusterStatus.BatchTiming;
 import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.status.ClusterStatus.RecordFlow;
 import io.tallystream.coordinator.status.ClusterStatus.WorkerStatus;
@@ -47,7 +47,7 @@ class DashboardIT {
                         Optional.empty(),
                         false))
             .toList();
-    BatchTimeline running = new BatchTimeline(8, 1000, 50, 0, 5, 40, -1, -1, -1, 2, 1);
+    BatchTiming running = new BatchTiming(8, 1000, 50, 0, 5, 40, -1, -1, -1, 2, 1);
     LeaderStatus leader =
         new LeaderStatus(
             3,

@@ -1,7 +1,7 @@
 package io.tallystream.cluster.monitor;
 
 import io.tallystream.coordinator.status.ClusterStatus;
-import io.tallystream.coordinator.status.ClusterStatus.BatchTimeline;
+import io.tallystream.coordinator.status.ClusterStatus.BatchTiming;
 import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.status.ClusterStatus.RecordFlow;
 import io.tallystream.coordinator.status.ClusterStatus.WorkerStatus;
@@ -66,7 +66,7 @@ final class LeaderGauges {
         "batch_latency_millis",
         "Time from cut to publication of the latest published batch.",
         leader.batches().stream()
-            .mapToLong(BatchTimeline::publishedMillis)
+            .mapToLong(BatchTiming::publishedMillis)
             .filter(millis -> millis >= 0)
             .reduce(0, (earlier, later) -> later));
     setGauge(

@@ -1,7 +1,7 @@
 package io.tallystream.cluster.monitor;
 
 import io.tallystream.cluster.monitor.CoordinatorReport.Sample;
-import io.tallystream.coordinator.status.ClusterStatus.BatchTimeline;
+import io.tallystream.coordinator.status.ClusterStatus.BatchTiming;
 import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.status.ClusterStatus.RecordFlow;
 import java.util.ArrayDeque;
@@ -36,7 +36,7 @@ final class SampleHistory {
         Stream.concat(
                 status.batches().stream()
                     .filter(batch -> batch.batch() > sampledBatch && batch.publishedMillis() >= 0)
-                    .map(BatchTimeline::publishedMillis),
+                    .map(BatchTiming::publishedMillis),
                 flow.findUnpublishedAgeMillis(timeMillis).stream())
             .max(Long::compare);
     samples.addLast(

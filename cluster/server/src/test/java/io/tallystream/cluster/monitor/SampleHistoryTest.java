@@ -3,7 +3,7 @@ package io.tallystream.cluster.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.cluster.monitor.CoordinatorReport.Sample;
-import io.tallystream.coordinator.status.ClusterStatus.BatchTimeline;
+import io.tallystream.coordinator.status.ClusterStatus.BatchTiming;
 import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.status.ClusterStatus.RecordFlow;
 import java.util.List;
@@ -16,11 +16,11 @@ class SampleHistoryTest {
 
   /** Ten batches, cut at 1 s to 10 s and published 80 ms later. Input continues until 20 s. */
   private Sample sampleAt(long timeMillis, long publishedBatch) {
-    List<BatchTimeline> batches =
+    List<BatchTiming> batches =
         LongStream.rangeClosed(1, 10)
             .mapToObj(
                 batch ->
-                    new BatchTimeline(
+                    new BatchTiming(
                         batch,
                         batch * 1000,
                         500,
@@ -36,7 +36,7 @@ class SampleHistoryTest {
     return addSample(timeMillis, publishedBatch, batches);
   }
 
-  private Sample addSample(long timeMillis, long publishedBatch, List<BatchTimeline> batches) {
+  private Sample addSample(long timeMillis, long publishedBatch, List<BatchTiming> batches) {
     RecordFlow flow =
         new RecordFlow(
             Math.min(timeMillis, 20_000) / 2,

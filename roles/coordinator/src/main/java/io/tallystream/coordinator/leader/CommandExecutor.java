@@ -152,7 +152,7 @@ final class CommandExecutor {
       }
       case SPECULATION -> {
         state.budget.recordSpeculation(nowMillis);
-        state.timelines.recordSpeculativeAttempt(state.publication.getPublishedBatch() + 1);
+        state.timings.recordSpeculativeAttempt(state.publication.getPublishedBatch() + 1);
         countEvent(
             "speculative_attempts_total",
             "Attempts started beside a late attempt on a live worker.");

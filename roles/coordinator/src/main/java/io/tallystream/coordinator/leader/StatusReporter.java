@@ -99,7 +99,7 @@ record StatusReporter(
         alarms.stream().map(alarm -> alarm.cause() + " " + alarm.nextStep()).toList(),
         alarms,
         workerStatuses,
-        state.timelines.listTimelines(),
+        state.timings.listTimings(),
         listNotes(),
         getRecordFlow());
   }

@@ -38,7 +38,7 @@ public record ClusterStatus(
       List<String> alarms,
       List<AlarmStatus> alarmDetails,
       List<WorkerStatus> workers,
-      List<BatchTimeline> batches,
+      List<BatchTiming> batches,
       List<String> notes,
       RecordFlow flow) {}
 
@@ -94,7 +94,7 @@ public record ClusterStatus(
    * @param retryCount map tasks that were launched again
    * @param speculativeAttemptCount attempts started beside another one while this batch was next
    */
-  public record BatchTimeline(
+  public record BatchTiming(
       long batch,
       long cutTimeMillis,
       long recordCount,

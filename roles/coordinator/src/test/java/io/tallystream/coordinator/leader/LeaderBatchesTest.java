@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.entry;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.config.CoordinatorSettings;
-import io.tallystream.coordinator.status.ClusterStatus.BatchTimeline;
+import io.tallystream.coordinator.status.ClusterStatus.BatchTiming;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.config.Setting;
@@ -38,7 +38,7 @@ class LeaderBatchesTest {
     cluster.simulator.runFor(5_000);
     assertThat(cluster.getMetadata().getReleasedBatch()).isEqualTo(3);
     assertThat(cluster.getStatus().batches())
-        .extracting(BatchTimeline::recordCount)
+        .extracting(BatchTiming::recordCount)
         .containsExactly(10L, 10L, 10L);
     for (FakeWorker worker : cluster.workers) {
       assertThat(worker.getPartitions()).hasSize(1);

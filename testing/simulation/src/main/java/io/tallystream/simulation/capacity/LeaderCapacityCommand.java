@@ -1,7 +1,7 @@
 package io.tallystream.simulation.capacity;
 
 import io.tallystream.client.ClientOptions;
-import io.tallystream.coordinator.status.ClusterStatus.BatchTimeline;
+import io.tallystream.coordinator.status.ClusterStatus.BatchTiming;
 import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
 import io.tallystream.metering.UsageRecord;
 import io.tallystream.protocol.config.Role;
@@ -132,7 +132,7 @@ public final class LeaderCapacityCommand implements Runnable {
       output.println(" leader_lost=true");
       return;
     }
-    List<BatchTimeline> batches =
+    List<BatchTiming> batches =
         end.batches().stream()
             .filter(batch -> batch.batch() > start.status().publishedBatch())
             .filter(batch -> batch.batch() <= end.publishedBatch())
@@ -140,14 +140,14 @@ public final class LeaderCapacityCommand implements Runnable {
     output.printf(
         " batches=%d published_frames_per_s=%d cut_to_plan_ms=%s cut_to_publish_ms=%s worker_suspicions=%d%n",
         batches.size(),
-        batches.stream().mapToLong(BatchTimeline::recordCount).sum() / measuredSeconds,
-        formatMedianAndMaximum(batches, BatchTimeline::plannedMillis),
-        formatMedianAndMaximum(batches, BatchTimeline::publishedMillis),
+        batches.stream().mapToLong(BatchTiming::recordCount).sum() / measuredSeconds,
+        formatMedianAndMaximum(batches, BatchTiming::plannedMillis),
+        formatMedianAndMaximum(batches, BatchTiming::publishedMillis),
         cluster.sumCounters().getOrDefault("worker_suspicions_total", 0L));
   }
 
   private static String formatMedianAndMaximum(
-      List<BatchTimeline> batches, ToLongFunction<BatchTimeline> stage) {
+      List<BatchTiming> batches, ToLongFunction<BatchTiming> stage) {
     long[] millis = batches.stream().mapToLong(stage).sorted().toArray();
     return millis.length == 0
         ? "none"

@@ -240,7 +240,7 @@ public final class AdmissionController {
           waitMillis - Math.min(Timeouts.REPORT_MILLIS, context.cluster.batchIntervalMillis());
     }
     if (state.publication.getPublishedBatch() >= oldestBatch) {
-      long reportedMillis = state.timelines.findReducedMillis(oldestBatch).orElse(waitMillis);
+      long reportedMillis = state.timings.findReducedMillis(oldestBatch).orElse(waitMillis);
       long workerMillis = isApplied ? Math.max(minWorkerMillis, reportedMillis) : waitMillis;
       minWorkerMillis = 0;
       long configuredDelayMillis =

@@ -1,10 +1,10 @@
 package io.tallystream.coordinator.leader.commit;
 
 import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.leader.state.BatchTimings;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.PublicationProgress;
 import io.tallystream.coordinator.leader.state.ShardView;
-import io.tallystream.coordinator.leader.state.Timelines;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SplitRecords;
@@ -92,12 +92,12 @@ public final class Publisher {
     }
     long leastBatch = state.shards.getLeastPublishedBatch();
     if (leastBatch > publication.getPublishedBatch()) {
-      state.timelines.recordStage(leastBatch, Timelines.Stage.PUBLISHED, nowMillis);
+      state.timings.recordStage(leastBatch, BatchTimings.Stage.PUBLISHED, nowMillis);
     }
     publication.recordFencedShards(leastBatch, nowMillis);
     if (state.shards.hasAllCommits(leastBatch + 1)) {
       publication.recordCommit(leastBatch + 1, nowMillis);
-      state.timelines.recordStage(leastBatch + 1, Timelines.Stage.COMMITTED, nowMillis);
+      state.timings.recordStage(leastBatch + 1, BatchTimings.Stage.COMMITTED, nowMillis);
     }
     return true;
   }

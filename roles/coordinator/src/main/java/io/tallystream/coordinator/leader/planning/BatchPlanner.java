@@ -187,7 +187,7 @@ public final class BatchPlanner {
         MetadataEntry.newBuilder().setAllocation(allocation),
         () -> {
           if (context.metadata.hasPlan(batch)) {
-            state.timelines.recordPlan(
+            state.timings.recordPlan(
                 context.metadata.getPlan(batch).getManifest(),
                 startMillis,
                 context.getMonotonicMillis());

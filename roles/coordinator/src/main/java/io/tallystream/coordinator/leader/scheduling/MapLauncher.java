@@ -73,7 +73,7 @@ public final class MapLauncher {
     state.launches.recordLaunch(
         command, plan.getRangesCount(), relayed, context.getMonotonicMillis());
     if (retry) {
-      state.timelines.recordRetries(command.batch(), command.mappers().size());
+      state.timings.recordRetries(command.batch(), command.mappers().size());
     }
   }
 

@@ -38,7 +38,7 @@ public final class ClusterState {
   public final CheckpointProgress checkpointProgress;
   public final RepairProgress repair;
   public final BalancingProgress balancing;
-  public final Timelines timelines;
+  public final BatchTimings timings;
 
   public ClusterState(
       ClusterSpec cluster, Metadata metadata, long epoch, Metrics metrics, long nowMillis) {
@@ -61,7 +61,7 @@ public final class ClusterState {
             cluster.partitionCount(), publication.getPublishedBatch(), nowMillis);
     repair = new RepairProgress(workers, budget);
     balancing = new BalancingProgress(nowMillis);
-    timelines = new Timelines(metrics);
+    timings = new BatchTimings(metrics);
   }
 
   /** Applies a full report, and returns false if it is older than the worker's last one. */
@@ -79,7 +79,7 @@ public final class ClusterState {
       attempts.updateProgress(worker, nowMillis);
     }
     stateSizes.applyReport(report);
-    report.getStageTimesList().forEach(timelines::recordWorkerTimes);
+    report.getStageTimesList().forEach(timings::recordWorkerTimes);
     return true;
   }
 
@@ -124,8 +124,8 @@ public final class ClusterState {
               attempt.getAppliedBatch() + (attempt.progress.getAwaitingInput() ? 0 : 1));
     }
     if (!running.isEmpty()) {
-      timelines.recordStage(leastMappedBatch, Timelines.Stage.MAPPED, nowMillis);
-      timelines.recordStage(leastAppliedBatch, Timelines.Stage.REDUCED, nowMillis);
+      timings.recordStage(leastMappedBatch, BatchTimings.Stage.MAPPED, nowMillis);
+      timings.recordStage(leastAppliedBatch, BatchTimings.Stage.REDUCED, nowMillis);
     }
     launches.applyProgress(workers.getWorkers(), leastAppliedBatch, nowMillis);
   }

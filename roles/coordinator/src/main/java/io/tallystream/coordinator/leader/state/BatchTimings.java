@@ -1,6 +1,6 @@
 package io.tallystream.coordinator.leader.state;
 
-import io.tallystream.coordinator.status.ClusterStatus.BatchTimeline;
+import io.tallystream.coordinator.status.ClusterStatus.BatchTiming;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.StageTimes;
 import io.tallystream.runtime.Metrics;
@@ -9,7 +9,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** When the latest batches passed each stage. */
-public final class Timelines {
+public final class BatchTimings {
   /** The stages after the allocation, in order. */
   public enum Stage {
     PLANNED,
@@ -21,7 +21,7 @@ public final class Timelines {
 
   private static final int RETAINED_COUNT = 120;
 
-  private static final class Timeline {
+  private static final class Timing {
     final long cutTimeMillis;
     final long recordCount;
     final long duplicateCount;
@@ -32,7 +32,7 @@ public final class Timelines {
     int retryCount;
     int speculativeAttemptCount;
 
-    Timeline(Manifest manifest, long startMillis) {
+    Timing(Manifest manifest, long startMillis) {
       cutTimeMillis = manifest.getHeader().getCutTimeMillis();
       recordCount = manifest.getRecordCount();
       duplicateCount =
@@ -52,16 +52,16 @@ public final class Timelines {
   }
 
   private final Metrics metrics;
-  private final TreeMap<Long, Timeline> timelines = new TreeMap<>();
+  private final TreeMap<Long, Timing> timings = new TreeMap<>();
 
-  Timelines(Metrics metrics) {
+  BatchTimings(Metrics metrics) {
     this.metrics = metrics;
   }
 
   public void recordPlan(Manifest manifest, long startMillis, long nowMillis) {
-    timelines.put(manifest.getHeader().getBatch(), new Timeline(manifest, startMillis));
-    if (timelines.size() > RETAINED_COUNT) {
-      timelines.pollFirstEntry();
+    timings.put(manifest.getHeader().getBatch(), new Timing(manifest, startMillis));
+    if (timings.size() > RETAINED_COUNT) {
+      timings.pollFirstEntry();
     }
     recordStage(manifest.getHeader().getBatch(), Stage.PLANNED, nowMillis);
     metrics
@@ -74,47 +74,46 @@ public final class Timelines {
    */
   @SuppressWarnings("EnumOrdinal") // Stage is declared in chronological order.
   public void recordStage(long lastBatch, Stage stage, long nowMillis) {
-    for (Timeline timeline : timelines.headMap(lastBatch, true).descendingMap().values()) {
-      if (timeline.stageMillis[stage.ordinal()] >= 0) {
+    for (Timing timing : timings.headMap(lastBatch, true).descendingMap().values()) {
+      if (timing.stageMillis[stage.ordinal()] >= 0) {
         return;
       }
-      long elapsedMillis = nowMillis - timeline.startMillis;
-      for (int index = stage.ordinal(); index >= 0 && timeline.stageMillis[index] < 0; index--) {
-        timeline.stageMillis[index] = elapsedMillis;
+      long elapsedMillis = nowMillis - timing.startMillis;
+      for (int index = stage.ordinal(); index >= 0 && timing.stageMillis[index] < 0; index--) {
+        timing.stageMillis[index] = elapsedMillis;
       }
     }
   }
 
   /** Keeps the slowest worker's times, which are more precise than what polls reveal. */
   void recordWorkerTimes(StageTimes times) {
-    Timeline timeline = timelines.get(times.getBatch());
-    if (timeline != null && !timeline.isReplay(times)) {
-      timeline.workerMappedMillis = Math.max(timeline.workerMappedMillis, times.getMappedMillis());
-      timeline.workerReducedMillis =
-          Math.max(timeline.workerReducedMillis, times.getReducedMillis());
+    Timing timing = timings.get(times.getBatch());
+    if (timing != null && !timing.isReplay(times)) {
+      timing.workerMappedMillis = Math.max(timing.workerMappedMillis, times.getMappedMillis());
+      timing.workerReducedMillis = Math.max(timing.workerReducedMillis, times.getReducedMillis());
     }
   }
 
   /** Returns the time that the slowest worker has reported for {@code batch}, if any has. */
   public OptionalLong findReducedMillis(long batch) {
-    Timeline timeline = timelines.get(batch);
-    return timeline == null || timeline.workerReducedMillis < 0
+    Timing timing = timings.get(batch);
+    return timing == null || timing.workerReducedMillis < 0
         ? OptionalLong.empty()
-        : OptionalLong.of(timeline.workerReducedMillis);
+        : OptionalLong.of(timing.workerReducedMillis);
   }
 
   public void recordRetries(long batch, int count) {
     metrics.getMetric("map_retries_total", "Map tasks that were launched again.").add(count);
-    Timeline timeline = timelines.get(batch);
-    if (timeline != null) {
-      timeline.retryCount += count;
+    Timing timing = timings.get(batch);
+    if (timing != null) {
+      timing.retryCount += count;
     }
   }
 
   public void recordSpeculativeAttempt(long batch) {
-    Timeline timeline = timelines.get(batch);
-    if (timeline != null) {
-      timeline.speculativeAttemptCount++;
+    Timing timing = timings.get(batch);
+    if (timing != null) {
+      timing.speculativeAttemptCount++;
     }
   }
 
@@ -122,24 +121,24 @@ public final class Timelines {
     return workerMillis < 0 ? polledMillis : Math.min(polledMillis, plannedMillis + workerMillis);
   }
 
-  public List<BatchTimeline> listTimelines() {
-    return timelines.entrySet().stream()
+  public List<BatchTiming> listTimings() {
+    return timings.entrySet().stream()
         .map(
             entry -> {
-              Timeline timeline = entry.getValue();
-              long[] stages = timeline.stageMillis;
-              return new BatchTimeline(
+              Timing timing = entry.getValue();
+              long[] stages = timing.stageMillis;
+              return new BatchTiming(
                   entry.getKey(),
-                  timeline.cutTimeMillis,
-                  timeline.recordCount,
-                  timeline.duplicateCount,
+                  timing.cutTimeMillis,
+                  timing.recordCount,
+                  timing.duplicateCount,
                   stages[0],
-                  refineStage(stages[1], stages[0], timeline.workerMappedMillis),
-                  refineStage(stages[2], stages[0], timeline.workerReducedMillis),
+                  refineStage(stages[1], stages[0], timing.workerMappedMillis),
+                  refineStage(stages[2], stages[0], timing.workerReducedMillis),
                   stages[3],
                   stages[4],
-                  timeline.retryCount,
-                  timeline.speculativeAttemptCount);
+                  timing.retryCount,
+                  timing.speculativeAttemptCount);
             })
         .toList();
   }
