@@ -3,7 +3,7 @@ package io.tallystream.kafka;
 import io.tallystream.client.ClientStatus;
 import io.tallystream.client.Frame;
 import io.tallystream.client.TallyClient;
-import io.tallystream.kafka.EpochVerifier.Verdict;
+import io.tallystream.kafka.EpochVerifier.ComparisonResult;
 import io.tallystream.kafka.FrameEncoder.Outcome;
 import io.tallystream.kafka.PartitionCursor.Continuity;
 import io.tallystream.protocol.proto.KafkaTopic;
@@ -366,10 +366,10 @@ final class ConsumerSession implements AutoCloseable {
     LogProbe.Extent intact = probe.checkGaps(partition, cursor.getOffset(), records, next.offset());
     long endOffset = Math.min(intact.endOffset(), limitOffset);
     int count = 0;
-    Function<ConsumerRecord<byte[], byte[]>, Verdict> verifyEpoch =
+    Function<ConsumerRecord<byte[], byte[]>, ComparisonResult> verifyEpoch =
         message ->
             message.leaderEpoch().isEmpty()
-                ? Verdict.VALID
+                ? ComparisonResult.VALID
                 : epochs.verifyEpoch(partition, message.offset(), message.leaderEpoch().get());
     Outcome outcome = Outcome.ADDED;
     for (; count < records.size() && records.get(count).offset() < endOffset; count++) {

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 final class EpochVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(EpochVerifier.class);
 
-  enum Verdict {
+  enum ComparisonResult {
     VALID,
     CORRUPT,
     /** The leader did not answer, or has another log by now. Fetch the message again. */
@@ -48,20 +48,20 @@ final class EpochVerifier {
     this.log = log;
   }
 
-  Verdict verifyEpoch(TopicPartition partition, long offset, int epoch) {
+  ComparisonResult verifyEpoch(TopicPartition partition, long offset, int epoch) {
     if (isVerified(partition, offset, epoch)) {
-      return Verdict.VALID;
+      return ComparisonResult.VALID;
     }
     try {
       if (ranges.containsKey(partition)) {
         extendRanges(partition);
       }
-      Verdict verdict =
+      ComparisonResult comparisonResult =
           isVerified(partition, offset, epoch)
-              ? Verdict.VALID
+              ? ComparisonResult.VALID
               : verifyNewRange(partition, offset, epoch);
       failing = false;
-      return verdict;
+      return comparisonResult;
     } catch (IOException failure) {
       if (!failing) {
         LOG.warn(
@@ -71,7 +71,7 @@ final class EpochVerifier {
             failure.getMessage());
       }
       failing = true;
-      return Verdict.UNKNOWN;
+      return ComparisonResult.UNKNOWN;
     }
   }
 
@@ -98,26 +98,26 @@ final class EpochVerifier {
                             : null));
   }
 
-  private Verdict verifyNewRange(TopicPartition partition, long offset, int epoch)
+  private ComparisonResult verifyNewRange(TopicPartition partition, long offset, int epoch)
       throws IOException {
     long startOffset = epoch <= 0 ? 0 : fetchEpochEnd(partition, epoch - 1).endOffset();
     EpochEnd end = fetchEpochEnd(partition, Math.max(0, epoch));
     Optional<BatchEpoch> batch = log.fetchBatchEpoch(partition, offset);
     if (batch.isEmpty() || batch.get().epoch() != epoch) {
-      return Verdict.UNKNOWN;
+      return ComparisonResult.UNKNOWN;
     }
     if (end.epoch() != epoch || offset < startOffset || offset >= end.endOffset()) {
-      return Verdict.CORRUPT;
+      return ComparisonResult.CORRUPT;
     }
     // A broker's recovery rebuilds the boundaries from the batches, including a damaged one.
     if (epoch > 0
         && log.fetchBatchEpoch(partition, batch.get().nextOffset())
             .filter(next -> next.epoch() < epoch)
             .isPresent()) {
-      return Verdict.CORRUPT;
+      return ComparisonResult.CORRUPT;
     }
     ranges.put(partition, new VerifiedRange(epoch, offset, end.endOffset()));
-    return Verdict.VALID;
+    return ComparisonResult.VALID;
   }
 
   private EpochEnd fetchEpochEnd(TopicPartition partition, int epoch) throws IOException {

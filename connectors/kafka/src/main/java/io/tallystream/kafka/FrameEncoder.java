@@ -9,7 +9,7 @@ import io.tallystream.client.Frame;
 import io.tallystream.formats.JsonMessageReader;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RunGrouper;
-import io.tallystream.kafka.EpochVerifier.Verdict;
+import io.tallystream.kafka.EpochVerifier.ComparisonResult;
 import io.tallystream.protocol.site.Placeholder;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.runtime.Metrics.Metric;
@@ -83,7 +83,7 @@ final class FrameEncoder {
   Outcome addMessage(
       PartitionCursor cursor,
       ConsumerRecord<byte[], byte[]> message,
-      Function<ConsumerRecord<byte[], byte[]>, Verdict> verifyEpoch) {
+      Function<ConsumerRecord<byte[], byte[]>, ComparisonResult> verifyEpoch) {
     if (message.value() == null) {
       return Outcome.ADDED; // A tombstone holds no record.
     }
@@ -109,11 +109,13 @@ final class FrameEncoder {
         return Outcome.ADDED;
       }
     }
-    Verdict verdict = verifyEpoch.apply(message);
-    if (verdict != Verdict.VALID) {
+    ComparisonResult comparisonResult = verifyEpoch.apply(message);
+    if (comparisonResult != ComparisonResult.VALID) {
       rows.truncateRows(firstRow);
       placeholders.subList(firstPlaceholder, placeholders.size()).clear();
-      return verdict == Verdict.CORRUPT ? Outcome.CORRUPT_EPOCH : Outcome.UNKNOWN_EPOCH;
+      return comparisonResult == ComparisonResult.CORRUPT
+          ? Outcome.CORRUPT_EPOCH
+          : Outcome.UNKNOWN_EPOCH;
     }
     long streamId = takeOffsetId(cursor, message);
     if (rejectReason == null) {

@@ -3,8 +3,8 @@ package io.tallystream.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.kafka.EpochVerifier.BatchEpoch;
+import io.tallystream.kafka.EpochVerifier.ComparisonResult;
 import io.tallystream.kafka.EpochVerifier.EpochEnd;
-import io.tallystream.kafka.EpochVerifier.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -65,14 +65,14 @@ class EpochVerifierTest {
         EpochVerifier reader = new EpochVerifier(damaged);
         int offset = 0;
         while (reader.verifyEpoch(PARTITION, offset, damaged.storedEpochs.get(offset))
-            == Verdict.VALID) {
+            == ComparisonResult.VALID) {
           offset++;
         }
         assertThat(offset)
             .as("%s", damaged.storedEpochs)
             .isBetween(damagedOffset - 1, damagedOffset);
         assertThat(reader.verifyEpoch(PARTITION, offset, damaged.storedEpochs.get(offset)))
-            .isEqualTo(Verdict.CORRUPT);
+            .isEqualTo(ComparisonResult.CORRUPT);
       }
     }
   }
@@ -81,14 +81,14 @@ class EpochVerifierTest {
   void findsADamagedEpochThatHasEnteredTheBoundaries() {
     log.storedEpochs.set(0, 1);
     log.writtenEpochs.replaceAll(epoch -> Math.max(1, epoch));
-    assertThat(verifier.verifyEpoch(PARTITION, 0, 1)).isEqualTo(Verdict.CORRUPT);
+    assertThat(verifier.verifyEpoch(PARTITION, 0, 1)).isEqualTo(ComparisonResult.CORRUPT);
   }
 
   @Test
   void reportsNoCorruptionForAMessageOfAnotherLeader() {
-    assertThat(verifier.verifyEpoch(PARTITION, 3, 1)).isEqualTo(Verdict.UNKNOWN);
+    assertThat(verifier.verifyEpoch(PARTITION, 3, 1)).isEqualTo(ComparisonResult.UNKNOWN);
     log.leading = false;
-    assertThat(verifier.verifyEpoch(PARTITION, 3, 3)).isEqualTo(Verdict.UNKNOWN);
+    assertThat(verifier.verifyEpoch(PARTITION, 3, 3)).isEqualTo(ComparisonResult.UNKNOWN);
   }
 
   @Test
@@ -99,7 +99,7 @@ class EpochVerifierTest {
     log.storedEpochs.add(6);
     log.requestCount = 0;
     assertThat(partitions)
-        .allMatch(partition -> verifier.verifyEpoch(partition, 6, 6) == Verdict.VALID);
+        .allMatch(partition -> verifier.verifyEpoch(partition, 6, 6) == ComparisonResult.VALID);
     assertThat(log.requestCount).isOne();
   }
 }

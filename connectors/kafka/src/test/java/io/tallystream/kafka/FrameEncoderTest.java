@@ -7,7 +7,7 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.Frame;
-import io.tallystream.kafka.EpochVerifier.Verdict;
+import io.tallystream.kafka.EpochVerifier.ComparisonResult;
 import io.tallystream.protocol.site.Placeholder;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +28,7 @@ class FrameEncoderTest {
   private static final String RECORD = "{\"volume\": 1}";
 
   private FrameEncoder encoder;
-  private Verdict epochVerdict = Verdict.VALID;
+  private ComparisonResult epochComparisonResult = ComparisonResult.VALID;
   private PartitionCursor cursor = new PartitionCursor(TOPIC_ID, 2);
 
   FrameEncoderTest() throws IOException {
@@ -69,7 +69,7 @@ class FrameEncoderTest {
 
   @Test
   void addsNoLineOfAMessageThatNeedsADamagedEpoch() {
-    epochVerdict = Verdict.CORRUPT;
+    epochComparisonResult = ComparisonResult.CORRUPT;
     assertThat(addMessage(4, 0, formatLine(0, "1"))).isTrue();
     assertThat(addMessage(4, 1, RECORD)).isFalse();
     assertThat(addMessage(4, 1, formatLine(1, "1") + formatLine(2, "true") + "END")).isFalse();
@@ -178,7 +178,7 @@ class FrameEncoderTest {
                 value,
                 new RecordHeaders(),
                 Optional.of(leaderEpoch)),
-            message -> epochVerdict)
+            message -> epochComparisonResult)
         == FrameEncoder.Outcome.ADDED;
   }
 

@@ -3,8 +3,8 @@ package io.tallystream.coordinator.metadata;
 import com.google.protobuf.ByteString;
 import io.tallystream.coordinator.metadata.ids.RepeatedCorrections;
 import io.tallystream.coordinator.metadata.ids.SequenceIndex;
+import io.tallystream.coordinator.metadata.resends.ComparisonResultPlanner;
 import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
-import io.tallystream.coordinator.metadata.resends.VerdictPlanner;
 import io.tallystream.coordinator.metadata.sources.SourceRegistry;
 import io.tallystream.coordinator.metadata.timelines.HistoryChain;
 import io.tallystream.coordinator.metadata.timelines.LateIds;
@@ -121,7 +121,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
 
   /**
    * Completes the plan after {@link #planRanges}, with the exclusions and the allocation's
-   * verdicts.
+   * comparison results.
    */
   BatchPlan buildPlan(
       BatchAllocation allocation, BatchHeader header, ExcludedRecords excludedRecords) {
@@ -130,7 +130,8 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     if (formatVersion == 1) {
       manifest.setExcludedRuns(excludedRuns.encodeRuns()).setDuplicateCount(excludedCount);
     } else {
-      VerdictPlanner.planVerdicts(allocation.getVerdictsList(), excludedRecords, manifest, plan);
+      ComparisonResultPlanner.planComparisonResults(
+          allocation.getComparisonResultsList(), excludedRecords, manifest, plan);
     }
     return plan.setManifest(manifest).build();
   }

@@ -13,6 +13,7 @@ import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.ComparisonCommand;
+import io.tallystream.protocol.proto.ComparisonResult;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Envelope.BodyCase;
 import io.tallystream.protocol.proto.HealthReport;
@@ -21,7 +22,6 @@ import io.tallystream.protocol.proto.ResendReport;
 import io.tallystream.protocol.proto.RunPage;
 import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageInventory;
-import io.tallystream.protocol.proto.Verdict;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.protocol.transport.Messenger;
@@ -151,8 +151,8 @@ final class FakeWorker {
     ResendReport.Builder report = ResendReport.newBuilder().setRequestId(command.getRequestId());
     Iterator<FrameRange> originals = FrameRange.decodeRanges(command.getOriginals()).iterator();
     for (FrameRange resend : FrameRange.decodeRanges(command.getResends())) {
-      report.addVerdicts(
-          Verdict.newBuilder()
+      report.addComparisonResults(
+          ComparisonResult.newBuilder()
               .setRecords(resend.toProto())
               .setOutcome(
                   originals.next().count() > 0 ? Outcome.DUPLICATE : Outcome.UNVERIFIED_DUPLICATE));

@@ -148,7 +148,8 @@ class LeaderBatchesTest {
     FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of());
     cluster.publishBatches(1);
     cluster.writeFrame(4, 10, cluster.workers);
-    cluster.waitUntil("the verdict's batch", () -> cluster.ledger.getPublishedBatch() == 3);
+    cluster.waitUntil(
+        "the comparison result's batch", () -> cluster.ledger.getPublishedBatch() == 3);
     assertThat(cluster.getMetadata().getPlan(2).getManifest().getRecordCount()).isEqualTo(4);
     assertThat(cluster.getMetric("duplicate_records_total")).isEqualTo(6);
     assertThat(cluster.getMetric("unverified_duplicates_total")).isZero();
@@ -165,7 +166,8 @@ class LeaderBatchesTest {
     cluster.simulator.runFor(20_000);
     assertThat(cluster.getStatus().waitingFor()).contains("the comparison of 10 resent records");
     cluster.getWorker(3).host.restartProcess();
-    cluster.waitUntil("the verdict", () -> cluster.getMetric("unverified_duplicates_total") == 10);
+    cluster.waitUntil(
+        "the comparison result", () -> cluster.getMetric("unverified_duplicates_total") == 10);
     assertThat(cluster.getMetric("duplicate_records_total")).isZero();
   }
 

@@ -33,7 +33,7 @@ class RepeatedIdTest {
 
     ExcludedRecords excluded = cluster.getMetadata().getExcludedRecords();
     cluster.waitUntil(
-        "every verdict",
+        "every comparison result",
         () -> excluded.getDuplicateCount() + excluded.getUnverifiedCount() == RESEND_COUNT + 1);
 
     assertThat(excluded.getUnverifiedCount()).isEqualTo(originalsRetained ? 0 : RESEND_COUNT);

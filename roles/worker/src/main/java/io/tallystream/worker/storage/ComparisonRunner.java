@@ -7,9 +7,9 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.ComparisonCommand;
+import io.tallystream.protocol.proto.ComparisonResult;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ResendReport;
-import io.tallystream.protocol.proto.Verdict;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.worker.context.StorageSettings;
 import io.tallystream.worker.context.WorkerContext;
@@ -130,12 +130,12 @@ final class ComparisonRunner {
           ResendReport.Builder report =
               ResendReport.newBuilder().setRequestId(command.getRequestId());
           for (Comparison comparison : byHasOriginal.getOrDefault(false, List.of())) {
-            addVerdicts(comparator, comparison, null, report);
+            addComparisonResults(comparator, comparison, null, report);
           }
           runSteps(
               groups,
               Comparison::original,
-              (comparison, body) -> addVerdicts(comparator, comparison, body, report));
+              (comparison, body) -> addComparisonResults(comparator, comparison, body, report));
           return Envelope.newBuilder().setResendReport(report).build();
         });
   }
@@ -152,16 +152,16 @@ final class ComparisonRunner {
     return comparisons;
   }
 
-  private static long addVerdicts(
+  private static long addComparisonResults(
       RecordComparator comparator,
       Comparison comparison,
       @Nullable ByteSlice acceptedBody,
       ResendReport.Builder report) {
-    List<Verdict> verdicts =
+    List<ComparisonResult> comparisonResults =
         comparator.compareRecords(
             comparison.resend(), ByteStrings.toSlice(comparison.resendBody()), acceptedBody);
-    report.addAllVerdicts(verdicts);
-    return verdicts.stream().mapToLong(Verdict::getSerializedSize).sum();
+    report.addAllComparisonResults(comparisonResults);
+    return comparisonResults.stream().mapToLong(ComparisonResult::getSerializedSize).sum();
   }
 
   private List<BlockGroup> groupByBlock(

@@ -8,9 +8,9 @@ import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.proto.ComparisonResult;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.Outcome;
-import io.tallystream.protocol.proto.Verdict;
 import io.tallystream.protocol.site.Placeholder;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,21 +27,21 @@ final class RecordComparator {
   }
 
   /**
-   * Returns verdicts that cover {@code records} in order. Both bodies hold exactly their ids, and
-   * {@code acceptedBody} is null if the original is not retained.
+   * Returns comparison results that cover {@code records} in order. Both bodies hold exactly their
+   * ids, and {@code acceptedBody} is null if the original is not retained.
    */
-  List<Verdict> compareRecords(
+  List<ComparisonResult> compareRecords(
       FrameRange records, ByteSlice resentBody, @Nullable ByteSlice acceptedBody) {
     if (acceptedBody != null && resentBody.asByteBuffer().equals(acceptedBody.asByteBuffer())) {
-      return List.of(createVerdict(records, Outcome.DUPLICATE).build());
+      return List.of(createComparisonResult(records, Outcome.DUPLICATE).build());
     }
     ByteReader resentInput = new ByteReader(resentBody);
     Placeholder resent = Placeholder.readIfPresent(resentInput);
     if (resent != null && resent.reason().isEmpty()) {
-      return List.of(createVerdict(records, Outcome.NO_RECORD).build());
+      return List.of(createComparisonResult(records, Outcome.NO_RECORD).build());
     }
     if (acceptedBody == null) {
-      return List.of(createVerdict(records, Outcome.UNVERIFIED_DUPLICATE).build());
+      return List.of(createComparisonResult(records, Outcome.UNVERIFIED_DUPLICATE).build());
     }
     ByteReader acceptedInput = new ByteReader(acceptedBody);
     Placeholder accepted = Placeholder.readIfPresent(acceptedInput);
@@ -49,7 +49,8 @@ final class RecordComparator {
       // The source failed to read this id both times, and may have worded the reason differently.
       boolean rejectedBefore = resent != null && !accepted.reason().isEmpty();
       return List.of(
-          createVerdict(records, rejectedBefore ? Outcome.DUPLICATE : Outcome.SEQUENCE_CONFLICT)
+          createComparisonResult(
+                  records, rejectedBefore ? Outcome.DUPLICATE : Outcome.SEQUENCE_CONFLICT)
               .build());
     }
     acceptedRows.clear();
@@ -62,8 +63,8 @@ final class RecordComparator {
     return compareRows(records);
   }
 
-  private List<Verdict> compareRows(FrameRange records) {
-    List<Verdict> verdicts = new ArrayList<>(1);
+  private List<ComparisonResult> compareRows(FrameRange records) {
+    List<ComparisonResult> comparisonResults = new ArrayList<>(1);
     int start = 0;
     while (start < records.count()) {
       boolean equal = isRowEqual(start);
@@ -71,13 +72,14 @@ final class RecordComparator {
       while (end < records.count() && isRowEqual(end) == equal) {
         end++;
       }
-      verdicts.add(
+      comparisonResults.add(
           equal
-              ? createVerdict(records.sliceRecords(start, end - start), Outcome.DUPLICATE).build()
+              ? createComparisonResult(records.sliceRecords(start, end - start), Outcome.DUPLICATE)
+                  .build()
               : createConflict(records, start, end - start));
       start = end;
     }
-    return verdicts;
+    return comparisonResults;
   }
 
   private boolean isRowEqual(int rowIndex) {
@@ -99,10 +101,10 @@ final class RecordComparator {
     return text.asByteBuffer().equals(other.asByteBuffer());
   }
 
-  private Verdict createConflict(FrameRange records, int firstRow, int count) {
+  private ComparisonResult createConflict(FrameRange records, int firstRow, int count) {
     ByteWriter output = new ByteWriter(64);
     acceptedRows.writeRows(firstRow, count, output);
-    return createVerdict(records.sliceRecords(firstRow, count), Outcome.SEQUENCE_CONFLICT)
+    return createComparisonResult(records.sliceRecords(firstRow, count), Outcome.SEQUENCE_CONFLICT)
         .setAcceptedRows(
             EncodedRows.newBuilder()
                 .setRowCount(count)
@@ -110,7 +112,8 @@ final class RecordComparator {
         .build();
   }
 
-  private static Verdict.Builder createVerdict(FrameRange records, Outcome outcome) {
-    return Verdict.newBuilder().setRecords(records.toProto()).setOutcome(outcome);
+  private static ComparisonResult.Builder createComparisonResult(
+      FrameRange records, Outcome outcome) {
+    return ComparisonResult.newBuilder().setRecords(records.toProto()).setOutcome(outcome);
   }
 }

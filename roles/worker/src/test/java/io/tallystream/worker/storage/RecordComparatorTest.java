@@ -23,8 +23,8 @@ import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.proto.ComparisonResult;
 import io.tallystream.protocol.proto.Outcome;
-import io.tallystream.protocol.proto.Verdict;
 import io.tallystream.protocol.site.Placeholder;
 import io.tallystream.simulation.runtime.ByteMutator;
 import java.util.List;
@@ -47,19 +47,19 @@ class RecordComparatorTest {
         edited.setLong(field, 2, edited.getLong(field, 2) - 1);
       }
 
-      List<Verdict> verdicts =
+      List<ComparisonResult> comparisonResults =
           comparator.compareRecords(
               createRange(0, 100, 5), encodeRows(edited), encodeRows(createRows(100, 5)));
 
-      assertThat(verdicts)
-          .extracting(Verdict::getOutcome)
+      assertThat(comparisonResults)
+          .extracting(ComparisonResult::getOutcome)
           .containsExactly(DUPLICATE, SEQUENCE_CONFLICT, DUPLICATE);
-      assertThat(verdicts)
-          .extracting(verdict -> FrameRange.fromProto(verdict.getRecords()))
+      assertThat(comparisonResults)
+          .extracting(comparisonResult -> FrameRange.fromProto(comparisonResult.getRecords()))
           .containsExactly(createRange(0, 100, 2), createRange(2, 102, 1), createRange(3, 103, 2));
       Columns expectedOriginal = new Columns(SCHEMA, 1);
       expectedOriginal.appendRow(createRows(100, 5), 2);
-      assertThat(verdicts.get(1).getAcceptedRows())
+      assertThat(comparisonResults.get(1).getAcceptedRows())
           .isEqualTo(RowCodec.encodeRows(expectedOriginal));
     }
   }
@@ -71,7 +71,7 @@ class RecordComparatorTest {
     ByteSlice widthEight = ByteSlice.wrap(new byte[] {8, 0, 7, 7});
 
     assertThat(integers.compareRecords(createRange(0, 0, 2), widthZero, widthEight))
-        .extracting(Verdict::getOutcome)
+        .extracting(ComparisonResult::getOutcome)
         .containsExactly(DUPLICATE);
   }
 
@@ -122,7 +122,7 @@ class RecordComparatorTest {
         ByteSlice body = new BlockFrames(SCHEMA, mutated).readBody(records);
         assertThat(
                 comparator.compareRecords(records, body, encodeRows(createRows(50, 6))).stream()
-                    .mapToInt(verdict -> verdict.getRecords().getCount())
+                    .mapToInt(comparisonResult -> comparisonResult.getRecords().getCount())
                     .sum())
             .isEqualTo(6);
       } catch (MalformedDataException expected) {

@@ -6,8 +6,8 @@ import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.jobs.ControlCommandQueue;
 import io.tallystream.coordinator.leader.polling.WorkerPoller;
 import io.tallystream.coordinator.leader.replication.PlanMemoryGuard;
+import io.tallystream.coordinator.leader.resends.ComparisonResultQueue;
 import io.tallystream.coordinator.leader.resends.ResendVerifier;
-import io.tallystream.coordinator.leader.resends.VerdictQueue;
 import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.leader.state.ClusterState;
@@ -156,7 +156,7 @@ public final class BatchPlanner {
     selection =
         backlogGuard.addOldestBlocks(selection, maxRecordCount, context.getMonotonicMillis());
     admission.recordSelection(selection.capped());
-    VerdictQueue.Selection verdicts = verifier.selectVerdicts();
+    ComparisonResultQueue.Selection comparisonResults = verifier.selectComparisonResults();
     BatchAllocation.Builder started = timePlanner.startAllocation(commands.listNextCommands());
     if (timePlanner.defersRanges(selection.ranges(), started.getTimes())) {
       selection = new BlockSelector.Selection(List.of(), 0, /* capped= */ false);
@@ -164,12 +164,12 @@ public final class BatchPlanner {
     BatchAllocation allocation =
         started
             .setPreviousPlanHash(context.metadata.getLastHeader().getPlanHash())
-            .addAllVerdicts(verdicts.verdicts())
+            .addAllComparisonResults(comparisonResults.comparisonResults())
             .addAllRanges(selection.ranges())
             .build();
     if (allocation.getRangesCount() == 0
         && allocation.getCommandsCount() == 0
-        && allocation.getVerdictsCount() == 0
+        && allocation.getComparisonResultsCount() == 0
         && !timePlanner.hasWaitingSource()
         && !timePlanner.endsSourceBacklog(allocation)
         && !timePlanner.pausesKeyExpiry(allocation)
@@ -180,7 +180,7 @@ public final class BatchPlanner {
       return;
     }
     allocation.getCommandsList().forEach(commands::markProposed);
-    batchDue |= (selection.capped() && !selection.ranges().isEmpty()) || verdicts.capped();
+    batchDue |= (selection.capped() && !selection.ranges().isEmpty()) || comparisonResults.capped();
     long batch = context.metadata.getPlannedBatch() + 1;
     long byteCount = selection.byteCount();
     context.appendEntry(

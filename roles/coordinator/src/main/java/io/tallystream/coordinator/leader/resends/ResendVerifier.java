@@ -13,10 +13,10 @@ import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.ComparisonCommand;
+import io.tallystream.protocol.proto.ComparisonResult;
 import io.tallystream.protocol.proto.CopyQuery;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ResendReport;
-import io.tallystream.protocol.proto.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,9 +28,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Obtains verdicts for the pending records, in rounds of one page each. A round asks every worker
- * for the frames with the page's ids, and then has each resend compared with one original. Whatever
- * a round leaves undecided stays pending, and is in a later page.
+ * Obtains comparison results for the pending records, in rounds of one page each. A round asks
+ * every worker for the frames with the page's ids, and then has each resend compared with one
+ * original. Whatever a round leaves undecided stays pending, and is in a later page.
  */
 public final class ResendVerifier {
   private record Route(String resendReplica, String originalReplica) {}
@@ -62,7 +62,7 @@ public final class ResendVerifier {
   private final LeaderContext context;
   private final ClusterState state;
   private final ExcludedRecords excluded;
-  private final VerdictQueue verdicts;
+  private final ComparisonResultQueue comparisonResults;
   private @Nullable Round round;
 
   /** The next page starts here. */
@@ -76,7 +76,7 @@ public final class ResendVerifier {
     this.context = context;
     this.state = state;
     excluded = context.metadata.getExcludedRecords();
-    verdicts = new VerdictQueue(excluded.getPending());
+    comparisonResults = new ComparisonResultQueue(excluded.getPending());
     updateMetrics();
   }
 
@@ -85,22 +85,22 @@ public final class ResendVerifier {
     setMetrics(0, 0, 0);
   }
 
-  public VerdictQueue.Selection selectVerdicts() {
-    verdicts.removeCommitted(countDecidedRecords());
-    return verdicts.selectVerdicts();
+  public ComparisonResultQueue.Selection selectComparisonResults() {
+    comparisonResults.removeCommitted(countDecidedRecords());
+    return comparisonResults.selectComparisonResults();
   }
 
   /** Called when an allocation has been applied, or its outcome is unknown. */
   public void handleAllocation() {
-    verdicts.removeCommitted(countDecidedRecords());
+    comparisonResults.removeCommitted(countDecidedRecords());
     updateMetrics();
     advanceRound();
   }
 
   public void handleReport(String sender, ResendReport report) {
     boolean decidedAny = false;
-    for (Verdict verdict : report.getVerdictsList()) {
-      decidedAny |= verdicts.addVerdict(verdict);
+    for (ComparisonResult comparisonResult : report.getComparisonResultsList()) {
+      decidedAny |= comparisonResults.addComparisonResult(comparisonResult);
     }
     Round current = round;
     if (current == null || current.awaitedRequests.remove(report.getRequestId()) == null) {
@@ -144,7 +144,9 @@ public final class ResendVerifier {
         finishRound(current);
       }
     }
-    if (round == null && nowMillis >= nextRoundMillis && verdicts.needsVerdicts()) {
+    if (round == null
+        && nowMillis >= nextRoundMillis
+        && comparisonResults.needsComparisonResults()) {
       startRound();
     }
   }
@@ -173,7 +175,7 @@ public final class ResendVerifier {
             ? List.of(pending)
             : List.of(pending.tailSet(cursor, false), pending.headSet(cursor, true))) {
       for (FrameRange records : part) {
-        for (FrameRange undecided : verdicts.listUndecided(records)) {
+        for (FrameRange undecided : comparisonResults.listUndecided(records)) {
           page.offerRange(undecided);
           if (page.isFull()) {
             return page;
@@ -256,7 +258,8 @@ public final class ResendVerifier {
     List<WorkerView> replicas =
         WorkerView.selectSources(segment.listLiveReplicas(block.getStart(), block.getEnd()));
     if (replicas.isEmpty()) {
-      // A late verdict of an earlier round can release the block while its page is being searched.
+      // A late comparison result of an earlier round can release the block while its page is being
+      // searched.
       if (state.hasAllInventories(context.getMonotonicMillis())
           && !context
               .metadata

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /**
  * Derives the plans that a replan puts in the place of unpublished ones. They keep their batch
- * numbers, ranges, exclusions, verdicts, commands and clocks. See journal/replan.md.
+ * numbers, ranges, exclusions, comparison results, commands and clocks. See journal/replan.md.
  */
 public final class Replanner {
   private Replanner() {}

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * The records that plans excluded because their ids were taken. Each is pending until a later
- * allocation carries its verdict; see journal/duplicate-proof.md.
+ * allocation carries its comparison result; see journal/duplicate-proof.md.
  */
 public final class ExcludedRecords {
   private static final int MAX_PENDING_RANGE_COUNT = 1 << 20;
@@ -40,7 +40,7 @@ public final class ExcludedRecords {
     this.plannedBlocks = plannedBlocks;
   }
 
-  /** Returns the records that await a verdict, which the caller must not modify. */
+  /** Returns the records that await a comparison result, which the caller must not modify. */
   public FrameRangeSet getPending() {
     return pending;
   }
@@ -90,7 +90,7 @@ public final class ExcludedRecords {
   }
 
   /** Returns false, and changes nothing, unless all of {@code records} are pending. */
-  boolean applyVerdict(FrameRange records, Outcome outcome) {
+  boolean applyComparisonResult(FrameRange records, Outcome outcome) {
     if (!pending.removeRange(records)) {
       return false;
     }

@@ -10,12 +10,12 @@ import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.ComparisonResult;
 import io.tallystream.protocol.proto.Exclusion;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.Outcome;
 import io.tallystream.protocol.proto.Release;
-import io.tallystream.protocol.proto.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,17 +38,17 @@ class ExcludedRecordsTest {
   }
 
   @Test
-  void keepsExcludedRecordsOutOfManifestsUntilTheirVerdict() {
+  void keepsExcludedRecordsOutOfManifestsUntilTheirComparisonResult() {
     assertThat(metadata.getPlan(2).getManifest().getRecordCount()).isEqualTo(6);
     assertThat(metadata.getPlan(2).getManifest().getDuplicateCount()).isZero();
     assertThat(metadata.getExcludedRecords().getPending().getRanges())
         .containsExactly(RESENT_FRAME.sliceRecords(0, 4));
 
     BatchPlan plan =
-        planVerdicts(
-            createVerdict(0, 1, Outcome.DUPLICATE),
-            createVerdict(3, 1, Outcome.UNVERIFIED_DUPLICATE),
-            createVerdict(1, 2, Outcome.SEQUENCE_CONFLICT));
+        planComparisonResults(
+            createComparisonResult(0, 1, Outcome.DUPLICATE),
+            createComparisonResult(3, 1, Outcome.UNVERIFIED_DUPLICATE),
+            createComparisonResult(1, 2, Outcome.SEQUENCE_CONFLICT));
 
     assertThat(plan.getManifest())
         .extracting(
@@ -63,11 +63,12 @@ class ExcludedRecordsTest {
   }
 
   @Test
-  void ignoresSecondVerdictForOneRecord() {
-    planVerdicts(createVerdict(1, 2, Outcome.DUPLICATE));
+  void ignoresSecondComparisonResultForOneRecord() {
+    planComparisonResults(createComparisonResult(1, 2, Outcome.DUPLICATE));
     restoreSnapshot();
 
-    BatchPlan plan = planVerdicts(createVerdict(2, 1, Outcome.UNVERIFIED_DUPLICATE));
+    BatchPlan plan =
+        planComparisonResults(createComparisonResult(2, 1, Outcome.UNVERIFIED_DUPLICATE));
 
     assertThat(plan.getManifest().getDuplicateCount()).isZero();
     assertThat(plan.getRangesList()).isEmpty();
@@ -77,10 +78,10 @@ class ExcludedRecordsTest {
 
   @Test
   void offersOnlyAcceptedOrProvenCopiesAsOriginals() {
-    planVerdicts(
-        createVerdict(0, 1, Outcome.DUPLICATE),
-        createVerdict(1, 1, Outcome.SEQUENCE_CONFLICT),
-        createVerdict(2, 1, Outcome.NO_RECORD));
+    planComparisonResults(
+        createComparisonResult(0, 1, Outcome.DUPLICATE),
+        createComparisonResult(1, 1, Outcome.SEQUENCE_CONFLICT),
+        createComparisonResult(2, 1, Outcome.NO_RECORD));
     releaseBatches(3);
     restoreSnapshot();
 
@@ -93,11 +94,11 @@ class ExcludedRecordsTest {
 
   @Test
   void neverOffersConflictAsOriginalAfterManyLaterOnes() {
-    planVerdicts(createVerdict(0, 4, Outcome.SEQUENCE_CONFLICT));
+    planComparisonResults(createComparisonResult(0, 4, Outcome.SEQUENCE_CONFLICT));
     for (int blockIndex = 2; blockIndex < 40_000; blockIndex++) {
       FrameRange frame = new FrameRange(SEGMENT, blockIndex, 0, 1, 1, 1, 0);
       metadata.getExcludedRecords().addExclusion(frame, metadata.getLastHeader());
-      metadata.getExcludedRecords().applyVerdict(frame, Outcome.SEQUENCE_CONFLICT);
+      metadata.getExcludedRecords().applyComparisonResult(frame, Outcome.SEQUENCE_CONFLICT);
     }
     restoreSnapshot();
 
@@ -120,7 +121,7 @@ class ExcludedRecordsTest {
             new FrameRange(
                 SEGMENT, blockIndex, recordIndex, 1, 2 + conflicts.size() % siteCount, 1, 0);
         metadata.getExcludedRecords().addExclusion(conflict, metadata.getLastHeader());
-        metadata.getExcludedRecords().applyVerdict(conflict, Outcome.SEQUENCE_CONFLICT);
+        metadata.getExcludedRecords().applyComparisonResult(conflict, Outcome.SEQUENCE_CONFLICT);
         conflicts.add(conflict);
       }
     }
@@ -136,8 +137,8 @@ class ExcludedRecordsTest {
   @Test
   void holdsBlockUntilTheBatchOfItsRejectIsReleased() {
     assertThat(releaseBatches(2)).containsExactly(new Interval(0, 1));
-    planVerdicts();
-    planVerdicts(createVerdict(0, 4, Outcome.SEQUENCE_CONFLICT));
+    planComparisonResults();
+    planComparisonResults(createComparisonResult(0, 4, Outcome.SEQUENCE_CONFLICT));
     assertThat(releaseBatches(3)).containsExactly(new Interval(0, 1));
     assertThat(releaseBatches(4)).containsExactly(new Interval(0, 2));
   }
@@ -146,7 +147,7 @@ class ExcludedRecordsTest {
   void releasesHeldBlockOnceItsRecordsAreDuplicates() {
     releaseBatches(2);
     restoreSnapshot();
-    planVerdicts(createVerdict(0, 4, Outcome.DUPLICATE));
+    planComparisonResults(createComparisonResult(0, 4, Outcome.DUPLICATE));
     assertThat(releaseBatches(3)).containsExactly(new Interval(0, 2));
   }
 
@@ -176,8 +177,9 @@ class ExcludedRecordsTest {
                     .addBlockRuns(runs.encodeRuns())));
   }
 
-  private BatchPlan planVerdicts(Verdict... verdicts) {
-    applyAllocation(BatchAllocation.newBuilder().addAllVerdicts(List.of(verdicts)));
+  private BatchPlan planComparisonResults(ComparisonResult... comparisonResults) {
+    applyAllocation(
+        BatchAllocation.newBuilder().addAllComparisonResults(List.of(comparisonResults)));
     return metadata.getPlan(metadata.getPlannedBatch());
   }
 
@@ -195,8 +197,8 @@ class ExcludedRecordsTest {
     return metadata.getPlans().getReleasedBlocks().getBlocks(SEGMENT).listIntervals();
   }
 
-  private static Verdict createVerdict(int offset, int count, Outcome outcome) {
-    return Verdict.newBuilder()
+  private static ComparisonResult createComparisonResult(int offset, int count, Outcome outcome) {
+    return ComparisonResult.newBuilder()
         .setRecords(RESENT_FRAME.sliceRecords(offset, count).toProto())
         .setOutcome(outcome)
         .build();

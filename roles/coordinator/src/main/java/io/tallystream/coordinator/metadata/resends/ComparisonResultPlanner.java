@@ -6,38 +6,41 @@ import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.AcceptedRecords;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.ComparisonResult;
 import io.tallystream.protocol.proto.Exclusion;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.Outcome;
 import io.tallystream.protocol.proto.PlanRange;
-import io.tallystream.protocol.proto.Verdict;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Adds the verdicts of an allocation to its plan: counts to the manifest, and a range per rejecting
- * block.
+ * Adds the comparison results of an allocation to its plan: counts to the manifest, and a range per
+ * rejecting block.
  */
-public final class VerdictPlanner {
-  private VerdictPlanner() {}
+public final class ComparisonResultPlanner {
+  private ComparisonResultPlanner() {}
 
-  /** Skips each verdict whose records are not pending, so that a record has one outcome. */
-  public static void planVerdicts(
-      List<Verdict> verdicts,
+  /**
+   * Skips each comparison result whose records are not pending, so that a record has one outcome.
+   */
+  public static void planComparisonResults(
+      List<ComparisonResult> comparisonResults,
       ExcludedRecords excluded,
       Manifest.Builder manifest,
       BatchPlan.Builder plan) {
     RunList decidedRuns = new RunList();
     Map<FrameRange, Outcome> rejects = new TreeMap<>();
-    for (Verdict verdict : verdicts) {
-      FrameRange records = FrameRange.fromProto(verdict.getRecords());
-      Outcome outcome = verdict.getOutcome();
+    for (ComparisonResult comparisonResult : comparisonResults) {
+      FrameRange records = FrameRange.fromProto(comparisonResult.getRecords());
+      Outcome outcome = comparisonResult.getOutcome();
       if (outcome == Outcome.UNDECIDED || outcome == Outcome.UNRECOGNIZED) {
-        throw new MalformedDataException("verdict has outcome=" + verdict.getOutcomeValue());
+        throw new MalformedDataException(
+            "comparison result has outcome=" + comparisonResult.getOutcomeValue());
       }
-      if (!excluded.applyVerdict(records, outcome)) {
+      if (!excluded.applyComparisonResult(records, outcome)) {
         continue;
       }
       decidedRuns.addRun(
@@ -51,13 +54,13 @@ public final class VerdictPlanner {
       if (ExcludedRecords.isReject(outcome)) {
         rejects.put(records, outcome);
       }
-      if (verdict.hasAcceptedRows()) {
+      if (comparisonResult.hasAcceptedRows()) {
         manifest.addConflictOriginals(
             AcceptedRecords.newBuilder()
                 .setSiteId(records.siteId())
                 .setStreamId(records.streamId())
                 .setFirstSequence(records.firstSequence())
-                .setRows(verdict.getAcceptedRows()));
+                .setRows(comparisonResult.getAcceptedRows()));
       }
     }
     manifest.setExcludedRuns(decidedRuns.encodeRuns());
