@@ -16,9 +16,9 @@ public interface QueryableSink extends Sink {
   void setConfirmed(WriteToken token, boolean confirmed) throws IOException;
 
   /**
-   * Called several times a second while the shard is confirmed and a leader names it as the holder.
-   * If the storage can be replaced while it still answers queries, as a former primary does, the
-   * confirmation must expire without these calls. This call is a write.
+   * Called several times a second while the shard is confirmed and a leader names it as the
+   * primary. If the storage can be replaced while it still answers queries, as a former primary
+   * does, the confirmation must expire without these calls. This call is a write.
    */
   default void renewConfirmation(WriteToken token) throws IOException {}
 

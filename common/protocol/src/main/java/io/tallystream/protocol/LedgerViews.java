@@ -3,47 +3,47 @@ package io.tallystream.protocol;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.LedgerProcess;
 import io.tallystream.protocol.proto.LedgerView;
-import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardPrimary;
 
 /** Reads and changes the assignment of ledger shards to ledger nodes. */
 public final class LedgerViews {
   private LedgerViews() {}
 
-  /** Returns the holder of the shard {@code shardIndex}. */
-  public static ShardHolder getHolder(LedgerView view, ClusterSpec cluster, int shardIndex) {
-    for (ShardHolder holder : view.getHoldersList()) {
-      if (holder.getShardIndex() == shardIndex) {
-        return holder;
+  /** Returns the primary of the shard {@code shardIndex}. */
+  public static ShardPrimary getPrimary(LedgerView view, ClusterSpec cluster, int shardIndex) {
+    for (ShardPrimary primary : view.getPrimariesList()) {
+      if (primary.getShardIndex() == shardIndex) {
+        return primary;
       }
     }
-    return ShardHolder.newBuilder()
+    return ShardPrimary.newBuilder()
         .setShardIndex(shardIndex)
-        .setNode(cluster.getFirstHolder(shardIndex).name())
+        .setNode(cluster.getFirstPrimary(shardIndex).name())
         .build();
   }
 
-  /** Returns how often the holder of the shard {@code shardIndex} has changed. */
+  /** Returns how often the primary of the shard {@code shardIndex} has changed. */
   public static long getViewNumber(LedgerView view, int shardIndex) {
-    for (ShardHolder holder : view.getHoldersList()) {
-      if (holder.getShardIndex() == shardIndex) {
-        return holder.getViewNumber();
+    for (ShardPrimary primary : view.getPrimariesList()) {
+      if (primary.getShardIndex() == shardIndex) {
+        return primary.getViewNumber();
       }
     }
     return 0;
   }
 
-  /** Returns {@code view} with {@code holder}, unless it has that view number or a later one. */
-  public static LedgerView mergeHolder(LedgerView view, ShardHolder holder) {
-    if (holder.getViewNumber() <= getViewNumber(view, holder.getShardIndex())) {
+  /** Returns {@code view} with {@code primary}, unless it has that view number or a later one. */
+  public static LedgerView mergePrimary(LedgerView view, ShardPrimary primary) {
+    if (primary.getViewNumber() <= getViewNumber(view, primary.getShardIndex())) {
       return view;
     }
     return view.toBuilder()
-        .clearHolders()
-        .addAllHolders(
-            view.getHoldersList().stream()
-                .filter(other -> other.getShardIndex() != holder.getShardIndex())
+        .clearPrimaries()
+        .addAllPrimaries(
+            view.getPrimariesList().stream()
+                .filter(other -> other.getShardIndex() != primary.getShardIndex())
                 .toList())
-        .addHolders(holder)
+        .addPrimaries(primary)
         .build();
   }
 
@@ -70,11 +70,11 @@ public final class LedgerViews {
         .build();
   }
 
-  /** Returns the later holder of each shard, and the later process of each node. */
+  /** Returns the later primary of each shard, and the later process of each node. */
   public static LedgerView mergeViews(LedgerView first, LedgerView second) {
     LedgerView merged = first;
-    for (ShardHolder holder : second.getHoldersList()) {
-      merged = mergeHolder(merged, holder);
+    for (ShardPrimary primary : second.getPrimariesList()) {
+      merged = mergePrimary(merged, primary);
     }
     for (LedgerProcess process : second.getProcessesList()) {
       merged = mergeProcess(merged, process);

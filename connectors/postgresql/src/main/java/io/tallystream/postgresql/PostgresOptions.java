@@ -23,7 +23,7 @@ public record PostgresOptions(
    * @param expiryWaitMillis the delay before a shard opens a server on which it has no lease
    */
   public record Lease(long durationMillis, long expiryWaitMillis) {
-    /** The wait also covers a former holder's last renewal, which may follow its replacement. */
+    /** The wait also covers a former primary's last renewal, which may follow its replacement. */
     public static final Lease DEFAULT =
         new Lease(Timeouts.RESTART_MILLIS, Timeouts.RESTART_MILLIS + Timeouts.REPORT_MILLIS);
   }

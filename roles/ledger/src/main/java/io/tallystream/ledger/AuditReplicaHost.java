@@ -202,7 +202,7 @@ public final class AuditReplicaHost {
       }
       return Optional.of(response.build());
     } catch (DamagedItemException awaitingRepair) {
-      return Optional.empty(); // The shard asks again, or asks another holder.
+      return Optional.empty(); // The shard asks again, or asks another primary.
     } catch (IOException failure) {
       closeFailedStore(auditReplica, failure);
       return Optional.empty();

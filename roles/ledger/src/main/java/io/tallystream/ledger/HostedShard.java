@@ -39,7 +39,7 @@ final class HostedShard {
   private final SinkSpec spec;
   private final LongConsumer onPublished;
 
-  /** Whether other nodes may open the same sink, so that only the holder may use it. */
+  /** Whether other nodes may open the same sink, so that only the primary may use it. */
   private final boolean sharesSink;
 
   private final String sinkPrefix;
@@ -105,13 +105,13 @@ final class HostedShard {
   private void applyRole(String sender, Fence fence) {
     highestEpoch = Math.max(highestEpoch, fence.getEpoch());
     Fence.Role role = fence.getRole();
-    if (role == Fence.Role.HOLDER || (role == Fence.Role.COPY && !sharesSink)) {
+    if (role == Fence.Role.PRIMARY || (role == Fence.Role.COPY && !sharesSink)) {
       hosted = true;
       openIfHosted();
     } else if (fence.getEpoch() == highestEpoch
         && (sharesSink
             || (role == Fence.Role.DROPPED_COPY
-                && findSession().filter(current -> current.isCopyOf(fence)).isPresent()))) {
+                && findSession().filter(current -> current.isStandbyOf(fence)).isPresent()))) {
       hosted = false;
       findSession().ifPresent(ShardSession::endSession);
     }

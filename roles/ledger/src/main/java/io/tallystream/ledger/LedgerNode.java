@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ledger role. A node answers reads of the whole ledger, and hosts the shards that the leader
- * gives it, each as its holder or as a hot copy. See journal/ledger-failover.md.
+ * gives it, each as its primary or as a standby. See journal/ledger-failover.md.
  */
 public final class LedgerNode {
   private final List<HostedShard> shards = new ArrayList<>();
@@ -179,7 +179,7 @@ public final class LedgerNode {
     }
     int shardIndex =
         switch (envelope.getBodyCase()) {
-          case FENCE -> envelope.getFence().getHolder().getShardIndex();
+          case FENCE -> envelope.getFence().getPrimary().getShardIndex();
           case PUBLISH -> envelope.getPublish().getShardIndex();
           case DISCARD -> envelope.getDiscard().getShardIndex();
           case SEED_REQUEST -> getShardIndex(envelope.getSeedRequest().getPartition());

@@ -11,7 +11,7 @@ import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.contract.ContractMetrics;
 import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.contract.WriteQueue;
-import io.tallystream.ledger.copy.CopyFollower;
+import io.tallystream.ledger.copy.StandbyFollower;
 import io.tallystream.ledger.copy.StateServer;
 import io.tallystream.ledger.filesink.FileSink;
 import io.tallystream.ledger.read.OldestReadableVersion;
@@ -72,7 +72,7 @@ final class ShardSession {
   private final StorageTasks.Lane auditTasks;
   private final AuditScrubber scrubber;
   private final RepairSender repairs;
-  private final CopyFollower follower;
+  private final StandbyFollower follower;
   private final StateServer states;
   private boolean compacting;
 
@@ -139,7 +139,7 @@ final class ShardSession {
                 auditTasks),
             floor,
             ContractMetrics.registerMetrics(environment.getMetrics()));
-    follower = new CopyFollower(environment, writes, node.router(), auditReplica::getLocalBatch);
+    follower = new StandbyFollower(environment, writes, node.router(), auditReplica::getLocalBatch);
     states = new StateServer(sink, tasks.createLane(environment.getComputeExecutor()));
     eventLoop.execute(this::runTick);
     eventLoop.execute(this::scrubAuditStore);
@@ -153,17 +153,17 @@ final class ShardSession {
     tasks.endTasks();
   }
 
-  /** Returns whether this is a readable holder or a fenced copy. */
+  /** Returns whether this is a readable primary or a fenced copy. */
   boolean isReady() {
-    return writes.getView().readable() || writes.getView().isFencedCopy();
+    return writes.getView().readable() || writes.getView().isFencedStandby();
   }
 
   /**
    * Returns whether this session is fenced as a copy in the epoch of {@code fence}, which names it.
    */
-  boolean isCopyOf(Fence fence) {
+  boolean isStandbyOf(Fence fence) {
     DurableShardState view = writes.getView();
-    return view.isFencedCopy()
+    return view.isFencedStandby()
         && view.status().getStartNonce() == fence.getStartNonce()
         && view.status().getEpoch() == fence.getEpoch();
   }

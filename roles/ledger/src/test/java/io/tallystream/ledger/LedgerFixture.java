@@ -28,7 +28,7 @@ import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.Publish;
 import io.tallystream.protocol.proto.QueryRequest;
 import io.tallystream.protocol.proto.SeedRequest;
-import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardPrimary;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.transport.Messenger;
@@ -359,7 +359,8 @@ final class LedgerFixture {
   void sendControl(int shard, Envelope.Builder envelope) {
     if (envelope.hasFence()) {
       envelope.setFence(
-          envelope.getFence().toBuilder().setHolder(ShardHolder.newBuilder().setShardIndex(shard)));
+          envelope.getFence().toBuilder()
+              .setPrimary(ShardPrimary.newBuilder().setShardIndex(shard)));
     } else if (envelope.hasPublish()) {
       envelope.setPublish(envelope.getPublish().toBuilder().setShardIndex(shard));
     } else if (envelope.hasDiscard()) {

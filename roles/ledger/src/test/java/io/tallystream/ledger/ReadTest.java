@@ -230,7 +230,7 @@ class ReadTest {
   }
 
   @Test
-  void nodeIsNotReadyWhileItsLinkToAHolderDropsLargePackets() {
+  void nodeIsNotReadyWhileItsLinkToAPrimaryDropsLargePackets() {
     LedgerFixture ledger = new LedgerFixture(5, 2, Map.of());
     IntConsumer setMaxMessageBytes =
         byteCount ->

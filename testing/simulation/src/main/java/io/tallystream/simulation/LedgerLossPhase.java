@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * Destroys a ledger node's machine, and requires publication to continue without it. The machine is
- * replaced only if the other ledger nodes cannot restore the hot copies.
+ * replaced only if the other ledger nodes cannot restore the standbys.
  */
 record LedgerLossPhase(SimulationRun run) {
   private static final int BATCH_COUNT = 10;

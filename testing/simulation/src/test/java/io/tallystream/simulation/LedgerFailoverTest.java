@@ -54,9 +54,9 @@ class LedgerFailoverTest extends ScenarioTestBase {
             }
           };
       assertThat(measureMaxStall(15)).as("fault %d", kind).isLessThan(MAX_STALL_MILLIS);
-      assertThat(getHolderName(index)).isNotEqualTo(node.toString());
+      assertThat(getPrimaryName(index)).isNotEqualTo(node.toString());
       fault.endFault();
-      for (int batchCount = 0; !getHolderName(index).equals(node.toString()); batchCount++) {
+      for (int batchCount = 0; !getPrimaryName(index).equals(node.toString()); batchCount++) {
         assertThat(batchCount).as("batches until the node holds its shard again").isLessThan(200);
         assertThat(measureMaxStall(1)).as("return %d", kind).isLessThan(MAX_RETURN_STALL_MILLIS);
       }
@@ -105,7 +105,7 @@ class LedgerFailoverTest extends ScenarioTestBase {
 
     destroyNodeAndAwaitCopies();
 
-    assertThat(Stream.of(0, 4, 8).map(this::getHolderName))
+    assertThat(Stream.of(0, 4, 8).map(this::getPrimaryName))
         .containsExactly("ledger-1", "ledger-2", "ledger-3");
     finishWithCompleteChanges();
   }
@@ -115,7 +115,7 @@ class LedgerFailoverTest extends ScenarioTestBase {
     startProtectedCluster(seed, 4);
     destroyNodeAndAwaitCopies();
     destroyNodeAndAwaitCopies();
-    assertThat(getHolderName(0)).isEqualTo("ledger-2");
+    assertThat(getPrimaryName(0)).isEqualTo("ledger-2");
     finishWithCompleteChanges();
   }
 
@@ -135,7 +135,7 @@ class LedgerFailoverTest extends ScenarioTestBase {
   void releasesAndRaisesAlarmWhileNoNodeCanKeepCopy(long seed) {
     startProtectedCluster(seed, 2);
     ActiveFault outage = faults.cutPower(List.of(getLedgerNode(0)));
-    assertThat(waitForAlarm("has no hot copy")).contains("ledger-1");
+    assertThat(waitForAlarm("has no standby")).contains("ledger-1");
     assertThat(cluster.isFullyReplicated()).isFalse();
     long publishedBatch = run.getPublishedBatch();
     run.waitUntil("a release", () -> run.getHistory().getReleasedBatch() > publishedBatch);
@@ -143,9 +143,9 @@ class LedgerFailoverTest extends ScenarioTestBase {
     finishWithCompleteChanges();
   }
 
-  /** The reader keeps asking the deposed holder, which one coordinator still confirms. */
+  /** The reader keeps asking the deposed primary, which one coordinator still confirms. */
   @SeededTest
-  void deposedHolderAnswersNoRead(long seed) {
+  void deposedPrimaryAnswersNoRead(long seed) {
     startProtectedCluster(seed, 3);
     SimulatedNode leader = getLeader();
     SimulatedNode follower =
@@ -209,7 +209,7 @@ class LedgerFailoverTest extends ScenarioTestBase {
   }
 
   @SeededTest
-  void copyKeepsItsRowHistoryWhenBothStartAndTheHolderIsEmpty(long seed) {
+  void copyKeepsItsRowHistoryWhenBothStartAndThePrimaryIsEmpty(long seed) {
     startProtectedCluster(seed, 2);
     ActiveFault outage = faults.killNodes(List.of(getLedgerNode(1)));
     wipeNodes(List.of(getLedgerNode(0)));
@@ -220,8 +220,8 @@ class LedgerFailoverTest extends ScenarioTestBase {
   }
 
   @SeededTest
-  void lateCopyServesItsRowHistoryAfterRebuildOfHolder(long seed) {
-    ActiveFault outage = wipeIdleHolderWhileCopyIsDown(seed);
+  void lateCopyServesItsRowHistoryAfterRebuildOfPrimary(long seed) {
+    ActiveFault outage = wipeIdlePrimaryWhileCopyIsDown(seed);
     run.getWorkload().setProducing(true);
     simulator.runFor(50_000);
     assertThat(getCount("ledger_reseeds_total")).isPositive();
@@ -232,7 +232,7 @@ class LedgerFailoverTest extends ScenarioTestBase {
 
   @SeededTest
   void lateCopyServesItsRowHistoryAfterRebuildAndLeaderChange(long seed) {
-    ActiveFault outage = wipeIdleHolderWhileCopyIsDown(seed);
+    ActiveFault outage = wipeIdlePrimaryWhileCopyIsDown(seed);
     run.getWorkload().setProducing(true);
     simulator.runFor(50_000);
     assertThat(getCount("ledger_reseeds_total")).isEqualTo(2);
@@ -244,8 +244,8 @@ class LedgerFailoverTest extends ScenarioTestBase {
   }
 
   @SeededTest
-  void lateCopyServesItsRowHistoryAfterRebuiltHolderRestartedWithoutACommit(long seed) {
-    ActiveFault outage = wipeIdleHolderWhileCopyIsDown(seed);
+  void lateCopyServesItsRowHistoryAfterRebuiltPrimaryRestartedWithoutACommit(long seed) {
+    ActiveFault outage = wipeIdlePrimaryWhileCopyIsDown(seed);
     simulator.runFor(50_000);
     assertThat(getCount("ledger_reseeds_total")).isEqualTo(2);
     faults.killNodes(List.of(getLedgerNode(0))).endFault();
@@ -258,7 +258,7 @@ class LedgerFailoverTest extends ScenarioTestBase {
 
   @SeededTest
   void lateCopyServesItsRowHistoryAfterRebuildAndRestartOfEveryNode(long seed) {
-    ActiveFault outage = wipeIdleHolderWhileCopyIsDown(seed);
+    ActiveFault outage = wipeIdlePrimaryWhileCopyIsDown(seed);
     run.getWorkload().setProducing(true);
     simulator.runFor(50_000);
     assertThat(getCount("ledger_reseeds_total")).isEqualTo(2);
@@ -269,7 +269,7 @@ class LedgerFailoverTest extends ScenarioTestBase {
   }
 
   /** Returns the outage of the copy. */
-  private ActiveFault wipeIdleHolderWhileCopyIsDown(long seed) {
+  private ActiveFault wipeIdlePrimaryWhileCopyIsDown(long seed) {
     startProtectedCluster(seed, 2);
     run.getWorkload().setProducing(false);
     simulator.runFor(5_000);
@@ -380,7 +380,7 @@ class LedgerFailoverTest extends ScenarioTestBase {
   void startedNodeAnswersNoReadBeforeTheComparisonWithWorkers(long seed) {
     startProtectedCluster(seed, 2);
     ActiveFault ledgerOutage = faults.killNodes(List.of(getLedgerNode(1)));
-    run.waitUntil("a failover", () -> getHolderName(1).equals("ledger-0"));
+    run.waitUntil("a failover", () -> getPrimaryName(1).equals("ledger-0"));
     run.waitForBatches(5);
     ActiveFault workerOutage = faults.killNodes(cluster.listNodes(Role.WORKER));
     ActiveFault coordinatorOutage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
@@ -390,7 +390,7 @@ class LedgerFailoverTest extends ScenarioTestBase {
     coordinatorOutage.endFault();
     simulator.runFor(12_000);
     ledgerOutage.endFault();
-    run.waitUntil("the return of the shard", () -> getHolderName(1).equals("ledger-1"));
+    run.waitUntil("the return of the shard", () -> getPrimaryName(1).equals("ledger-1"));
     simulator.runFor(3_000);
     assertThat(readResource(getLedgerNode(1), "/v1/totals").status()).isEqualTo(503);
     assertThat(getLedgerNode(1).isLedgerReady()).isFalse();
@@ -431,7 +431,7 @@ class LedgerFailoverTest extends ScenarioTestBase {
         faults.withholdMessages(
             message -> message.sender().equals("ledger-1") && isCopyQuery(message));
     ActiveFault outage = faults.killNodes(List.of(getLedgerNode(1)));
-    run.waitUntil("a failover", () -> getHolderName(1).equals("ledger-0"));
+    run.waitUntil("a failover", () -> getPrimaryName(1).equals("ledger-0"));
     run.waitForBatches(5);
     outage.endFault();
     waitForMessage(message -> message.sender().equals("ledger-1") && isCopyQuery(message));
@@ -516,11 +516,11 @@ class LedgerFailoverTest extends ScenarioTestBase {
     return cluster.listNodes(Role.LEDGER).get(index);
   }
 
-  private String getHolderName(int shardIndex) {
+  private String getPrimaryName(int shardIndex) {
     return getLeader()
         .callCoordinator(
             leader ->
-                LedgerViews.getHolder(
+                LedgerViews.getPrimary(
                         leader.getMetadata().getLedgerView(), cluster.getSpec(), shardIndex)
                     .getNode());
   }

@@ -60,7 +60,7 @@ class RecoveryFromLedgerTest extends ScenarioTestBase {
   }
 
   @SeededTest
-  void replaysLineageWhenHolderAndCopyAreLostWithTheWorkers(long seed) {
+  void replaysLineageWhenPrimaryAndCopyAreLostWithTheWorkers(long seed) {
     startMachines(seed);
     List<Long> mappedBatches = recordMappedBatches();
     ActiveFault outage = faults.killNodes(cluster.listNodes(Role.WORKER));

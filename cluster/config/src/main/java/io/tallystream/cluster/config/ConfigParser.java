@@ -95,7 +95,7 @@ final class ConfigParser {
     SpecValidator.validateSpec(spec);
     if (root.hasPath("ledger") && spec.getSetting(ClusterSpec.SHARDS_PER_NODE) > 1) {
       throw new ConfigurationException(
-          "ledger_shards_per_node=%d must be 1 with ledger.url, since a database has no hot copies"
+          "ledger_shards_per_node=%d must be 1 with ledger.url, since a database has no standbys"
               .formatted(spec.getSetting(ClusterSpec.SHARDS_PER_NODE)));
     }
     Database database = root.hasPath("ledger") ? parseLedger(file, root.getConfig("ledger")) : null;

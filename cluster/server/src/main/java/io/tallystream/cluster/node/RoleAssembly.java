@@ -122,7 +122,7 @@ final class RoleAssembly {
         shard.isReadable()
             ? Optional.empty()
             : Optional.of(
-                "the shard is not fenced by a leader or is catching up, or the coordinators or another shard's holder do not answer");
+                "the shard is not fenced by a leader or is catching up, or the coordinators or another shard's primary do not answer");
   }
 
   private static Sink.Factory createPostgresFactory(

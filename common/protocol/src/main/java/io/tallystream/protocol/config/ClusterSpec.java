@@ -7,7 +7,7 @@ import java.util.Optional;
 /**
  * A cluster's configuration.
  *
- * @param nodes every node; the ledger nodes are the first holders of the shards, in turn
+ * @param nodes every node; the ledger nodes are the first primaries of the shards, in turn
  * @param singleCopy whether one synced copy counts as durable, for a cluster with one domain
  * @param settings the values of {@link Setting}s that differ from their defaults, by name
  * @param jobDefinition the job's part of the {@link ClusterDefinition}; empty outside a node
@@ -35,7 +35,7 @@ public record ClusterSpec(
           1,
           1,
           16,
-          "Shards that each ledger node holds, at most one for each other node. Their hot copies are on different nodes. It cannot change.");
+          "Shards that each ledger node holds, at most one for each other node. Their standbys are on different nodes. It cannot change.");
 
   /** The identity is a file name, whose length is limited. */
   private static final int MAX_IDENTITY_JOB_LENGTH = 40;
@@ -82,7 +82,7 @@ public record ClusterSpec(
   }
 
   /** Returns the ledger node that holds the shard {@code shardIndex} while no node has failed. */
-  public NodeSpec getFirstHolder(int shardIndex) {
+  public NodeSpec getFirstPrimary(int shardIndex) {
     List<NodeSpec> ledgerNodes = getNodes(Role.LEDGER);
     return ledgerNodes.get(shardIndex % ledgerNodes.size());
   }

@@ -169,7 +169,7 @@ public final class CoordinatorSettings {
           600,
           200,
           30_000,
-          "Time for which a shard's holder may be silent, while its hot copy answers, before the copy takes over.");
+          "Time for which a shard's primary may be silent, while its standby answers, before the standby takes over.");
 
   public static final List<Setting> ALL =
       List.of(

@@ -145,7 +145,7 @@ public final class Leader {
                 (worker, poll) -> memory.addToPoll(poll),
                 (worker, poll) -> index.addToPoll(poll),
                 (worker, poll) -> poisonSearch.addToPoll(poll),
-                (worker, poll) -> publisher.findCopiedBatch().ifPresent(poll::setCopiedBatch),
+                (worker, poll) -> publisher.findStandbyBatch().ifPresent(poll::setStandbyBatch),
                 (worker, poll) -> poll.setHistory(forks.createUpdate(worker))));
     timePlanner = new TimePlanner(context, state, nodeName, steadyTime);
     ControlCommandQueue commands =

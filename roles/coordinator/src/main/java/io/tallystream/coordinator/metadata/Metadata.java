@@ -122,7 +122,7 @@ public final class Metadata {
       case WORKER_DISKS -> disks.applyChange(entry.getWorkerDisks(), getMembership());
       case MEMBERSHIP -> members.applyMembership(entry.getMembership());
       case LEDGER_PROCESS -> placement.applyProcess(entry.getLedgerProcess());
-      case SHARD_HOLDER -> placement.applyHolder(entry.getShardHolder());
+      case SHARD_PRIMARY -> placement.applyPrimary(entry.getShardPrimary());
       case WORKER_FENCE -> {}
       case FORK_EVIDENCE -> history.applyEvidence(entry.getForkEvidence());
       case FORK_RESOLUTION -> applyResolution(entry.getForkResolution());

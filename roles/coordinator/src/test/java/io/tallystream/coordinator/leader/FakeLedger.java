@@ -112,8 +112,8 @@ final class FakeLedger {
 
   private ShardStatus.Builder answerFence(Fence fence) {
     fences.add(fence);
-    int shardIndex = fence.getHolder().getShardIndex();
-    if (fence.getRole() != Fence.Role.HOLDER) {
+    int shardIndex = fence.getPrimary().getShardIndex();
+    if (fence.getRole() != Fence.Role.PRIMARY) {
       return ShardStatus.newBuilder()
           .setShardIndex(shardIndex)
           .setRequestNumber(fence.getRequestNumber())

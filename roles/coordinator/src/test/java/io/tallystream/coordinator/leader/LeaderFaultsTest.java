@@ -13,7 +13,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LinkWait;
 import io.tallystream.protocol.proto.MapExpansion;
 import io.tallystream.protocol.proto.PlanRange;
-import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardPrimary;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.List;
@@ -127,8 +127,8 @@ class LeaderFaultsTest {
     cluster.simulator.runFor(20);
     assertThat(cluster.getStatus().waitingFor()).contains("l0, which is unreachable");
     cluster.publishBatches(1);
-    assertThat(cluster.getMetadata().getLedgerView().getHoldersList())
-        .contains(ShardHolder.newBuilder().setViewNumber(1).setNode("l1").build());
+    assertThat(cluster.getMetadata().getLedgerView().getPrimariesList())
+        .contains(ShardPrimary.newBuilder().setViewNumber(1).setNode("l1").build());
     assertThat(cluster.waitForAlarm("ledger_copy_missing").cause()).contains("the loss of l1");
   }
 

@@ -85,9 +85,9 @@ public final class AuditReplicator {
   private long publishedBatch;
   private boolean recording;
   private boolean fenced;
-  private boolean hotCopy;
+  private boolean standby;
 
-  /** Until then, a promoted copy learns which batches the former holder has replicated. */
+  /** Until then, a promoted copy learns which batches the former primary has replicated. */
   private long firstRecordingMillis = Long.MIN_VALUE;
 
   private @Nullable Host fetchHost;
@@ -178,14 +178,14 @@ public final class AuditReplicator {
   }
 
   /**
-   * Pages are exchanged only while a leader vouches for the shard's history. A hot copy only
-   * fetches them, so that a batch is recorded once.
+   * Pages are exchanged only while a leader vouches for the shard's history. A standby only fetches
+   * them, so that a batch is recorded once.
    */
   public void setRole(boolean shardFenced, boolean shardIsCopy) {
-    if (hotCopy && !shardIsCopy) {
+    if (standby && !shardIsCopy) {
       firstRecordingMillis = eventLoop.getMonotonicMillis() + Timeouts.RETRY_MILLIS;
     }
-    hotCopy = shardIsCopy;
+    standby = shardIsCopy;
     fenced = shardFenced;
   }
 
@@ -232,7 +232,7 @@ public final class AuditReplicator {
     // Recording drops the pages of a partly fetched batch, and fails if the sink's copy is damaged.
     boolean fetching = hosts.stream().anyMatch(this::canFetchFrom);
     boolean mayRecord =
-        (fenced || soleNode) && !hotCopy && eventLoop.getMonotonicMillis() >= firstRecordingMillis;
+        (fenced || soleNode) && !standby && eventLoop.getMonotonicMillis() >= firstRecordingMillis;
     if (mayRecord && !recording && !fetching && localPosition.getBatch() < publishedBatch) {
       recording = true;
       local
@@ -278,7 +278,7 @@ public final class AuditReplicator {
   private void contactHost(Host host) {
     long hostBatch = host.position.getBatch();
     if (fenced
-        && !hotCopy
+        && !standby
         && !host.rolledBack
         && host.responsive
         && hostBatch < localPosition.getBatch()) {

@@ -5,9 +5,9 @@ import io.tallystream.protocol.proto.PartitionRows;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /**
- * Recognizes the rejects that a store holds twice, because two holders carried them into different
- * batches. The entries of one batch are carried together, in ascending order of their partitions,
- * and each such run has all of the batch's open rows.
+ * Recognizes the rejects that a store holds twice, because two primaries carried them into
+ * different batches. The entries of one batch are carried together, in ascending order of their
+ * partitions, and each such run has all of the batch's open rows.
  */
 final class RepeatedEntryDetector {
   /** Bounds the heap to 8 MB. The repeats of further batches are not recognized. */

@@ -43,7 +43,7 @@ import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.Publish;
 import io.tallystream.protocol.proto.SeedRequest;
-import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardPrimary;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.SplitOutcomes;
 import io.tallystream.runtime.Disk;
@@ -72,7 +72,7 @@ public final class ContractEnforcer {
   private final ConflictFile conflictFile;
 
   /** The view in which the last rebuild or seed ended, and so cut off the row history. */
-  private final AdvisoryFile<ShardHolder> seedViewFile;
+  private final AdvisoryFile<ShardPrimary> seedViewFile;
 
   private final ContractMetrics metrics;
   private final long startNonce;
@@ -99,8 +99,8 @@ public final class ContractEnforcer {
   /** The leader that fenced this start of the shard; empty until one has, and at a fork. */
   private String leader = "";
 
-  /** The view of the last fence, and whether it made this node a hot copy. */
-  private ShardHolder holder = ShardHolder.getDefaultInstance();
+  /** The view of the last fence, and whether it made this node a standby. */
+  private ShardPrimary primary = ShardPrimary.getDefaultInstance();
 
   private boolean copy;
 
@@ -119,7 +119,8 @@ public final class ContractEnforcer {
     this.sink = sink;
     this.audit = audit;
     conflictFile = new ConflictFile(disk, spec.shardIndex());
-    seedViewFile = new AdvisoryFile<>(disk, "seed-view-" + spec.shardIndex(), ShardHolder.parser());
+    seedViewFile =
+        new AdvisoryFile<>(disk, "seed-view-" + spec.shardIndex(), ShardPrimary.parser());
     this.metrics = metrics;
     this.startNonce = startNonce;
     validator = new RowValidator(spec.schemas());
@@ -144,7 +145,7 @@ public final class ContractEnforcer {
       sink.raiseEpoch(fence.getEpoch());
       token = new WriteToken(fence.getEpoch(), token.generation());
     }
-    if (leader.isEmpty() || fence.getHolder().getViewNumber() != holder.getViewNumber()) {
+    if (leader.isEmpty() || fence.getPrimary().getViewNumber() != primary.getViewNumber()) {
       enterView(fence);
     }
     leader = fence.getAuditTruncationsCount() == 0 ? sender : "";
@@ -155,10 +156,10 @@ public final class ContractEnforcer {
   /** Handles the first fence of a start or of a view, after the sink has stored its epoch. */
   private void enterView(Fence fence) throws IOException {
     requiredBatch = Math.max(requiredBatch, fence.getLoggedBatch());
-    holder = fence.getHolder();
-    copy = fence.getRole() != Fence.Role.HOLDER;
-    if (!copy && holder.getViewNumber() > 0) {
-      // The former holder could write to a shared sink until its epoch was raised.
+    primary = fence.getPrimary();
+    copy = fence.getRole() != Fence.Role.PRIMARY;
+    if (!copy && primary.getViewNumber() > 0) {
+      // The former primary could write to a shared sink until its epoch was raised.
       flushCommits();
       loadState();
     }
@@ -171,7 +172,7 @@ public final class ContractEnforcer {
     }
   }
 
-  void writeCopy(long epoch, WriteQueue.CopyWrite write) throws IOException {
+  void writeCopy(long epoch, WriteQueue.StandbyWrite write) throws IOException {
     if (copy && !leader.isEmpty() && epoch == token.epoch() && sink instanceof StateSink states) {
       write.writeCopy(states, token);
       conflict = "";
@@ -179,7 +180,7 @@ public final class ContractEnforcer {
       boolean wasReseeding = reseeding;
       loadState();
       if (wasReseeding && !reseeding) {
-        seedViewFile.storeMessage(holder);
+        seedViewFile.storeMessage(primary);
       }
     }
   }
@@ -245,7 +246,7 @@ public final class ContractEnforcer {
       metrics.reseeds().increment();
       seeds.clear();
       reseeding = false;
-      seedViewFile.storeMessage(holder);
+      seedViewFile.storeMessage(primary);
     } else {
       metrics.rejectedRecords().add(manifest.rejectedCount() + manifest.conflictCount());
     }
@@ -360,7 +361,7 @@ public final class ContractEnforcer {
         status.build(),
         leader,
         status.getFenced() && !copy && !reseeding && publishedBatch >= requiredBatch,
-        holder,
+        primary,
         chains.stream().map(PartitionChain::getBaseHash).toList());
   }
 

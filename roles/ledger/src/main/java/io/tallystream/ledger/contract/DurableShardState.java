@@ -1,7 +1,7 @@
 package io.tallystream.ledger.contract;
 
 import io.tallystream.api.data.KeyHash;
-import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardPrimary;
 import io.tallystream.protocol.proto.ShardStatus;
 import java.util.List;
 
@@ -9,15 +9,15 @@ import java.util.List;
  * A shard's durable state after a group of writes.
  *
  * @param leader the coordinator that fenced the shard, or empty
- * @param readable whether this is the holder, with every batch that a reader may have seen
- * @param holder the view in which the shard was last fenced
+ * @param readable whether this is the primary, with every batch that a reader may have seen
+ * @param primary the view in which the shard was last fenced
  * @param outputHashes each partition's output hash at the published batch
  */
 public record DurableShardState(
     ShardStatus status,
     String leader,
     boolean readable,
-    ShardHolder holder,
+    ShardPrimary primary,
     List<Long> outputHashes) {
   /** Returns one hash for the output hashes of a shard's partitions, in ascending order. */
   public static long computeDigest(List<Long> outputHashes) {
@@ -28,11 +28,11 @@ public record DurableShardState(
     return digest;
   }
 
-  public boolean isFencedCopy() {
+  public boolean isFencedStandby() {
     return status.getFenced() && status.getCopy();
   }
 
-  public boolean isFencedHolder() {
+  public boolean isFencedPrimary() {
     return status.getFenced() && !status.getCopy();
   }
 }

@@ -47,12 +47,12 @@ public final class WriteQueue {
   public record Writer(
       ContractEnforcer enforcer, DurableShardState initialView, StorageTasks.Lane tasks) {}
 
-  /** A write of a hot copy, which stores what its holder has checked. */
-  public interface CopyWrite {
+  /** A write of a standby, which stores what its primary has checked. */
+  public interface StandbyWrite {
     void writeCopy(StateSink sink, WriteToken token) throws IOException;
   }
 
-  private record CopyRequest(long epoch, CopyWrite write, Runnable onFinished) {}
+  private record CopyRequest(long epoch, StandbyWrite write, Runnable onFinished) {}
 
   private record Request(
       String sender, Envelope envelope, long byteCount, @Nullable Responder responder) {}
@@ -171,7 +171,7 @@ public final class WriteQueue {
   }
 
   /** Runs {@code write} if the shard is still fenced as a copy in {@code epoch}. */
-  public void submitCopyWrite(long epoch, CopyWrite write, Runnable onFinished) {
+  public void submitStandbyWrite(long epoch, StandbyWrite write, Runnable onFinished) {
     copyRequests.add(new CopyRequest(epoch, write, onFinished));
     startGroup();
   }

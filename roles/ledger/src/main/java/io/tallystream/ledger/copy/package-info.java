@@ -1,4 +1,4 @@
-/** The hot copy of a shard. */
+/** The standby of a shard. */
 @NullMarked
 package io.tallystream.ledger.copy;
 

@@ -35,12 +35,12 @@ import java.util.function.LongConsumer;
  * Reads the whole ledger through one node. Call it on the main event loop, where each read ends in
  * exactly one of its two callbacks, possibly before the call returns.
  *
- * <p>Every read first has the coordinators confirm the view, and then asks the holders of all
- * shards for their published batch. A holder answers only once it has every batch that was ever
+ * <p>Every read first has the coordinators confirm the view, and then asks the primaries of all
+ * shards for their published batch. A primary answers only once it has every batch that was ever
  * visible, so the minimum never decreases, whichever node is asked.
  */
 public final class LedgerReader {
-  /** With several nodes, a read waits this long for a new holder before it fails. */
+  /** With several nodes, a read waits this long for a new primary before it fails. */
   private static final long FAILOVER_WAIT_MILLIS = 1_500;
 
   private static final long RETRY_DELAY_MILLIS = 25;
@@ -133,11 +133,11 @@ public final class LedgerReader {
     for (int index = 0; index < shards.size(); index++) {
       if (shards.get(index).getViewNumber() < LedgerViews.getViewNumber(view, index)
           || shards.get(index).getStartNumber()
-              < LedgerViews.getProcess(view, router.getHolderName(index)).getStartNumber()) {
+              < LedgerViews.getProcess(view, router.getPrimaryName(index)).getStartNumber()) {
         onFailure.accept(ReadFailure.createForShard(index, 0, QueryExecutor.UNAVAILABLE));
         return;
       }
-      progressByNode.put(router.getHolderName(index), shards.get(index));
+      progressByNode.put(router.getPrimaryName(index), shards.get(index));
     }
     Collection<ShardProgress> nodes = progressByNode.values();
     onSuccess.accept(

@@ -107,7 +107,7 @@ public final class QueryExecutor {
       onResult.accept(UNAVAILABLE);
       return;
     }
-    CopySource source = new CopySource(spec, sink);
+    StandbySource source = new StandbySource(spec, sink);
     if (query.getKind() == ShardQuery.Kind.COPY_HEAD) {
       onResult.accept(createFound().setCopyPage(source.createHead(view)).build());
       return;
@@ -163,7 +163,7 @@ public final class QueryExecutor {
   }
 
   private ShardResult createProgress(DurableShardState view) {
-    long viewNumber = view.holder().getViewNumber();
+    long viewNumber = view.primary().getViewNumber();
     return createFound()
         .setProgress(
             ShardProgress.newBuilder()

@@ -30,7 +30,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Sends queries to the holder of any shard, and serves those of the other ledger nodes. */
+/** Sends queries to the primary of any shard, and serves those of the other ledger nodes. */
 public final class QueryRouter {
   /** A query that is unanswered for this long makes the node check whether its shard has moved. */
   private static final long VIEW_CHECK_MILLIS = 2 * Timeouts.POLL_MILLIS;
@@ -73,7 +73,7 @@ public final class QueryRouter {
   private final BiConsumer<ShardQuery, Consumer<ShardResult>> localExecutor;
   private final Set<OutgoingQuery> outgoingQueries = new LinkedHashSet<>();
 
-  /** By shard, the last query for the data of a hot copy, if it got no response. */
+  /** By shard, the last query for the data of a standby, if it got no response. */
   private final Map<Integer, CopyFailure> copyFailuresByShard = new TreeMap<>();
 
   private int servedQueryCount;
@@ -147,19 +147,19 @@ public final class QueryRouter {
     status.setProcessClaim(views.getProcessClaim()).addAllSilentNodes(links.listUnreachablePeers());
   }
 
-  /** Returns whether this node has lately reached the coordinators and every shard's holder. */
+  /** Returns whether this node has lately reached the coordinators and every shard's primary. */
   public boolean isConnected() {
     List<String> unreachablePeers = links.listUnreachablePeers();
     return views.hasRecentView()
         && IntStream.range(0, shardCount)
-            .mapToObj(this::getHolderName)
+            .mapToObj(this::getPrimaryName)
             .noneMatch(unreachablePeers::contains)
         && (holdsShard() || !(hasOverdueCopyQuery() || hasRecentCopyFailure()));
   }
 
-  /** A holder stays ready whatever its copies do, so that overload leaves some node ready. */
+  /** A primary stays ready whatever its copies do, so that overload leaves some node ready. */
   private boolean holdsShard() {
-    return IntStream.range(0, shardCount).mapToObj(this::getHolderName).anyMatch(nodeName::equals);
+    return IntStream.range(0, shardCount).mapToObj(this::getPrimaryName).anyMatch(nodeName::equals);
   }
 
   /** Detects a link that passes heartbeats but no rows, as one that drops large packets does. */
@@ -170,7 +170,7 @@ public final class QueryRouter {
             outgoing ->
                 fetchesCopyData(outgoing.query)
                     && outgoing.sentMillis < maxSentMillis
-                    && outgoing.node.equals(getHolderName(outgoing.query.getShardIndex())));
+                    && outgoing.node.equals(getPrimaryName(outgoing.query.getShardIndex())));
   }
 
   private boolean hasRecentCopyFailure() {
@@ -179,7 +179,7 @@ public final class QueryRouter {
         .anyMatch(
             failure ->
                 failure.getValue().timeMillis() > minTimeMillis
-                    && failure.getValue().holderName().equals(getHolderName(failure.getKey())));
+                    && failure.getValue().holderName().equals(getPrimaryName(failure.getKey())));
   }
 
   /** See {@link ViewConfirmer#confirmView}. */
@@ -201,10 +201,10 @@ public final class QueryRouter {
   }
 
   /** Returns the node that holds a shard in the last confirmed view. */
-  String getHolderName(int shardIndex) {
+  String getPrimaryName(int shardIndex) {
     return nodeNames.size() == 1
         ? nodeName
-        : LedgerViews.getHolder(views.getLastView(), cluster, shardIndex).getNode();
+        : LedgerViews.getPrimary(views.getLastView(), cluster, shardIndex).getNode();
   }
 
   /** As {@link #sendQuery}, but to the node {@code recipient}. */
@@ -218,13 +218,13 @@ public final class QueryRouter {
         query.getShardIndex() == shardIndex
             ? query
             : query.toBuilder().setShardIndex(shardIndex).build();
-    startQuery(new OutgoingQuery(getHolderName(shardIndex), true, addressed, onResult));
+    startQuery(new OutgoingQuery(getPrimaryName(shardIndex), true, addressed, onResult));
   }
 
   private void redirectQueries() {
     for (OutgoingQuery outgoing : List.copyOf(outgoingQueries)) {
       int shardIndex = outgoing.query.getShardIndex();
-      if (outgoing.followsView && !outgoing.node.equals(getHolderName(shardIndex))) {
+      if (outgoing.followsView && !outgoing.node.equals(getPrimaryName(shardIndex))) {
         outgoingQueries.remove(outgoing);
         outgoing.call.cancelRequest();
         sendQuery(shardIndex, outgoing.query, outgoing.onResult);

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * serves only the callers that arrived before it started, so no answer is cached.
  *
  * <p>A provisional answer may come from an old disk. It counts only if every ledger node adds the
- * latest view that it knows, which includes each one in which it was fenced as a holder.
+ * latest view that it knows, which includes each one in which it was fenced as a primary.
  *
  * <p>If all coordinators have restarted, they may have been restored to before this process was
  * replaced. A round therefore also needs one that has run since an earlier round, or a leader that
@@ -100,7 +100,7 @@ final class ViewConfirmer {
 
   void handleFence(Fence fence) {
     identity.handleLoggedProcess(fence.getLoggedProcess());
-    fencedView = LedgerViews.mergeHolder(fencedView, fence.getHolder());
+    fencedView = LedgerViews.mergePrimary(fencedView, fence.getPrimary());
   }
 
   boolean hasRecentView() {

@@ -161,7 +161,7 @@ public final class Executor {
       attempts.applyAssignment(poll.getAssignment());
       ledgerWriter.setEpoch(epoch);
     }
-    ledgerWriter.setCopiedBatch(poll.hasCopiedBatch() ? poll.getCopiedBatch() : Long.MAX_VALUE);
+    ledgerWriter.setStandbyBatch(poll.hasStandbyBatch() ? poll.getStandbyBatch() : Long.MAX_VALUE);
     mapRunner.handlePoll(poll);
     for (CheckpointCommand command : poll.getCheckpointCommandsList()) {
       PartitionAttempt attempt = attempts.findAttempt(command.getPartition());

@@ -52,7 +52,7 @@ final class LedgerWriter {
   private long epoch;
 
   /** Confirmed outputs of later batches are kept for a failover of their shard. */
-  private long copiedBatch = Long.MAX_VALUE;
+  private long standbyBatch = Long.MAX_VALUE;
 
   /** {@code onAnswer} runs when {@link #sendWrites} or the attempts may have more to do. */
   LedgerWriter(ExecutorContext context, AttemptSet attempts, Runnable onAnswer) {
@@ -79,9 +79,9 @@ final class LedgerWriter {
     }
   }
 
-  void setCopiedBatch(long batch) {
-    if (copiedBatch != batch) {
-      copiedBatch = batch;
+  void setStandbyBatch(long batch) {
+    if (standbyBatch != batch) {
+      standbyBatch = batch;
       attempts.getAttempts().forEach(attempt -> attempt.dropCopiedOutputs(batch));
     }
   }
@@ -103,7 +103,7 @@ final class LedgerWriter {
         }
         if (pending.dueMillis > nowMillis) {
           unansweredBytes += output.getSerializedSize();
-        } else if (context.messenger().hasCredit(getHolderName(attempt), Priority.PUBLICATION)) {
+        } else if (context.messenger().hasCredit(getPrimaryName(attempt), Priority.PUBLICATION)) {
           dueWrites.add(new Write(attempt, pending, output, pending.sendCount + 1));
         }
       }
@@ -146,7 +146,7 @@ final class LedgerWriter {
     }
     for (CommitResult result : response.getResultsList()) {
       PartitionAttempt attempt = attempts.findAttempt(result.getPartition(), result.getAttempt());
-      if (attempt == null || !getHolderName(attempt).equals(shard)) {
+      if (attempt == null || !getPrimaryName(attempt).equals(shard)) {
         continue;
       }
       if (response.getMinOmittedRowCount() > 0) {
@@ -169,7 +169,7 @@ final class LedgerWriter {
 
   private void resendRefusedWrites(String shard) {
     for (PartitionAttempt attempt : attempts.getAttempts()) {
-      if (attempt.commitRefused && getHolderName(attempt).equals(shard)) {
+      if (attempt.commitRefused && getPrimaryName(attempt).equals(shard)) {
         attempt.commitRefused = false;
         attempt.outputs.stream()
             .filter(pending -> pending.getOutput() != null && pending.dueMillis != IN_FLIGHT)
@@ -183,7 +183,7 @@ final class LedgerWriter {
       attempt.confirmSeed();
     } else {
       attempt.confirmCommit(result.getBatch());
-      attempt.dropCopiedOutputs(copiedBatch);
+      attempt.dropCopiedOutputs(standbyBatch);
     }
   }
 
@@ -203,7 +203,7 @@ final class LedgerWriter {
   private void sendSeed(PartitionAttempt attempt, long nowMillis) {
     if (!attempt.getSeedChunks().isEmpty()
         && attempt.seedDueMillis <= nowMillis
-        && context.messenger().hasCredit(getHolderName(attempt), Priority.SPARE_COPY)) {
+        && context.messenger().hasCredit(getPrimaryName(attempt), Priority.SPARE_COPY)) {
       attempt.seedDueMillis = IN_FLIGHT;
       sendSeedChunk(attempt, 0);
     }
@@ -217,7 +217,7 @@ final class LedgerWriter {
       attempt.seedDueMillis = Long.MIN_VALUE;
       return;
     }
-    String shard = getHolderName(attempt);
+    String shard = getPrimaryName(attempt);
     SeedRequest.Builder chunk =
         attempt.getSeedChunks().get(chunkIndex).toBuilder()
             .setEpoch(epoch + attempt.getTarget().getViewNumber())
@@ -261,7 +261,7 @@ final class LedgerWriter {
     onAnswer.run();
   }
 
-  private static String getHolderName(PartitionAttempt attempt) {
+  private static String getPrimaryName(PartitionAttempt attempt) {
     return attempt.getTarget().getLedgerNode();
   }
 }

@@ -74,7 +74,7 @@ final class PartitionAttempt {
   /** The request that carries a chunk of the seed. */
   Requests.Call seedCall = () -> {};
 
-  /** Confirmed outputs that the shard's hot copy may lack, in batch order. */
+  /** Confirmed outputs that the shard's standby may lack, in batch order. */
   private final Deque<UncommittedOutput> keptOutputs = new ArrayDeque<>();
 
   private Phase phase = Phase.LOADING;
@@ -203,16 +203,16 @@ final class PartitionAttempt {
     committedBatch = Math.max(committedBatch, batch);
   }
 
-  /** Drops the confirmed outputs that the hot copy has too. */
-  void dropCopiedOutputs(long copiedBatch) {
-    keptOutputs.removeIf(kept -> kept.batch <= copiedBatch);
+  /** Drops the confirmed outputs that the standby has too. */
+  void dropCopiedOutputs(long standbyBatch) {
+    keptOutputs.removeIf(kept -> kept.batch <= standbyBatch);
   }
 
   void markEnded() {
     phase = Phase.ENDED;
   }
 
-  /** Writes to the holder of a later view from now on, beginning with the kept outputs. */
+  /** Writes to the primary of a later view from now on, beginning with the kept outputs. */
   void redirectWrites(AttemptSpec newTarget) {
     target = newTarget;
     while (!keptOutputs.isEmpty()) {

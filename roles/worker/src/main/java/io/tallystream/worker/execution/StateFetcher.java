@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Loads the states of attempts that start from the ledger. It asks the node that the leader named,
- * and the shard's holder if that node does not answer.
+ * and the shard's primary if that node does not answer.
  */
 final class StateFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateFetcher.class);
@@ -118,7 +118,7 @@ final class StateFetcher {
             .messenger()
             .getRequests()
             .sendRequest(
-                // No other node is asked after the holder, whose reads may be slow.
+                // No other node is asked after the primary, whose reads may be slow.
                 new Requests.Target(
                     node,
                     isBackground(attempt) ? Priority.SPARE_COPY : Priority.PUBLICATION,

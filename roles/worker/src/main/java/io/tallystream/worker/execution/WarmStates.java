@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the states that this worker would take over a few batches behind their hot copy, so that a
+ * Keeps the states that this worker would take over a few batches behind their standby, so that a
  * takeover reads only the last changes. Nothing depends on them. Runs on the main event loop.
  */
 final class WarmStates {

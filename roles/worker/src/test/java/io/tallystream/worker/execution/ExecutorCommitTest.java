@@ -78,9 +78,9 @@ class ExecutorCommitTest {
   }
 
   @Test
-  void sendsNewHolderTheOutputsThatItsCopyLacked() {
+  void sendsNewPrimaryTheOutputsThatItsCopyLacked() {
     AttemptSpec.Builder spec = cluster.createSpec(0);
-    cluster.commonPoll.setCopiedBatch(1);
+    cluster.commonPoll.setStandbyBatch(1);
     cluster.assignAttempt(0, spec);
     cluster.runBatch(1, 5);
     cluster.runBatch(2, 7);

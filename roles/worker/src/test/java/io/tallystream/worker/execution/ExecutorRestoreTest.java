@@ -51,14 +51,14 @@ class ExecutorRestoreTest {
   }
 
   @Test
-  void asksHolderIfCopyDoesNotAnswer() {
+  void asksPrimaryIfCopyDoesNotAnswer() {
     cluster.simulator.runFor(4_000);
     assertThat(cluster.stateRequests.stream().map(LedgerRequest::node).distinct())
         .containsExactly("l1", "l0");
   }
 
   @Test
-  void asksHolderOfLaterViewAtOnce() {
+  void asksPrimaryOfLaterViewAtOnce() {
     cluster.assignAttempt(0, spec.setViewNumber(1));
     assertThat(cluster.stateRequests).extracting(LedgerRequest::node).containsExactly("l1", "l0");
   }

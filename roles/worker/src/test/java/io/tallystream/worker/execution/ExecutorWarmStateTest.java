@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The state of partition 0 that w3 keeps ready, from the hot copy on l1. */
+/** The state of partition 0 that w3 keeps ready, from the standby on l1. */
 class ExecutorWarmStateTest {
   private final ExecutorCluster cluster = new ExecutorCluster();
 

@@ -121,7 +121,7 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
     if (alarm.startsWith("Started nodes refuse") || alarm.startsWith("The alarms of shard")) {
       return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS) || cluster.hasHadFileError();
     }
-    if (alarm.contains("has no hot copy")) {
+    if (alarm.contains("has no standby")) {
       return cluster.getSpec().getNodes(Role.LEDGER).size() > 1
           && (hasOccurred(LINK_FAULTS)
               || hasOccurred(NODE_FAULTS)

@@ -47,7 +47,7 @@ final class OutputsAreVisibleOnce implements Invariant {
     if (fence.getRole() == Fence.Role.DROPPED_COPY) {
       dropRequests.add(
           new DropRequest(
-              new ShardCopy(message.recipient(), fence.getHolder().getShardIndex()),
+              new ShardCopy(message.recipient(), fence.getPrimary().getShardIndex()),
               fence.getRequestNumber()));
     }
   }

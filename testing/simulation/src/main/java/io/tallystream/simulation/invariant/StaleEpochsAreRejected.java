@@ -17,7 +17,7 @@ import java.util.Set;
 /**
  * Invariant 6: once a shard has answered a fence, it applies no request of a lower epoch. Every
  * commit, publication and discard must stem from a request that was not stale when it arrived. Each
- * epoch of a shard has one holder, because a shared sink tells its writers apart only by epoch.
+ * epoch of a shard has one primary, because a shared sink tells its writers apart only by epoch.
  */
 final class StaleEpochsAreRejected implements Invariant {
   private record CommitKey(long batch, int partition, long attempt) {}
@@ -39,7 +39,7 @@ final class StaleEpochsAreRejected implements Invariant {
 
   private final SimulatedCluster cluster;
   private final Map<String, Shard> shardsByName = new HashMap<>();
-  private final Map<ShardEpoch, String> holdersByEpoch = new HashMap<>();
+  private final Map<ShardEpoch, String> primariesByEpoch = new HashMap<>();
 
   StaleEpochsAreRejected(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -62,8 +62,8 @@ final class StaleEpochsAreRejected implements Invariant {
       }
     } else if (envelope.hasFence()) {
       Fence fence = envelope.getFence();
-      Shard shard = getShard(message.recipient(), fence.getHolder().getShardIndex());
-      if (fence.getRole() != Fence.Role.HOLDER && fence.getEpoch() >= shard.fencedEpoch) {
+      Shard shard = getShard(message.recipient(), fence.getPrimary().getShardIndex());
+      if (fence.getRole() != Fence.Role.PRIMARY && fence.getEpoch() >= shard.fencedEpoch) {
         shard.copying = true;
         shard.copyEpoch = Math.max(shard.copyEpoch, fence.getEpoch());
       }
@@ -121,7 +121,7 @@ final class StaleEpochsAreRejected implements Invariant {
           "%s went from epoch=%d to %d".formatted(name, shard.fencedEpoch, status.getEpoch()));
     }
     if (shard.copying) {
-      // A copy publishes and discards by itself, until it is fenced as the holder.
+      // A copy publishes and discards by itself, until it is fenced as the primary.
       shard.permittedBatch = Math.max(shard.permittedBatch, status.getPublishedBatch());
       shard.permittedGeneration = Math.max(shard.permittedGeneration, status.getGeneration());
       shard.copying =
@@ -139,9 +139,9 @@ final class StaleEpochsAreRejected implements Invariant {
     }
     if (status.getFenced() && !status.getCopy()) {
       ShardEpoch epoch = new ShardEpoch(status.getShardIndex(), status.getEpoch());
-      String holder = holdersByEpoch.computeIfAbsent(epoch, absent -> name);
-      if (!holder.equals(name)) {
-        throw createViolation("%s and %s are both holders in %s".formatted(holder, name, epoch));
+      String primary = primariesByEpoch.computeIfAbsent(epoch, absent -> name);
+      if (!primary.equals(name)) {
+        throw createViolation("%s and %s are both primaries in %s".formatted(primary, name, epoch));
       }
     }
   }

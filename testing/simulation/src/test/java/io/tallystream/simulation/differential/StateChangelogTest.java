@@ -289,9 +289,7 @@ class StateChangelogTest {
       }
     }
 
-    /**
-     * Brings a replica that lags by some batches up to date, as a worker does beside a hot copy.
-     */
+    /** Brings a replica that lags by some batches up to date, as a worker does beside a standby. */
     private void updateWarmState(int partition, List<ByteSlice> image) throws IOException {
       if (random.nextInt(3) > 0) {
         return;

@@ -13,7 +13,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
- * Chooses partitions that can move beside their shard's holder without unbalancing the workers.
+ * Chooses partitions that can move beside their shard's primary without unbalancing the workers.
  *
  * @param loads by worker, its load beyond its share; the chosen moves are applied to it
  * @param maxGap the greatest difference between two loads that a move may leave

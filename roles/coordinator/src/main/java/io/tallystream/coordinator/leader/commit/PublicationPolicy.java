@@ -79,7 +79,7 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
   private boolean recoverShard(ShardView shard, List<Command> commands) {
     ShardStatus status = shard.getStatus();
     if (needsReseed(shard)) {
-      if (!state.shards.getReplicaSets().get(shard.index).isAwaitingCopy()) {
+      if (!state.shards.getReplicaSets().get(shard.index).isAwaitingStandby()) {
         commands.add(new DiscardCommits(shard, true));
       }
       return true;

@@ -57,13 +57,13 @@ public final class Publisher {
     metadata = context.metadata;
   }
 
-  /** Returns the batch after which workers keep their outputs, for a hot copy that takes over. */
-  public OptionalLong findCopiedBatch() {
-    long copiedBatch = state.shards.getCopiedBatch();
-    return copiedBatch == Long.MAX_VALUE
+  /** Returns the batch after which workers keep their outputs, for a standby that takes over. */
+  public OptionalLong findStandbyBatch() {
+    long standbyBatch = state.shards.getStandbyBatch();
+    return standbyBatch == Long.MAX_VALUE
         ? OptionalLong.empty()
         : OptionalLong.of(
-            Math.max(copiedBatch, state.publication.getPublishedBatch() - MAX_KEPT_BATCHES));
+            Math.max(standbyBatch, state.publication.getPublishedBatch() - MAX_KEPT_BATCHES));
   }
 
   /** Describes the stall, if the next batch is overdue during an alarm about the job. */

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 
 /**
  * Finds the ledger nodes that answer the leader but do not reach each other. A read needs every
- * holder, so one end of each such link must give up its shards.
+ * primary, so one end of each such link must give up its shards.
  */
 final class LedgerLinks {
   private static final int SETTLE_ROUNDS =

@@ -14,7 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
-/** Renews the shards' alarms, so that an outage, restart or failover of a holder ends none. */
+/** Renews the shards' alarms, so that an outage, restart or failover of a primary ends none. */
 final class ShardAlarms {
   private static final AlarmType ALARMS_UNKNOWN =
       new AlarmType("ledger_alarms_unknown", "Start or reconnect that ledger node.");
@@ -48,26 +48,26 @@ final class ShardAlarms {
                     .containsPublishedBatch(conflict.getPublishedMark()));
   }
 
-  void renewAlarms(ShardView holder) {
-    String subject = "shard-" + holder.index;
-    if (holder.hasAnswered()) {
-      answeredShards.set(holder.index);
+  void renewAlarms(ShardView primary) {
+    String subject = "shard-" + primary.index;
+    if (primary.hasAnswered()) {
+      answeredShards.set(primary.index);
       context.alarms.clearAlarm(ALARMS_UNKNOWN, subject);
-    } else if (!answeredShards.get(holder.index)
+    } else if (!answeredShards.get(primary.index)
         && context.getMonotonicMillis() - startMillis > Timeouts.LOSS_MILLIS) {
       context.alarms.raiseAlarm(
           ALARMS_UNKNOWN,
           subject,
           "The alarms of shard %d are unknown, because %s has not answered this leader. Earlier ones may still hold."
-              .formatted(holder.index, holder.name));
+              .formatted(primary.index, primary.name));
     }
-    holder.getStatus().getAlarmsList().forEach(context.alarms::raiseAlarm);
-    findConflict(holder.index)
+    primary.getStatus().getAlarmsList().forEach(context.alarms::raiseAlarm);
+    findConflict(primary.index)
         .ifPresent(
             conflict ->
                 context.alarms.raiseAlarm(
                     JobAlarms.CHECKSUM_CONFLICT,
-                    holder.name,
+                    primary.name,
                     JobAlarms.describeConflict(conflict.getDescription())));
   }
 }

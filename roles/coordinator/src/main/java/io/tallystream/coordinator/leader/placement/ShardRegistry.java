@@ -19,7 +19,7 @@ import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.LedgerProcess;
 import io.tallystream.protocol.proto.LedgerProcessClaim;
 import io.tallystream.protocol.proto.MetadataEntry;
-import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardPrimary;
 import io.tallystream.protocol.proto.ShardStatus;
 import java.util.HashSet;
 import java.util.List;
@@ -27,12 +27,14 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fences the holders and copies of the ledger shards, tracks their status, and logs failovers. */
+/**
+ * Fences the primaries and standbys of the ledger shards, tracks their status, and logs failovers.
+ */
 public final class ShardRegistry {
   private static final AlarmType COPY_MISSING =
       new AlarmType(
           "ledger_copy_missing",
-          "Start or replace the ledger nodes that are down, or wait until the copy has caught up.");
+          "Start or replace the ledger nodes that are down, or wait until the standby has caught up.");
   private static final AlarmType LINK_BROKEN =
       new AlarmType("ledger_link_broken", "Repair the network between the ledger nodes.");
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardRegistry.class);
@@ -49,7 +51,7 @@ public final class ShardRegistry {
   private final RefusedSiteUnion refusedSites;
   private final ShardAlarms shardAlarms;
 
-  /** The indexes of the shards whose next holder is on its way into the log. */
+  /** The indexes of the shards whose next primary is on its way into the log. */
   private final Set<Integer> loggingIndexes = new HashSet<>();
 
   /** The nodes whose next process is on its way into the log. */
@@ -80,15 +82,15 @@ public final class ShardRegistry {
       lastFenceMillis = context.getMonotonicMillis();
       runRound();
     }
-    replaceHolders();
+    replacePrimaries();
   }
 
-  private void replaceHolders() {
+  private void replacePrimaries() {
     if (!forks.isHalted()) {
       for (ShardReplicas replicas : replicaSets) {
         replicas
             .findSuccessor(context.metadata.getIntentBatch(), workers::isDomainUnreachable)
-            .ifPresent(this::logHolder);
+            .ifPresent(this::logPrimary);
       }
     }
   }
@@ -99,13 +101,15 @@ public final class ShardRegistry {
     markIsolatedNodes();
     for (ShardReplicas replicas : replicaSets) {
       if (!forks.isHalted()) {
-        replicas.removeSurplusCopies().forEach(copy -> sendFence(copy, Fence.Role.DROPPED_COPY));
+        replicas
+            .removeSurplusStandbys()
+            .forEach(standby -> sendFence(standby, Fence.Role.DROPPED_COPY));
       }
       replicas.getViews().forEach(this::sendFence);
-      reportMissingCopy(replicas);
-      shardAlarms.renewAlarms(replicas.getHolder());
+      reportMissingStandby(replicas);
+      shardAlarms.renewAlarms(replicas.getPrimary());
       if (first || forks.isForked()) {
-        // Finds the copies that an earlier leader placed, and those that no longer disagree.
+        // Finds the standbys that an earlier leader placed, and those that no longer disagree.
         nodeNames.stream()
             .filter(name -> replicas.findView(name).isEmpty())
             .forEach(name -> sendFence(new ShardView(name, replicas.index)));
@@ -121,7 +125,7 @@ public final class ShardRegistry {
         context.alarms.raiseAlarm(
             LINK_BROKEN,
             name,
-            "%s does not reach every other ledger node, so its shards move to their hot copies."
+            "%s does not reach every other ledger node, so its shards move to their standbys."
                 .formatted(name));
       } else {
         context.alarms.clearAlarm(LINK_BROKEN, name);
@@ -129,7 +133,7 @@ public final class ShardRegistry {
     }
   }
 
-  private void reportMissingCopy(ShardReplicas replicas) {
+  private void reportMissingStandby(ShardReplicas replicas) {
     String subject = "shard-" + replicas.index;
     if (replicas.getUnprotectedMillis() < Timeouts.LOSS_MILLIS || forks.isForked()) {
       context.alarms.clearAlarm(COPY_MISSING, subject);
@@ -137,36 +141,37 @@ public final class ShardRegistry {
       context.alarms.raiseAlarm(
           COPY_MISSING,
           subject,
-          "Shard %d of the ledger has no hot copy, so the loss of %s would interrupt billing."
-              .formatted(replicas.index, replicas.getHolder().name));
+          "Shard %d of the ledger has no standby, so the loss of %s would interrupt billing."
+              .formatted(replicas.index, replicas.getPrimary().name));
     }
   }
 
-  private void logHolder(ShardView successor) {
+  private void logPrimary(ShardView successor) {
     ShardReplicas replicas = replicaSets.get(successor.index);
     if (!loggingIndexes.add(successor.index)) {
       return;
     }
-    ShardHolder current = replicas.getAssignment();
+    ShardPrimary current = replicas.getAssignment();
     LOGGER.warn(
         "Moving shard {} from {} to {}", successor.index, current.getNode(), successor.name);
     context
-        .getMetric("ledger_failovers_total", "Changes of a shard's holder that this node proposed.")
+        .getMetric(
+            "ledger_failovers_total", "Changes of a shard's primary that this node proposed.")
         .increment();
     context.appendEntry(
         MetadataEntry.newBuilder()
-            .setShardHolder(
+            .setShardPrimary(
                 current.toBuilder()
                     .setViewNumber(current.getViewNumber() + 1)
                     .setNode(successor.name)),
         () -> {
           loggingIndexes.remove(successor.index);
-          shards.applyLoggedHolder(successor.index);
+          shards.applyLoggedPrimary(successor.index);
           replicas.getViews().forEach(this::sendFence);
         });
   }
 
-  /** Returns whether {@code status} shows that a holder or copy has just been fenced. */
+  /** Returns whether {@code status} shows that a primary or standby has just been fenced. */
   public boolean handleStatus(String name, ShardStatus status) {
     int index = status.getShardIndex();
     if (index < 0 || index >= replicaSets.size() || !nodeNames.contains(name)) {
@@ -207,7 +212,7 @@ public final class ShardRegistry {
       if (wasFenced || !view.isFenced()) {
         return false;
       }
-      replaceHolders();
+      replacePrimaries();
       return true;
     }
     ShardView shard = replicas.findView(name).orElseGet(() -> new ShardView(name, index));
@@ -216,7 +221,7 @@ public final class ShardRegistry {
     }
     if (!status.getHeartbeat().getHosted()
         && status.getRequestNumber() > shard.getAnsweredRequestNumber()) {
-      forks.forgetCopy(describeReplica(shard));
+      forks.forgetStandby(describeReplica(shard));
     }
     return false;
   }
@@ -227,8 +232,8 @@ public final class ShardRegistry {
       return;
     }
     shardAlarms.recordStatus(status);
-    ShardView holder = shards.getShards().get(shard.index);
-    if (shard == holder) {
+    ShardView primary = shards.getShards().get(shard.index);
+    if (shard == primary) {
       refusedSites.applyStatus(shard.index, status);
     }
     if (previous.getStartNonce() == status.getStartNonce()) {
@@ -240,7 +245,7 @@ public final class ShardRegistry {
     shard.setFenced(
         confirmed
             && status.getFenced()
-            && status.getEpoch() == holder.getEpoch(context.epoch)
+            && status.getEpoch() == primary.getEpoch(context.epoch)
             && agrees
             && !forks.isForked());
     if (confirmed || !shard.startConfirmation()) {
@@ -282,7 +287,7 @@ public final class ShardRegistry {
     Fence.Builder fence =
         Fence.newBuilder()
             .setEpoch(shards.getShards().get(shard.index).getEpoch(context.epoch))
-            .setHolder(replicaSets.get(shard.index).getAssignment())
+            .setPrimary(replicaSets.get(shard.index).getAssignment())
             .setRole(role)
             .setLoggedProcess(getLoggedProcess(shard.name))
             .setLoggedBatch(context.metadata.getIntentBatch())

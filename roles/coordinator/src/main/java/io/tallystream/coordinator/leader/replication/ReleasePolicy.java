@@ -63,7 +63,7 @@ public record ReleasePolicy(ClusterState state, Metadata metadata, long nowMilli
             .orElseThrow();
     long maxBatch =
         Math.min(
-            Math.min(state.publication.getPublishedBatch(), state.shards.getCopiedBatch()),
+            Math.min(state.publication.getPublishedBatch(), state.shards.getStandbyBatch()),
             replicatedAuditBatch);
     Release.Builder release = Release.newBuilder();
     boolean advanced = false;

@@ -14,7 +14,7 @@ import io.tallystream.protocol.proto.AttemptSpec;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Points attempts at their shard's current holder, and stops those that are no longer needed. */
+/** Points attempts at their shard's current primary, and stops those that are no longer needed. */
 public record AttemptCleanupPolicy(ClusterState state, Metadata metadata, long nowMillis)
     implements Policy {
   @Override

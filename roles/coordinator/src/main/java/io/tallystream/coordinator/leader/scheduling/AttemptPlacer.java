@@ -59,7 +59,7 @@ public final class AttemptPlacer {
     maxAttemptCount = 4 + (long) (MAX_SHARE * attemptCount / Math.max(1, liveCount));
     ledgerDomains = new LedgerDomains(state);
     recovering = state.workers.countUnreachable() > 0;
-    // A lost machine's states take seconds over one link, so its hot copy's machine takes them all.
+    // A lost machine's states take seconds over one link, so its standby's machine takes them all.
     maxNearAttemptCount =
         (recovering ? 2 : 1) * (long) Math.ceil(attemptCount / Math.max(1, liveCount));
   }
@@ -146,12 +146,12 @@ public final class AttemptPlacer {
       int partition, Copy source, List<StateSource> sources, StartReason reason) {
     long committedBatch = state.shards.getCommittedBatch(partition);
     // The last committed batch is sent again, so that the ledger compares the rebuilt state's hash.
-    // So are the batches that a hot copy would lack after a failover.
+    // So are the batches that a standby would lack after a failover.
     AttemptSpec.Builder spec =
         AttemptSpec.newBuilder()
             .setPartition(partition)
             .setCommitAfterBatch(
-                Math.min(Math.max(0, committedBatch - 1), state.shards.getCopiedBatch(partition)))
+                Math.min(Math.max(0, committedBatch - 1), state.shards.getStandbyBatch(partition)))
             .setSeed(committedBatch < 0);
     if (source.getBatch() > 0) {
       spec.setCheckpoint(source.checkpoint());

@@ -27,17 +27,17 @@ public final class LedgerDomains {
     workersByDomain =
         state.workers.listEligible().stream()
             .collect(Collectors.groupingBy(worker -> worker.domain));
-    for (ShardView holder : state.shards.getShards()) {
+    for (ShardView primary : state.shards.getShards()) {
       // A shard returns to its first node later than that machine's worker takes partitions.
-      String firstDomain = nodes.get(holder.index % nodes.size()).domain();
+      String firstDomain = nodes.get(primary.index % nodes.size()).domain();
       homeDomains.add(
           workersByDomain.containsKey(firstDomain)
               ? firstDomain
-              : domainsByNode.getOrDefault(holder.name, ""));
+              : domainsByNode.getOrDefault(primary.name, ""));
     }
   }
 
-  /** Returns whether {@code worker} is where the holder of {@code partition} is or will be. */
+  /** Returns whether {@code worker} is where the primary of {@code partition} is or will be. */
   public boolean isHome(WorkerView worker, int partition) {
     return worker.domain.equals(
         homeDomains.get(ClusterSpec.getShardIndex(partition, homeDomains.size())));

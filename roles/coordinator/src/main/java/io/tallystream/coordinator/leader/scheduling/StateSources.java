@@ -16,14 +16,14 @@ public final class StateSources {
   /** One failure is no reason for a long replay, because the named batch may just be outdated. */
   private static final int MAX_FAILURE_COUNT = 3;
 
-  /** Each batch that a copy lacks is mapped again. */
+  /** Each batch that a standby lacks is mapped again. */
   private static final int MAX_LAG_BATCHES = 2;
 
   private StateSources() {}
 
   /**
    * Returns the published states of {@code partition} from which an attempt can start, the best
-   * first. A fetch from a copy overlaps the replacement of a silent holder.
+   * first. A fetch from a standby overlaps the replacement of a silent primary.
    */
   public static List<StateSource> listSources(
       ClusterState state, Metadata metadata, int partition) {
@@ -33,16 +33,16 @@ public final class StateSources {
   }
 
   static List<StateSource> listShardSources(
-      ClusterState state, Metadata metadata, ShardView holder) {
-    if (!holder.isFenced() || holder.getStatus().getReseeding()) {
+      ClusterState state, Metadata metadata, ShardView primary) {
+    if (!primary.isFenced() || primary.getStatus().getReseeding()) {
       return List.of();
     }
     List<ShardView> views =
-        state.shards.getReplicaSets().get(holder.index).listAnsweringViews().stream()
-            .filter(view -> hasState(view, holder, metadata))
+        state.shards.getReplicaSets().get(primary.index).listAnsweringViews().stream()
+            .filter(view -> hasState(view, primary, metadata))
             .toList();
-    if (views.isEmpty() && hasState(holder, holder, metadata)) {
-      views = List.of(holder);
+    if (views.isEmpty() && hasState(primary, primary, metadata)) {
+      views = List.of(primary);
     }
     long latestBatch =
         views.stream().mapToLong(view -> view.getStatus().getPublishedBatch()).max().orElse(0);
@@ -66,13 +66,13 @@ public final class StateSources {
   }
 
   /** A plan is retained from the released batch on, so the input of all later batches exists. */
-  private static boolean hasState(ShardView view, ShardView holder, Metadata metadata) {
+  private static boolean hasState(ShardView view, ShardView primary, Metadata metadata) {
     ShardStatus status = view.getStatus();
     long batch = status.getPublishedBatch();
     return view.isFenced()
         && status.getStoresState()
         && !status.getReseeding()
-        && batch <= holder.getStatus().getPublishedBatch()
+        && batch <= primary.getStatus().getPublishedBatch()
         && metadata.hasPlan(batch)
         && metadata.getHeader(batch).getPlanVersion() != 0;
   }

@@ -16,8 +16,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Tells the workers beside a hot copy which states to keep ready: those of the partitions that
- * would be lost together with the shard's holder. See journal/state-changelog.md.
+ * Tells the workers beside a standby which states to keep ready: those of the partitions that would
+ * be lost together with the shard's primary. See journal/state-changelog.md.
  */
 public final class WarmStatePlanner {
   /** Warm states must leave this factor of room, so that they never bring a heap near its limit. */
@@ -47,22 +47,22 @@ public final class WarmStatePlanner {
     List<WarmStateCommand> commands = new ArrayList<>();
     long byteCount = state.stateSizes.sumStateBytes(worker);
     int shardCount = state.shards.getShards().size();
-    for (ShardView holder : state.shards.getShards()) {
-      Optional<StateSource> copy =
-          StateSources.listShardSources(state, metadata, holder).stream()
+    for (ShardView primary : state.shards.getShards()) {
+      Optional<StateSource> standby =
+          StateSources.listShardSources(state, metadata, primary).stream()
               .filter(
                   source ->
                       domains.isBeside(worker, source.getNode())
-                          && !domains.isBeside(worker, holder.name))
+                          && !domains.isBeside(worker, primary.name))
               .findFirst();
       WarmStateCommand.Builder command = WarmStateCommand.newBuilder();
-      for (int partition = holder.index;
-          copy.isPresent() && partition < state.cluster.partitionCount();
+      for (int partition = primary.index;
+          standby.isPresent() && partition < state.cluster.partitionCount();
           partition += shardCount) {
         List<Attempt> attempts = state.attempts.getAttempts(partition);
         long nextByteCount = byteCount + state.stateSizes.getStateBytes(partition);
         if (!attempts.isEmpty()
-            && domains.isBeside(attempts.get(0).worker, holder.name)
+            && domains.isBeside(attempts.get(0).worker, primary.name)
             && domains.isSuccessor(worker, partition)
             && !worker.attempts.containsKey(partition)
             && MemoryPolicy.canAdmitWithState(
@@ -72,7 +72,7 @@ public final class WarmStatePlanner {
         }
       }
       if (command.getPartitionsCount() > 0) {
-        commands.add(command.setSource(copy.orElseThrow()).build());
+        commands.add(command.setSource(standby.orElseThrow()).build());
       }
     }
     return commands;

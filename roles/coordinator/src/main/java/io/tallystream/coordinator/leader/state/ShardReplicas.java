@@ -3,7 +3,7 @@ package io.tallystream.coordinator.leader.state;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Fence;
-import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardPrimary;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which node keeps one shard's hot copy, and when a copy replaces the holder. Time is
- * counted in rounds of fences, so a pause of the leader makes no node look silent. Only the holder
+ * Decides which node keeps one shard's standby, and when a standby replaces the primary. Time is
+ * counted in rounds of fences, so a pause of the leader makes no node look silent. Only the primary
  * is logged; no decision here affects safety. See journal/ledger-failover.md.
  */
 public final class ShardReplicas {
@@ -27,10 +27,10 @@ public final class ShardReplicas {
   /** A node that has answered within this many rounds may take over. */
   private static final int ANSWERING_ROUNDS = 2;
 
-  /** A copy that is silent for this long is replaced. A restarted process returns sooner. */
+  /** A standby that is silent for this long is replaced. A restarted process returns sooner. */
   private static final int LOST_COPY_ROUNDS = (int) (Timeouts.RESTART_MILLIS / ROUND_MILLIS);
 
-  /** A copy that lags the holder by this long no longer delays releases. */
+  /** A standby that lags the primary by this long no longer delays releases. */
   static final int MAX_LAG_ROUNDS = (int) (Timeouts.LOSS_MILLIS / ROUND_MILLIS);
 
   /**
@@ -41,7 +41,7 @@ public final class ShardReplicas {
   /** The longest such wait, 85 minutes, exceeds the timeout of a sink's longest statement. */
   private static final int MAX_SHARED_SINK_BACKOFF_SHIFT = 9;
 
-  /** Without a hot copy, the shard is rebuilt from the workers after this long. */
+  /** Without a standby, the shard is rebuilt from the workers after this long. */
   private static final int REBUILD_ROUNDS = (int) (3 * Timeouts.LOSS_MILLIS / ROUND_MILLIS);
 
   /** How long a shard's first node must be current before it takes over again. */
@@ -54,18 +54,19 @@ public final class ShardReplicas {
 
   public final int index;
 
-  /** The ledger nodes in the order of preference, which starts with the first holder. */
+  /** The ledger nodes in the order of preference, which starts with the first primary. */
   private final List<NodeSpec> nodes = new ArrayList<>();
 
   private final long failoverRounds;
   private final Map<String, ShardView> viewsByNode = new TreeMap<>();
-  private ShardHolder assignment;
-  private ShardView holder;
-  private @Nullable ShardView preferredCopy;
+  private ShardPrimary assignment;
+  private ShardView primary;
+  private @Nullable ShardView preferredStandby;
   private long releasedBatch;
 
   /**
-   * The rounds since the holder's last status, and its last heartbeat, in which a copy answered.
+   * The rounds since the primary's last status, and its last heartbeat, in which a standby
+   * answered.
    */
   private int missedStatusCount;
 
@@ -77,7 +78,7 @@ public final class ShardReplicas {
   /** Each move restarts a shared sink's long write, so it doubles the wait until a publication. */
   private int sharedSinkBackoffShift;
 
-  ShardReplicas(List<NodeSpec> ledgerNodes, ShardHolder assignment, long failoverMillis) {
+  ShardReplicas(List<NodeSpec> ledgerNodes, ShardPrimary assignment, long failoverMillis) {
     index = assignment.getShardIndex();
     nodes.addAll(ledgerNodes);
     Collections.rotate(nodes, -index);
@@ -85,19 +86,19 @@ public final class ShardReplicas {
     Collections.rotate(nodes.subList(1, nodes.size()), -(index / nodes.size()));
     failoverRounds = failoverMillis / ROUND_MILLIS;
     this.assignment = assignment;
-    holder = getView(assignment.getNode());
-    holder.viewNumber = assignment.getViewNumber();
+    primary = getView(assignment.getNode());
+    primary.viewNumber = assignment.getViewNumber();
   }
 
-  public ShardHolder getAssignment() {
+  public ShardPrimary getAssignment() {
     return assignment;
   }
 
-  public ShardView getHolder() {
-    return holder;
+  public ShardView getPrimary() {
+    return primary;
   }
 
-  /** Returns the holder and every copy. */
+  /** Returns the primary and every standby. */
   public Collection<ShardView> getViews() {
     return viewsByNode.values();
   }
@@ -113,13 +114,13 @@ public final class ShardReplicas {
 
   void adoptSilence(long silenceMillis) {
     int roundCount = (int) Math.min(failoverRounds, silenceMillis / ROUND_MILLIS);
-    holder.silentRounds = roundCount;
-    holder.statusSilentRounds = roundCount;
+    primary.silentRounds = roundCount;
+    primary.statusSilentRounds = roundCount;
     missedHeartbeatCount = roundCount;
     missedStatusCount = roundCount;
   }
 
-  void applyAssignment(ShardHolder next) {
+  void applyAssignment(ShardPrimary next) {
     if (next.getViewNumber() == assignment.getViewNumber()) {
       return;
     }
@@ -128,18 +129,18 @@ public final class ShardReplicas {
       sharedSinkBackoffShift = Math.min(sharedSinkBackoffShift + 1, MAX_SHARED_SINK_BACKOFF_SHIFT);
     }
     assignment = next;
-    holder = getView(next.getNode());
-    holder.viewNumber = next.getViewNumber();
-    holder.requestedBatch = -1;
-    // Only a rebuild during its own term makes a holder hand over for the row history.
-    holder.seeded = false;
+    primary = getView(next.getNode());
+    primary.viewNumber = next.getViewNumber();
+    primary.requestedBatch = -1;
+    // Only a rebuild during its own term makes a primary hand over for the row history.
+    primary.seeded = false;
     missedStatusCount = 0;
     missedHeartbeatCount = 0;
     for (ShardView view : getViews()) {
       view.fenced = false;
       view.currentRounds = 0;
     }
-    selectCopy();
+    selectStandby();
   }
 
   /**
@@ -150,11 +151,11 @@ public final class ShardReplicas {
   void startRound(long latestReleasedBatch) {
     releasedBatch = latestReleasedBatch;
     int increment = streamCopies().anyMatch(ShardReplicas::isAnswering) ? 1 : 0;
-    missedStatusCount = holder.statusSilentRounds == 0 ? 0 : missedStatusCount + increment;
-    missedHeartbeatCount = holder.silentRounds == 0 ? 0 : missedHeartbeatCount + increment;
-    long holderBatch = holder.status.getPublishedBatch();
-    if (holderBatch > highestPublishedBatch) {
-      highestPublishedBatch = holderBatch;
+    missedStatusCount = primary.statusSilentRounds == 0 ? 0 : missedStatusCount + increment;
+    missedHeartbeatCount = primary.silentRounds == 0 ? 0 : missedHeartbeatCount + increment;
+    long primaryBatch = primary.status.getPublishedBatch();
+    if (primaryBatch > highestPublishedBatch) {
+      highestPublishedBatch = primaryBatch;
       sharedSinkBackoffShift = 0;
     }
     for (ShardView view : getViews()) {
@@ -162,9 +163,9 @@ public final class ShardReplicas {
       view.statusSilentRounds++;
       view.lagRounds++;
       if (!view.status.getReseeding()
-          && view.status.getPublishedBatch() >= Math.min(view.awaitedBatch, holderBatch)) {
-        view.awaitedBatch = holderBatch;
-        view.checkedLagBatches = holderBatch - view.status.getPublishedBatch();
+          && view.status.getPublishedBatch() >= Math.min(view.awaitedBatch, primaryBatch)) {
+        view.awaitedBatch = primaryBatch;
+        view.checkedLagBatches = primaryBatch - view.status.getPublishedBatch();
         if (view.checkedLagBatches <= 1) {
           view.caughtUp = true;
           view.fallingBehind = false;
@@ -178,20 +179,20 @@ public final class ShardReplicas {
               ? view.currentRounds + 1
               : 0;
     }
-    unprotectedRounds = hasCurrentCopy() ? 0 : unprotectedRounds + 1;
-    selectCopy();
+    unprotectedRounds = hasCurrentStandby() ? 0 : unprotectedRounds + 1;
+    selectStandby();
   }
 
   public Fence.Role getRole(ShardView view) {
-    if (view == holder) {
-      return Fence.Role.HOLDER;
+    if (view == primary) {
+      return Fence.Role.PRIMARY;
     }
     return view.selected ? Fence.Role.COPY : Fence.Role.SPARE_COPY;
   }
 
-  /** Stops tracking the copies that the preferred one makes unnecessary, and returns them. */
-  public List<ShardView> removeSurplusCopies() {
-    if (preferredCopy == null || !isCurrent(preferredCopy) || !holder.fenced) {
+  /** Stops tracking the standbys that the preferred one makes unnecessary, and returns them. */
+  public List<ShardView> removeSurplusStandbys() {
+    if (preferredStandby == null || !isCurrent(preferredStandby) || !primary.fenced) {
       return List.of();
     }
     List<ShardView> surplus =
@@ -203,7 +204,7 @@ public final class ShardReplicas {
   }
 
   /**
-   * Returns the node that should replace the holder now, if any.
+   * Returns the node that should replace the primary now, if any.
    *
    * @param unreachableDomain tells whether all workers of a failure domain have timed out
    */
@@ -218,64 +219,64 @@ public final class ShardReplicas {
                     .thenComparingLong(view -> view.status.getPublishedBatch()));
     boolean failed =
         best.filter(view -> view.sharesSink).isPresent()
-            ? (holder.silentRounds > 0 && isTimeout(missedHeartbeatCount, unreachableDomain))
+            ? (primary.silentRounds > 0 && isTimeout(missedHeartbeatCount, unreachableDomain))
                 || missedStatusCount >= SHARED_SINK_ROUNDS << sharedSinkBackoffShift
-            : (holder.statusSilentRounds > 0 && isTimeout(missedStatusCount, unreachableDomain))
-                || (holder.fenced && !isHot(holder));
+            : (primary.statusSilentRounds > 0 && isTimeout(missedStatusCount, unreachableDomain))
+                || (primary.fenced && !isHot(primary));
     if (failed) {
       return best.filter(view -> isCurrent(view) || missedStatusCount >= REBUILD_ROUNDS);
     }
-    if (holder.degraded || holder.isolated) {
+    if (primary.degraded || primary.isolated) {
       return best.filter(view -> isCurrent(view) && !view.degraded && !view.isolated);
     }
     return findView(nodes.get(0).name())
-        .filter(first -> first != holder)
+        .filter(first -> first != primary)
         .filter(first -> isHandoverDue(first, intentBatch))
         .or(
             () ->
                 best.filter(
-                    copy ->
-                        (holder.slow || hasLongerHistory(copy))
-                            && isHandoverDue(copy, intentBatch)));
+                    standby ->
+                        (primary.slow || hasLongerHistory(standby))
+                            && isHandoverDue(standby, intentBatch)));
   }
 
-  /** A copy may have been the rebuilt holder of the previous view. */
+  /** A standby may have been the rebuilt primary of the previous view. */
   private boolean reportsRecentSeed(ShardView view) {
     return view.status.hasSeedViewNumber()
-        && view.status.getSeedViewNumber() >= holder.viewNumber - (view == holder ? 0 : 1);
+        && view.status.getSeedViewNumber() >= primary.viewNumber - (view == primary ? 0 : 1);
   }
 
-  private boolean hasLongerHistory(ShardView copy) {
-    return holder.seeded && !copy.seeded && !copy.sharesSink;
+  private boolean hasLongerHistory(ShardView standby) {
+    return primary.seeded && !standby.seeded && !standby.sharesSink;
   }
 
-  /** Returns the holder and then the copies, without those that have not answered lately. */
+  /** Returns the primary and then the standbys, without those that have not answered lately. */
   public List<ShardView> listAnsweringViews() {
-    return Stream.concat(Stream.of(holder), streamCopies())
+    return Stream.concat(Stream.of(primary), streamCopies())
         .filter(ShardReplicas::isAnswering)
         .toList();
   }
 
   /**
-   * Returns whether the loss of the holder's domain would cost no rebuild, as far as the layout
+   * Returns whether the loss of the primary's domain would cost no rebuild, as far as the layout
    * allows.
    */
-  boolean hasCurrentCopy() {
+  boolean hasCurrentStandby() {
     return nodes.size() == 1
-        || streamCopies().anyMatch(view -> isCurrent(view) && !isFallbackCopy(view));
+        || streamCopies().anyMatch(view -> isCurrent(view) && !isFallbackStandby(view));
   }
 
-  private boolean isFallbackCopy(ShardView view) {
-    return !isOutsideHolderDomain(view.name)
-        && nodes.stream().anyMatch(node -> isOutsideHolderDomain(node.name()));
+  private boolean isFallbackStandby(ShardView view) {
+    return !isOutsidePrimaryDomain(view.name)
+        && nodes.stream().anyMatch(node -> isOutsidePrimaryDomain(node.name()));
   }
 
   /**
-   * Returns whether a copy will replace a holder that has lost its data, or may once it has
-   * started. A rebuild of the holder would discard the copy's row history.
+   * Returns whether a standby will replace a primary that has lost its data, or may once it has
+   * started. A rebuild of the primary would discard the standby's row history.
    */
-  public boolean isAwaitingCopy() {
-    return !isHot(holder)
+  public boolean isAwaitingStandby() {
+    return !isHot(primary)
         && streamCopies()
             .filter(view -> !view.sharesSink && !isLost(view))
             .anyMatch(
@@ -289,19 +290,19 @@ public final class ShardReplicas {
     return unprotectedRounds * ROUND_MILLIS;
   }
 
-  /** Returns the last batch of the hot copy, which no release may pass; without one, no limit. */
-  long getCopiedBatch() {
-    // Until it has answered, a node may be the hot copy of an earlier leader.
-    return findCopiedBatch(
-        view -> (view.status.getStatusNumber() == 0 && !isFallbackCopy(view)) || isHot(view));
+  /** Returns the last batch of the standby, which no release may pass; without one, no limit. */
+  long getStandbyBatch() {
+    // Until it has answered, a node may be the standby of an earlier leader.
+    return findStandbyBatch(
+        view -> (view.status.getStatusNumber() == 0 && !isFallbackStandby(view)) || isHot(view));
   }
 
-  /** Like {@link #getCopiedBatch}, but ignores a node that has not answered this leader. */
-  long getReportedCopyBatch() {
-    return findCopiedBatch(view -> view.status.getStatusNumber() > 0 && isHot(view));
+  /** Like {@link #getStandbyBatch}, but ignores a node that has not answered this leader. */
+  long getReportedStandbyBatch() {
+    return findStandbyBatch(view -> view.status.getStatusNumber() > 0 && isHot(view));
   }
 
-  private long findCopiedBatch(Predicate<ShardView> filter) {
+  private long findStandbyBatch(Predicate<ShardView> filter) {
     return streamCopies()
         .filter(view -> !view.sharesSink && !isLost(view) && view.lagRounds < MAX_LAG_ROUNDS)
         .filter(filter)
@@ -312,36 +313,36 @@ public final class ShardReplicas {
 
   /**
    * Selects the first node that answers and keeps up, and those before it, which are preferred if
-   * they recover. A node of the holder's domain is selected only if every other is lost.
+   * they recover. A node of the primary's domain is selected only if every other is lost.
    */
-  private void selectCopy() {
+  private void selectStandby() {
     getViews().forEach(view -> view.selected = false);
-    preferredCopy = null;
-    selectCopyAmong(this::isOutsideHolderDomain);
+    preferredStandby = null;
+    selectStandbyAmong(this::isOutsidePrimaryDomain);
     if (streamCopies().filter(view -> view.selected).allMatch(ShardReplicas::isLost)) {
-      selectCopyAmong(name -> !name.equals(holder.name) && !isOutsideHolderDomain(name));
+      selectStandbyAmong(name -> !name.equals(primary.name) && !isOutsidePrimaryDomain(name));
     }
   }
 
-  private void selectCopyAmong(Predicate<String> nameFilter) {
+  private void selectStandbyAmong(Predicate<String> nameFilter) {
     for (NodeSpec node : nodes) {
       if (nameFilter.test(node.name())) {
         ShardView view = getView(node.name());
         view.selected = true;
         if (!isLost(view) && !view.fallingBehind) {
-          preferredCopy = view;
+          preferredStandby = view;
           return;
         }
       }
     }
   }
 
-  private boolean isOutsideHolderDomain(String name) {
-    return !getDomain(name).equals(getHolderDomain());
+  private boolean isOutsidePrimaryDomain(String name) {
+    return !getDomain(name).equals(getPrimaryDomain());
   }
 
-  private String getHolderDomain() {
-    return getDomain(holder.name);
+  private String getPrimaryDomain() {
+    return getDomain(primary.name);
   }
 
   private String getDomain(String name) {
@@ -352,25 +353,26 @@ public final class ShardReplicas {
   private boolean isTimeout(int missedCount, Predicate<String> unreachableDomain) {
     return missedCount >= failoverRounds
         || (missedCount >= ANSWERING_ROUNDS
-            && (holder.disconnected || unreachableDomain.test(getHolderDomain())));
+            && (primary.disconnected || unreachableDomain.test(getPrimaryDomain())));
   }
 
-  /** Returns whether {@code copy} may replace a holder that has not failed. */
-  private boolean isHandoverDue(ShardView copy, long intentBatch) {
-    // A seeded copy lacks the rows of earlier batches, which readers of the changes may still need.
+  /** Returns whether {@code standby} may replace a primary that has not failed. */
+  private boolean isHandoverDue(ShardView standby, long intentBatch) {
+    // A seeded standby lacks the rows of earlier batches, which readers of the changes may still
+    // need.
     int shift =
-        copy.seeded
+        standby.seeded
             ? MAX_FAILBACK_BACKOFF_SHIFT
             : Math.min(Math.max(0, failoverCount - 1), MAX_FAILBACK_BACKOFF_SHIFT);
-    return copy == preferredCopy
-        && !copy.degraded
-        && !copy.isolated
-        && !copy.besideDegradedWorker
-        && copy.currentRounds >= FAILBACK_ROUNDS << shift
-        && isAnswering(copy)
-        && holder.fenced
-        && !holder.status.getScanning()
-        && (copy.sharesSink ? holder : copy).status.getPublishedBatch() >= intentBatch;
+    return standby == preferredStandby
+        && !standby.degraded
+        && !standby.isolated
+        && !standby.besideDegradedWorker
+        && standby.currentRounds >= FAILBACK_ROUNDS << shift
+        && isAnswering(standby)
+        && primary.fenced
+        && !primary.status.getScanning()
+        && (standby.sharesSink ? primary : standby).status.getPublishedBatch() >= intentBatch;
   }
 
   boolean isCurrent(ShardView view) {
@@ -383,7 +385,7 @@ public final class ShardReplicas {
   }
 
   Stream<ShardView> streamCopies() {
-    return getViews().stream().filter(view -> view != holder);
+    return getViews().stream().filter(view -> view != primary);
   }
 
   private static boolean isAnswering(ShardView view) {

@@ -6,12 +6,12 @@ import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardPrimary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
-/** The holders and the copies of the ledger's shards. */
+/** The primaries and the standbys of the ledger's shards. */
 public final class ShardTable {
   private final ClusterSpec cluster;
   private final Metadata metadata;
@@ -27,10 +27,10 @@ public final class ShardTable {
       replicaSets.add(
           new ShardReplicas(
               nodes,
-              getLoggedHolder(index),
+              getLoggedPrimary(index),
               cluster.getSetting(CoordinatorSettings.LEDGER_FAILOVER_MILLIS)));
     }
-    shards = listHolders();
+    shards = listPrimaries();
   }
 
   /** Returns the replicas of each shard, by shard index. */
@@ -38,35 +38,35 @@ public final class ShardTable {
     return replicaSets;
   }
 
-  /** Returns the holders, by shard index. */
+  /** Returns the primaries, by shard index. */
   public List<ShardView> getShards() {
     return shards;
   }
 
-  /** Returns the holders and the copies. */
+  /** Returns the primaries and the standbys. */
   public List<ShardView> listReplicas() {
     return replicaSets.stream().flatMap(replicas -> replicas.getViews().stream()).toList();
   }
 
-  /** Returns whether every shard has a copy that could take over, or there is only one node. */
+  /** Returns whether every shard has a standby that could take over, or there is only one node. */
   public boolean hasAllCopies() {
-    return replicaSets.stream().allMatch(ShardReplicas::hasCurrentCopy);
+    return replicaSets.stream().allMatch(ShardReplicas::hasCurrentStandby);
   }
 
-  /** Returns the last batch that every hot copy has, or {@link Long#MAX_VALUE} if there is none. */
-  public long getCopiedBatch() {
-    return replicaSets.stream().mapToLong(ShardReplicas::getCopiedBatch).min().orElseThrow();
+  /** Returns the last batch that every standby has, or {@link Long#MAX_VALUE} if there is none. */
+  public long getStandbyBatch() {
+    return replicaSets.stream().mapToLong(ShardReplicas::getStandbyBatch).min().orElseThrow();
   }
 
-  /** Like {@link #getCopiedBatch()}, for a copy of {@code partition} that is known to exist. */
-  public long getCopiedBatch(int partition) {
-    return replicaSets.get(getShard(partition).index).getReportedCopyBatch();
+  /** Like {@link #getStandbyBatch()}, for a standby of {@code partition} that is known to exist. */
+  public long getStandbyBatch(int partition) {
+    return replicaSets.get(getShard(partition).index).getReportedStandbyBatch();
   }
 
-  /** Counts the silence of each holder from before this epoch. */
+  /** Counts the silence of each primary from before this epoch. */
   public void adoptSilence(ToLongFunction<String> silenceMillis) {
     replicaSets.forEach(
-        replicas -> replicas.adoptSilence(silenceMillis.applyAsLong(replicas.getHolder().name)));
+        replicas -> replicas.adoptSilence(silenceMillis.applyAsLong(replicas.getPrimary().name)));
   }
 
   /** Starts a round of fences. */
@@ -105,7 +105,7 @@ public final class ShardTable {
         || committedBatch >= metadata.getPlans().getReleasedCheckpointBatch(partition);
   }
 
-  /** Returns the latest batch that every holder has now. */
+  /** Returns the latest batch that every primary has now. */
   public long getLeastPublishedBatch() {
     return shards.stream()
         .mapToLong(shard -> shard.status.getReseeding() ? 0 : shard.status.getPublishedBatch())
@@ -114,7 +114,7 @@ public final class ShardTable {
   }
 
   /**
-   * Returns whether every holder has published {@code batch}, or has all its commits as the next.
+   * Returns whether every primary has published {@code batch}, or has all its commits as the next.
    */
   public boolean hasAllCommits(long batch) {
     return shards.stream()
@@ -127,10 +127,10 @@ public final class ShardTable {
     return ++requestNumber;
   }
 
-  /** Follows the logged holder of a shard. */
-  public void applyLoggedHolder(int shardIndex) {
-    replicaSets.get(shardIndex).applyAssignment(getLoggedHolder(shardIndex));
-    shards = listHolders();
+  /** Follows the logged primary of a shard. */
+  public void applyLoggedPrimary(int shardIndex) {
+    replicaSets.get(shardIndex).applyAssignment(getLoggedPrimary(shardIndex));
+    shards = listPrimaries();
   }
 
   public void handleDisconnect(String name) {
@@ -143,11 +143,11 @@ public final class ShardTable {
             });
   }
 
-  private ShardHolder getLoggedHolder(int shardIndex) {
-    return LedgerViews.getHolder(metadata.getLedgerView(), cluster, shardIndex);
+  private ShardPrimary getLoggedPrimary(int shardIndex) {
+    return LedgerViews.getPrimary(metadata.getLedgerView(), cluster, shardIndex);
   }
 
-  private List<ShardView> listHolders() {
-    return replicaSets.stream().map(ShardReplicas::getHolder).toList();
+  private List<ShardView> listPrimaries() {
+    return replicaSets.stream().map(ShardReplicas::getPrimary).toList();
   }
 }

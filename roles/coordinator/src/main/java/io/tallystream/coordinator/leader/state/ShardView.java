@@ -4,7 +4,7 @@ import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.ShardStatus;
 
-/** What the leader knows about one ledger shard on one node, which is its holder or a copy. */
+/** What the leader knows about one ledger shard on one node, which is its primary or a standby. */
 public final class ShardView {
   private static final long STATUS_TIMEOUT_MILLIS = Timeouts.SETTLE_MILLIS;
 
@@ -13,7 +13,7 @@ public final class ShardView {
 
   public final int index;
 
-  /** On the holder, how often the shard's holder has changed. */
+  /** On the primary, how often the shard's primary has changed. */
   long viewNumber;
 
   /** The latest accepted status; its status number is 0 before the first. */
@@ -37,7 +37,7 @@ public final class ShardView {
 
   long requestMillis;
 
-  /** Whether the node has sent a heartbeat, and so can hold the shard without a copy. */
+  /** Whether the node has sent a heartbeat, and so can hold the shard without a standby. */
   boolean sharesSink;
 
   /** The node's uptime at its last answer; 0 before the first. */
@@ -48,7 +48,7 @@ public final class ShardView {
 
   int statusSilentRounds;
 
-  /** Whether the connection to the holder closed since its last answer, which suggests a crash. */
+  /** Whether the connection to the primary closed since its last answer, which suggests a crash. */
   boolean disconnected;
 
   /** Whether most workers wait for the node's link. */
@@ -59,33 +59,35 @@ public final class ShardView {
   /** Whether the node is to hold no shard, because other ledger nodes do not reach it. */
   boolean isolated;
 
-  /** Whether the node is to keep a copy. */
+  /** Whether the node is to keep a standby. */
   boolean selected;
 
   /** Whether this leader has seen the replica being seeded, or it reports a recent seed. */
   boolean seeded;
 
-  /** A batch that the holder had published {@link #lagRounds} rounds ago. */
+  /** A batch that the primary had published {@link #lagRounds} rounds ago. */
   long awaitedBatch;
 
   int lagRounds;
 
-  /** Whether the copy has been close to its holder since it was last silent. */
+  /** Whether the standby has been close to its primary since it was last silent. */
   boolean caughtUp;
 
-  /** The recent fraction of rounds in which a copy trailed its holder, or a holder most others. */
+  /**
+   * The recent fraction of rounds in which a standby trailed its primary, or a primary most others.
+   */
   double trailingFraction;
 
-  /** The batches that the copy lacked when its progress was last checked. */
+  /** The batches that the standby lacked when its progress was last checked. */
   long checkedLagBatches = Long.MAX_VALUE;
 
   /** Whether it trails far more often than the replicas in its role on other nodes. */
   boolean slow;
 
-  /** Whether the copy fails to catch up, so that another node keeps one too. */
+  /** Whether the standby fails to catch up, so that another node keeps one too. */
   boolean fallingBehind;
 
-  /** For how many rounds the copy has been able to take over, without being slow. */
+  /** For how many rounds the standby has been able to take over, without being slow. */
   int currentRounds;
 
   public ShardView(String name, int index) {
@@ -130,12 +132,12 @@ public final class ShardView {
     return statusMillis;
   }
 
-  /** Makes an attempt write to this holder. */
+  /** Makes an attempt write to this primary. */
   public AttemptSpec.Builder addressAttempt(AttemptSpec.Builder spec) {
     return spec.setLedgerNode(name).setViewNumber(viewNumber).setGeneration(status.getGeneration());
   }
 
-  /** Returns the epoch of requests to this holder, which a failover raises. */
+  /** Returns the epoch of requests to this primary, which a failover raises. */
   public long getEpoch(long leaderEpoch) {
     return leaderEpoch + viewNumber;
   }
@@ -144,7 +146,7 @@ public final class ShardView {
     return fenced && nowMillis - statusMillis < STATUS_TIMEOUT_MILLIS;
   }
 
-  /** Records a heartbeat of a node that shares the holder's sink. */
+  /** Records a heartbeat of a node that shares the primary's sink. */
   public void acceptHeartbeat(ShardStatus heartbeat) {
     sharesSink = true;
     recordAnswer(heartbeat);

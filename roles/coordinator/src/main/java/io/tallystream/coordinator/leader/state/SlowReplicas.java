@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Finds the ledger nodes that answer but are slow, by comparison with the other nodes. A copy
- * receives and writes what its holder does, so it is a standing test of its node's link and disk.
+ * Finds the ledger nodes that answer but are slow, by comparison with the other nodes. A standby
+ * receives and writes what its primary does, so it is a standing test of its node's link and disk.
  * When all replicas trail, the cause is overload, and none is slow. See journal/ledger-failover.md.
  */
 final class SlowReplicas {
@@ -16,34 +16,35 @@ final class SlowReplicas {
 
   /** Call once per round. A shared sink is as slow for every node, and is left out. */
   static void markSlowReplicas(List<ShardReplicas> replicaSets) {
-    List<ShardView> holders = replicaSets.stream().map(ShardReplicas::getHolder).toList();
-    List<ShardView> currentCopies = new ArrayList<>();
+    List<ShardView> primaries = replicaSets.stream().map(ShardReplicas::getPrimary).toList();
+    List<ShardView> currentStandbys = new ArrayList<>();
     for (ShardReplicas replicas : replicaSets) {
-      replicas.streamCopies().filter(replicas::isCurrent).forEach(currentCopies::add);
+      replicas.streamCopies().filter(replicas::isCurrent).forEach(currentStandbys::add);
     }
     for (ShardReplicas replicas : replicaSets) {
-      ShardView holder = replicas.getHolder();
-      if (!holder.sharesSink) {
+      ShardView primary = replicas.getPrimary();
+      if (!primary.sharesSink) {
         long aheadCount =
-            holders.stream().filter(other -> getProgress(other) > getProgress(holder)).count();
-        addSample(holder, 2 * aheadCount >= holders.size(), holders);
-        replicas.streamCopies().forEach(copy -> markCopy(copy, holder, currentCopies));
+            primaries.stream().filter(other -> getProgress(other) > getProgress(primary)).count();
+        addSample(primary, 2 * aheadCount >= primaries.size(), primaries);
+        replicas.streamCopies().forEach(standby -> markCopy(standby, primary, currentStandbys));
       }
     }
   }
 
-  private static void markCopy(ShardView copy, ShardView holder, List<ShardView> currentCopies) {
-    long lagBatches = holder.status.getPublishedBatch() - copy.status.getPublishedBatch();
-    if (copy.caughtUp) {
-      addSample(copy, lagBatches > 0, currentCopies);
+  private static void markCopy(
+      ShardView standby, ShardView primary, List<ShardView> currentStandbys) {
+    long lagBatches = primary.status.getPublishedBatch() - standby.status.getPublishedBatch();
+    if (standby.caughtUp) {
+      addSample(standby, lagBatches > 0, currentStandbys);
     }
-    if (copy.lagRounds > 0
-        && copy.lagRounds % ShardReplicas.MAX_LAG_ROUNDS == 0
-        && !copy.status.getReseeding()) {
-      copy.fallingBehind |=
-          lagBatches >= copy.checkedLagBatches
-              && currentCopies.stream().anyMatch(other -> !other.name.equals(copy.name));
-      copy.checkedLagBatches = lagBatches;
+    if (standby.lagRounds > 0
+        && standby.lagRounds % ShardReplicas.MAX_LAG_ROUNDS == 0
+        && !standby.status.getReseeding()) {
+      standby.fallingBehind |=
+          lagBatches >= standby.checkedLagBatches
+              && currentStandbys.stream().anyMatch(other -> !other.name.equals(standby.name));
+      standby.checkedLagBatches = lagBatches;
     }
   }
 
@@ -57,7 +58,7 @@ final class SlowReplicas {
   }
 
   /** Counts the commit and the publication of each batch as one step. */
-  private static long getProgress(ShardView holder) {
-    return 2 * holder.status.getPublishedBatch() + (holder.status.hasNextTotals() ? 1 : 0);
+  private static long getProgress(ShardView primary) {
+    return 2 * primary.status.getPublishedBatch() + (primary.status.hasNextTotals() ? 1 : 0);
   }
 }

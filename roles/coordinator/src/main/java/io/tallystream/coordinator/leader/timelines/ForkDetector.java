@@ -89,7 +89,7 @@ public final class ForkDetector {
                     new Disagreement(
                         description, logged.getNodesWithLostBatchesList().contains(node))));
     // A leader is compared with the log by applying it, and sends itself no report.
-    context.getLogStatus().leader().ifPresent(this::forgetCopy);
+    context.getLogStatus().leader().ifPresent(this::forgetStandby);
   }
 
   public HistoryComparison getComparison() {
@@ -252,7 +252,7 @@ public final class ForkDetector {
   /**
    * Notes that the copy {@code name} agrees or does not exist. Evidence of lost batches remains.
    */
-  public void forgetCopy(String name) {
+  public void forgetStandby(String name) {
     disagreementsByNode.computeIfPresent(
         name, (node, known) -> known.hasLostBatches() ? known : null);
   }
@@ -325,7 +325,7 @@ public final class ForkDetector {
   private boolean checkCopy(String node, Supplier<Optional<Disagreement>> compare) {
     Optional<Disagreement> disagreement = compare.get();
     if (disagreement.isEmpty()) {
-      forgetCopy(node);
+      forgetStandby(node);
       return true;
     }
     if (disagreementsByNode.containsKey(node)) {

@@ -7,7 +7,7 @@ import io.tallystream.protocol.proto.LedgerProcess;
 import io.tallystream.protocol.proto.LedgerView;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
-import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardPrimary;
 
 /** The ledger's view: the nodes of each shard, and the process that runs each node. */
 public final class PlacementState {
@@ -21,7 +21,7 @@ public final class PlacementState {
       return false;
     }
     MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), encoded);
-    return entry.hasShardHolder() || entry.hasLedgerProcess();
+    return entry.hasShardPrimary() || entry.hasLedgerProcess();
   }
 
   public LedgerView getLedgerView() {
@@ -32,8 +32,8 @@ public final class PlacementState {
     ledgerView = LedgerViews.mergeProcess(ledgerView, process);
   }
 
-  public void applyHolder(ShardHolder holder) {
-    ledgerView = LedgerViews.mergeHolder(ledgerView, holder);
+  public void applyPrimary(ShardPrimary primary) {
+    ledgerView = LedgerViews.mergePrimary(ledgerView, primary);
   }
 
   public void writeSnapshot(MetadataSnapshot.Builder snapshot) {

@@ -71,7 +71,7 @@ class PartitionMovePolicyTest {
 
   /** Three workers with 30 partitions each tolerate a gap of 4.5, of which these moves use 3.6. */
   @TestFactory
-  Stream<DynamicTest> movesPartitionsBesideTheirHolderWithinBalance() {
+  Stream<DynamicTest> movesPartitionsBesideTheirPrimaryWithinBalance() {
     PolicyTable near =
         new PolicyTable(
             PartitionMovePolicy::new,

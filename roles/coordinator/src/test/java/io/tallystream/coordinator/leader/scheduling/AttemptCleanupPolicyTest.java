@@ -4,7 +4,7 @@ import io.tallystream.coordinator.leader.PolicyTable;
 import io.tallystream.coordinator.leader.TestCluster;
 import io.tallystream.coordinator.leader.state.Command.StartReason;
 import io.tallystream.protocol.proto.MetadataEntry;
-import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardPrimary;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -50,8 +50,8 @@ class AttemptCleanupPolicyTest {
             cluster -> {
               cluster.appendEntry(
                   MetadataEntry.newBuilder()
-                      .setShardHolder(ShardHolder.newBuilder().setViewNumber(1).setNode("l0")));
-              cluster.state.shards.applyLoggedHolder(0);
+                      .setShardPrimary(ShardPrimary.newBuilder().setViewNumber(1).setNode("l0")));
+              cluster.state.shards.applyLoggedPrimary(0);
               cluster.advanceTime(0);
             },
             "redirect p0 on w0 to view 1"),

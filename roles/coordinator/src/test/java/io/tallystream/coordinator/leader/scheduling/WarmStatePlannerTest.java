@@ -14,11 +14,11 @@ import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Partitions 0 and 2 are in shard 0, whose holder is beside w0 and whose hot copy is beside w1. */
+/** Partitions 0 and 2 are in shard 0, whose primary is beside w0 and whose standby is beside w1. */
 class WarmStatePlannerTest {
   @ParameterizedTest
   @CsvSource({
-    // workerIndex, secondOwnerIndex, stateMebibytes, copiedBatch, expectedPartitions
+    // workerIndex, secondOwnerIndex, stateMebibytes, standbyBatch, expectedPartitions
     "1, 0,   1, 6, '[0, 2]'",
     "0, 0,   1, 6, '[]'",
     "2, 0,   1, 6, '[]'",
@@ -26,11 +26,11 @@ class WarmStatePlannerTest {
     "1, 0, 300, 6, '[0]'",
     "1, 0,   1, 3, '[]'",
   })
-  void namesPartitionsThatWouldBeLostWithTheirHolder(
+  void namesPartitionsThatWouldBeLostWithTheirPrimary(
       int workerIndex,
       int secondOwnerIndex,
       long stateMebibytes,
-      long copiedBatch,
+      long standbyBatch,
       String expectedPartitions) {
     List<NodeSpec> nodes = new ArrayList<>(TestCluster.createSpec(3, 0, 4, Map.of()).nodes());
     List.of(0, 1)
@@ -45,16 +45,16 @@ class WarmStatePlannerTest {
             .runAttempt(2, secondOwnerIndex, 6)
             .reportProgress(0, progress -> progress.setStateBytes(stateMebibytes << 20))
             .reportShard(shard -> shard.setStoresState(true).setUptimeMillis(1));
-    ShardView copy = cluster.state.shards.getReplicaSets().get(0).getView("l1");
+    ShardView standby = cluster.state.shards.getReplicaSets().get(0).getView("l1");
     assertThat(
-            copy.acceptStatus(
+            standby.acceptStatus(
                 cluster.state.shards.getShard(0).getStatus().toBuilder()
-                    .setPublishedBatch(copiedBatch)
+                    .setPublishedBatch(standbyBatch)
                     .build(),
                 Long.MAX_VALUE,
                 cluster.nowMillis))
         .isTrue();
-    copy.setFenced(true);
+    standby.setFenced(true);
     List<WarmStateCommand> commands =
         new WarmStatePlanner(cluster.state, cluster.metadata)
             .planCommands(cluster.getWorker(workerIndex));

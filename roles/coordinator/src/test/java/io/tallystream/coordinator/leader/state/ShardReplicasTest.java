@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Fence;
-import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardPrimary;
 import io.tallystream.protocol.proto.ShardStatus;
 import java.util.List;
 import java.util.Optional;
@@ -13,48 +13,48 @@ import org.junit.jupiter.api.Test;
 
 class ShardReplicasTest {
   private static final long RELEASED_BATCH = 10;
-  private static final String HOLDER = "ledger-0";
+  private static final String PRIMARY = "ledger-0";
   private static final String COPY = "ledger-2";
 
   private final ShardReplicas replicas =
       new ShardReplicas(
-          List.of(createNode(HOLDER, "a"), createNode("ledger-1", "a"), createNode(COPY, "b")),
-          ShardHolder.newBuilder().setNode(HOLDER).build(),
+          List.of(createNode(PRIMARY, "a"), createNode("ledger-1", "a"), createNode(COPY, "b")),
+          ShardPrimary.newBuilder().setNode(PRIMARY).build(),
           600);
   private String unreachableDomain = "";
 
   @Test
-  void movesSoonerWhenTheWorkersOfTheHoldersDomainAreUnreachable() {
-    recordStatus(HOLDER, 20);
+  void movesSoonerWhenTheWorkersOfThePrimariesDomainAreUnreachable() {
+    recordStatus(PRIMARY, 20);
     unreachableDomain = "b";
     assertThat(countRoundsUntilFailover(() -> recordStatus(COPY, 20))).isEqualTo(7);
 
-    recordStatus(HOLDER, 20);
+    recordStatus(PRIMARY, 20);
     unreachableDomain = "a";
     assertThat(countRoundsUntilFailover(() -> recordStatus(COPY, 20))).isEqualTo(3);
   }
 
   @Test
-  void countsSilenceFromBeforeTheEpochUntilTheHolderAnswers() {
+  void countsSilenceFromBeforeTheEpochUntilThePrimaryAnswers() {
     replicas.adoptSilence(60_000);
     replicas.startRound(RELEASED_BATCH);
     recordStatus(COPY, 20);
     assertThat(replicas.findSuccessor(20, unreachableDomain::equals)).isPresent();
 
-    recordStatus(HOLDER, 20);
+    recordStatus(PRIMARY, 20);
     assertThat(replicas.findSuccessor(20, unreachableDomain::equals)).isEmpty();
   }
 
   @Test
   void placesTheCopyInAnotherDomain() {
     replicas.startRound(RELEASED_BATCH);
-    assertThat(replicas.getViews()).extracting(view -> view.name).containsExactly(HOLDER, COPY);
+    assertThat(replicas.getViews()).extracting(view -> view.name).containsExactly(PRIMARY, COPY);
     assertThat(replicas.getRole(replicas.getView(COPY))).isEqualTo(Fence.Role.COPY);
   }
 
   @Test
   void countsNoSilenceWhileTheCopyIsSilentToo() {
-    recordStatus(HOLDER, 20);
+    recordStatus(PRIMARY, 20);
     recordStatus(COPY, 20);
     for (int round = 0; round < 40; round++) {
       replicas.startRound(RELEASED_BATCH);
@@ -64,39 +64,39 @@ class ShardReplicasTest {
 
   @Test
   void rebuildsOnLaggingCopyOnlyAfterThirtySeconds() {
-    recordStatus(HOLDER, 20);
+    recordStatus(PRIMARY, 20);
     assertThat(countRoundsUntilFailover(() -> recordStatus(COPY, RELEASED_BATCH - 1)))
         .isEqualTo(301);
   }
 
   @Test
   void movesSharedSinkQuicklyFromSilentNodeAndSlowlyFromBusyOne() {
-    recordStatus(HOLDER, 20);
-    Runnable heartbeats = () -> List.of(HOLDER, COPY).forEach(this::recordHeartbeat);
+    recordStatus(PRIMARY, 20);
+    Runnable heartbeats = () -> List.of(PRIMARY, COPY).forEach(this::recordHeartbeat);
     assertThat(countRoundsUntilFailover(heartbeats)).isEqualTo(101);
-    recordStatus(HOLDER, 20);
+    recordStatus(PRIMARY, 20);
     assertThat(countRoundsUntilFailover(() -> recordHeartbeat(COPY))).isEqualTo(7);
   }
 
   @Test
   void doublesTheTimeoutOfASharedSinkAtEachMoveUntilABatchIsPublished() {
-    recordStatus(HOLDER, 20);
-    assertThat(List.of(moveBusyHolder(), moveBusyHolder(), moveBusyHolder()))
+    recordStatus(PRIMARY, 20);
+    assertThat(List.of(moveBusyPrimary(), moveBusyPrimary(), moveBusyPrimary()))
         .extracting(roundCount -> roundCount / 100)
         .containsExactly(1, 2, 4);
-    recordStatus(replicas.getHolder().name, 21);
-    assertThat(moveBusyHolder()).isEqualTo(101);
+    recordStatus(replicas.getPrimary().name, 21);
+    assertThat(moveBusyPrimary()).isEqualTo(101);
   }
 
-  /** Returns the number of rounds after which a holder that sends only heartbeats is replaced. */
-  private int moveBusyHolder() {
+  /** Returns the number of rounds after which a primary that sends only heartbeats is replaced. */
+  private int moveBusyPrimary() {
     for (int roundCount = 1; roundCount < 1_000; roundCount++) {
-      List.of(HOLDER, COPY).forEach(this::recordHeartbeat);
+      List.of(PRIMARY, COPY).forEach(this::recordHeartbeat);
       replicas.startRound(RELEASED_BATCH);
       Optional<ShardView> successor = replicas.findSuccessor(20, unreachableDomain::equals);
       if (successor.isPresent()) {
         replicas.applyAssignment(
-            ShardHolder.newBuilder()
+            ShardPrimary.newBuilder()
                 .setNode(successor.get().name)
                 .setViewNumber(replicas.getAssignment().getViewNumber() + 1)
                 .build());
@@ -108,21 +108,21 @@ class ShardReplicasTest {
 
   @Test
   void limitsReleasesUntilTheCopyIsLost() {
-    recordStatus(HOLDER, 20);
+    recordStatus(PRIMARY, 20);
     recordStatus(COPY, 15);
     replicas.startRound(RELEASED_BATCH);
-    assertThat(replicas.getCopiedBatch()).isEqualTo(15);
+    assertThat(replicas.getStandbyBatch()).isEqualTo(15);
     for (int round = 0; round < 50; round++) {
       replicas.startRound(RELEASED_BATCH);
     }
-    assertThat(replicas.getCopiedBatch()).isEqualTo(Long.MAX_VALUE);
-    assertThat(replicas.hasCurrentCopy()).isFalse();
+    assertThat(replicas.getStandbyBatch()).isEqualTo(Long.MAX_VALUE);
+    assertThat(replicas.hasCurrentStandby()).isFalse();
   }
 
   @Test
-  void rebuildsInTheHoldersDomainOnceEveryOtherNodeIsLost() {
+  void rebuildsInThePrimariesDomainOnceEveryOtherNodeIsLost() {
     for (int round = 0; round < 60; round++) {
-      recordStatus(HOLDER, 20);
+      recordStatus(PRIMARY, 20);
       replicas.startRound(RELEASED_BATCH);
     }
     assertThat(replicas.findView("ledger-1").map(replicas::getRole)).contains(Fence.Role.COPY);
@@ -131,7 +131,7 @@ class ShardReplicasTest {
       recordStatus("ledger-1", 20);
       replicas.startRound(RELEASED_BATCH);
     }
-    assertThat(replicas.hasCurrentCopy()).isFalse();
+    assertThat(replicas.hasCurrentStandby()).isFalse();
     assertThat(replicas.findSuccessor(20, unreachableDomain::equals).map(view -> view.name))
         .contains("ledger-1");
   }

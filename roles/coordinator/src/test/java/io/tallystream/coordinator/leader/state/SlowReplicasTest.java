@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardPrimary;
 import io.tallystream.protocol.proto.ShardStatus;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -26,7 +26,7 @@ class SlowReplicasTest {
               index ->
                   new ShardReplicas(
                       NODES,
-                      ShardHolder.newBuilder()
+                      ShardPrimary.newBuilder()
                           .setShardIndex(index)
                           .setNode("ledger-" + index)
                           .build(),
@@ -36,16 +36,16 @@ class SlowReplicasTest {
   private int handoverCount;
 
   @Test
-  void movesShardFromSlowHolderAndReturnsItOnlyAfterThatHasRecovered() {
+  void movesShardFromSlowPrimaryAndReturnsItOnlyAfterThatHasRecovered() {
     runRounds(200, now -> 0, now -> 0);
     runRounds(100, now -> 4, now -> 0);
-    assertThat(shards.get(1).getHolder().name).isEqualTo("ledger-2");
+    assertThat(shards.get(1).getPrimary().name).isEqualTo("ledger-2");
 
     runRounds(3_000, now -> 4, now -> 0);
     assertThat(handoverCount).isOne();
 
     runRounds(200, now -> 0, now -> 0);
-    assertThat(shards.get(1).getHolder().name).isEqualTo(SUBJECT);
+    assertThat(shards.get(1).getPrimary().name).isEqualTo(SUBJECT);
   }
 
   @Test
@@ -63,10 +63,10 @@ class SlowReplicasTest {
     runRounds(200, now -> 0, now -> 0);
     int startRound = round;
     runRounds(600, now -> (now - startRound) * 2 / 3, now -> 0);
-    assertThat(listSelectedCopies(0)).containsExactly(SUBJECT, "ledger-2");
+    assertThat(listSelectedStandbys(0)).containsExactly(SUBJECT, "ledger-2");
 
     runRounds(3, now -> 0, now -> 0);
-    assertThat(listSelectedCopies(0)).containsExactly(SUBJECT);
+    assertThat(listSelectedStandbys(0)).containsExactly(SUBJECT);
   }
 
   @Test
@@ -74,7 +74,7 @@ class SlowReplicasTest {
     int startRound = round;
     runRounds(600, now -> 5_000 - 5 * (now - startRound), now -> 0, false);
 
-    assertThat(listSelectedCopies(0)).containsExactly(SUBJECT);
+    assertThat(listSelectedStandbys(0)).containsExactly(SUBJECT);
   }
 
   @Test
@@ -84,37 +84,38 @@ class SlowReplicasTest {
     IntUnaryOperator lagRounds = now -> (now - startRound) * 2 / 3;
     runRounds(600, lagRounds, lagRounds, false);
 
-    assertThat(listSelectedCopies(0)).containsExactly(SUBJECT);
+    assertThat(listSelectedStandbys(0)).containsExactly(SUBJECT);
     assertThat(handoverCount).isZero();
   }
 
-  private List<String> listSelectedCopies(int shardIndex) {
+  private List<String> listSelectedStandbys(int shardIndex) {
     return shards
         .get(shardIndex)
         .streamCopies()
-        .filter(copy -> copy.selected)
-        .map(copy -> copy.name)
+        .filter(standby -> standby.selected)
+        .map(standby -> standby.name)
         .toList();
   }
 
   private void runRounds(
-      int roundCount, IntUnaryOperator subjectLag, IntUnaryOperator otherCopyLag) {
-    runRounds(roundCount, subjectLag, otherCopyLag, true);
+      int roundCount, IntUnaryOperator subjectLag, IntUnaryOperator otherStandbyLag) {
+    runRounds(roundCount, subjectLag, otherStandbyLag, true);
   }
 
   /** The functions give the rounds by which a replica is late. */
   private void runRounds(
       int roundCount,
       IntUnaryOperator subjectLag,
-      IntUnaryOperator otherCopyLag,
-      boolean delaysHolder) {
+      IntUnaryOperator otherStandbyLag,
+      boolean delaysPrimary) {
     for (int endRound = round + roundCount; round < endRound; round++) {
       for (ShardReplicas replicas : shards) {
         for (ShardView view : replicas.getViews()) {
-          boolean holder = view == replicas.getHolder();
-          int lagRounds = (view.name.equals(SUBJECT) ? subjectLag : otherCopyLag).applyAsInt(round);
+          boolean primary = view == replicas.getPrimary();
+          int lagRounds =
+              (view.name.equals(SUBJECT) ? subjectLag : otherStandbyLag).applyAsInt(round);
           recordStatus(
-              view, holder && !(delaysHolder && view.name.equals(SUBJECT)) ? 0 : lagRounds);
+              view, primary && !(delaysPrimary && view.name.equals(SUBJECT)) ? 0 : lagRounds);
         }
         replicas.startRound(0);
       }

@@ -17,8 +17,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 
-/** Reads from a holder's sink what its copies ask for. */
-public record CopySource(SinkSpec spec, StateSink sink) {
+/** Reads from a primary's sink what its copies ask for. */
+public record StandbySource(SinkSpec spec, StateSink sink) {
   /** A page ends after the partition that reaches this size. */
   private static final long PAGE_BYTES = 8 << 20;
 
@@ -104,7 +104,7 @@ public record CopySource(SinkSpec spec, StateSink sink) {
         .build();
   }
 
-  /** Returns whether {@code published} follows a seed of this holder that has {@code digest}. */
+  /** Returns whether {@code published} follows a seed of this primary that has {@code digest}. */
   private static boolean followsSeed(PublishedBatch published, long digest) {
     List<CommitDetails> details =
         published.commits().stream()

@@ -8,7 +8,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.store.StateSink;
-import io.tallystream.protocol.proto.ShardHolder;
+import io.tallystream.protocol.proto.ShardPrimary;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardStatus;
 import java.io.IOException;
@@ -19,7 +19,7 @@ import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class CopySourceTest {
+class StandbySourceTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void readsTheHistoryForADistantCopyOnlyAfterItsSeed(boolean seeded) throws IOException {
@@ -39,10 +39,10 @@ class CopySourceTest {
             ShardStatus.newBuilder().setPublishedBatch(10_000).build(),
             "coordinator-0",
             true,
-            ShardHolder.getDefaultInstance(),
+            ShardPrimary.getDefaultInstance(),
             List.of());
 
-    new CopySource(new SinkSpec("test", 0, 1, 1, new JobSchemas(schema, schema, 1, 1)), sink)
+    new StandbySource(new SinkSpec("test", 0, 1, 1, new JobSchemas(schema, schema, 1, 1)), sink)
         .readCommits(state, ShardQuery.newBuilder().setBatch(2).setSeeded(seeded).build());
 
     assertThat(calledMethods.contains("readBatch")).isEqualTo(seeded);

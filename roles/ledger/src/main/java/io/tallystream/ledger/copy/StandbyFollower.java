@@ -24,11 +24,11 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * While a shard is fenced as a copy, fetches the batches that its holder has published, one step at
- * a time. A copy that cannot continue from the holder's history is seeded with one version of the
- * totals. Runs on the main event loop.
+ * While a shard is fenced as a copy, fetches the batches that its primary has published, one step
+ * at a time. A copy that cannot continue from the primary's history is seeded with one version of
+ * the totals. Runs on the main event loop.
  */
-public final class CopyFollower {
+public final class StandbyFollower {
   private final WriteQueue writes;
   private final QueryRouter router;
   private final LongSupplier auditedBatch;
@@ -45,14 +45,14 @@ public final class CopyFollower {
   /** Whether {@link #advanceCopy} was called during the running step. */
   private boolean advanceRequested;
 
-  /** The view whose holder supplied every unpublished commit and seed in the sink, or -1. */
+  /** The view whose primary supplied every unpublished commit and seed in the sink, or -1. */
   private long sourceViewNumber = -1;
 
   /** The version that is being seeded. */
   private @Nullable CopyPage seedHead;
 
   /** {@code auditedBatch} supplies the last batch of this node's copy of the audit trail. */
-  public CopyFollower(
+  public StandbyFollower(
       NodeEnvironment environment,
       WriteQueue writes,
       QueryRouter router,
@@ -62,25 +62,27 @@ public final class CopyFollower {
     this.router = router;
     this.auditedBatch = auditedBatch;
     copiedBatches =
-        metrics.getMetric("ledger_copied_batches_total", "Batches that hot copies have stored.");
+        metrics.getMetric("ledger_copied_batches_total", "Batches that standbys have stored.");
     seeds =
         metrics.getMetric(
-            "ledger_copy_seeds_total", "Hot copies that were seeded with their holder's totals.");
+            "ledger_copy_seeds_total", "Standbys that were seeded with their primary's totals.");
   }
 
-  /** Keeps the holder from compacting the version that is being seeded. Call it regularly. */
+  /** Keeps the primary from compacting the version that is being seeded. Call it regularly. */
   public void pinSeed() {
-    if (seedHead != null && writes.getView().isFencedCopy()) {
+    if (seedHead != null && writes.getView().isFencedStandby()) {
       sendQuery(createQuery(ShardQuery.Kind.COPY_HEAD, seedHead.getBatch()), result -> {});
     }
   }
 
-  /** Starts the next step if there is one. Call it regularly, and when the holder has published. */
+  /**
+   * Starts the next step if there is one. Call it regularly, and when the primary has published.
+   */
   public void advanceCopy() {
     DurableShardState state = writes.getView();
     ShardStatus status = state.status();
     advanceRequested = busy && epoch == status.getEpoch();
-    if (advanceRequested || !state.isFencedCopy()) {
+    if (advanceRequested || !state.isFencedStandby()) {
       return;
     }
     busy = true;
@@ -90,12 +92,12 @@ public final class CopyFollower {
     int nextIndex = status.getCommittedBatchesList().indexOf(baseBatch);
     if (status.getCommittedBatchesList().stream().allMatch(batch -> batch == baseBatch)
         && status.getConflict().isEmpty()) {
-      if (sourceViewNumber != state.holder().getViewNumber() || !status.getReseeding()) {
+      if (sourceViewNumber != state.primary().getViewNumber() || !status.getReseeding()) {
         seedHead = null;
       }
-      sourceViewNumber = state.holder().getViewNumber();
+      sourceViewNumber = state.primary().getViewNumber();
     }
-    if (sourceViewNumber != state.holder().getViewNumber()) {
+    if (sourceViewNumber != state.primary().getViewNumber()) {
       discardCommits(status.getReseeding());
     } else if (status.getReseeding()) {
       advanceSeed(nextIndex);
@@ -175,12 +177,12 @@ public final class CopyFollower {
     return ShardQuery.newBuilder()
         .setKind(kind)
         .setBatch(batch)
-        .setShardIndex(state.holder().getShardIndex())
+        .setShardIndex(state.primary().getShardIndex())
         .setEpoch(state.status().getEpoch());
   }
 
   private void sendQuery(ShardQuery.Builder query, Consumer<ShardResult> onResult) {
-    router.sendQueryTo(writes.getView().holder().getNode(), query.build(), onResult);
+    router.sendQueryTo(writes.getView().primary().getNode(), query.build(), onResult);
   }
 
   private void fetchResult(ShardQuery.Builder query, Consumer<ShardResult> onFound) {
@@ -199,9 +201,9 @@ public final class CopyFollower {
         });
   }
 
-  private void submitWrite(WriteQueue.CopyWrite write) {
+  private void submitWrite(WriteQueue.StandbyWrite write) {
     long number = stepNumber;
-    writes.submitCopyWrite(
+    writes.submitStandbyWrite(
         epoch,
         write,
         () -> {
