@@ -79,7 +79,7 @@ public final class LedgerNode {
             Envelope.BodyCase.FENCE,
             Envelope.BodyCase.DISCARD,
             Envelope.BodyCase.COMMIT_REQUEST,
-            Envelope.BodyCase.SEED_REQUEST)) {
+            Envelope.BodyCase.BOOTSTRAP_REQUEST)) {
       messenger.setHandler(type, this::handleWrite);
     }
     messenger.setHandler(
@@ -182,7 +182,7 @@ public final class LedgerNode {
           case FENCE -> envelope.getFence().getPrimary().getShardIndex();
           case PUBLISH -> envelope.getPublish().getShardIndex();
           case DISCARD -> envelope.getDiscard().getShardIndex();
-          case SEED_REQUEST -> getShardIndex(envelope.getSeedRequest().getPartition());
+          case BOOTSTRAP_REQUEST -> getShardIndex(envelope.getBootstrapRequest().getPartition());
           default ->
               envelope.getCommitRequest().getCommitsCount() == 0
                   ? -1

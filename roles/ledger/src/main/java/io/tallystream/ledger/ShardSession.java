@@ -272,7 +272,7 @@ final class ShardSession {
       if (queries.isStalled()) {
         writes.requestDiskProbe();
       }
-      follower.pinSeed();
+      follower.pinBootstrap();
       follower.advanceCopy();
       if (writes.getView().readable()) {
         rejects.countRejects();

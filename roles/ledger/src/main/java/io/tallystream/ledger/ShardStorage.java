@@ -21,7 +21,7 @@ record ShardStorage(
     ContractEnforcer enforcer,
     DurableShardState initialView,
     Resources resources) {
-  /** Recovers the storage. The context's random seed also serves as the start nonce. */
+  /** Recovers the storage. The context's random bootstrap also serves as the start nonce. */
   static ShardStorage openStorage(
       NodeContext node, SinkSpec spec, StoreContext context, Sink.Factory sinkFactory)
       throws IOException {

@@ -26,7 +26,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Has a {@link QueryableSink} keep the rejects that the audit trail stores, and after a reseed
+ * Has a {@link QueryableSink} keep the rejects that the audit trail stores, and after a rebuild
  * copies the earlier manifests to it. These go from the newest batch backward, so that the sink can
  * stop at its own retention limit. It runs in the background, so that totals are readable
  * meanwhile.
@@ -41,7 +41,7 @@ final class SinkAuditRestorer {
   private final ShardStorage storage;
   private final StorageTasks.Lane auditTasks;
 
-  /** Every reseed raises the generation. */
+  /** Every rebuild raises the generation. */
   private long generation = -1;
 
   /** The sink keeps the rejects that the trail stores up to this batch. */

@@ -64,7 +64,7 @@ class ContractTest {
     Publish.Builder publish = Publish.newBuilder().setEpoch(2).setManifest(job.getManifest(1));
     assertThat(ledger.sendRequest(0, Envelope.newBuilder().setPublish(publish)).getPublishedBatch())
         .isZero();
-    Discard.Builder discard = Discard.newBuilder().setEpoch(2).setReseed(true);
+    Discard.Builder discard = Discard.newBuilder().setEpoch(2).setRebuild(true);
     assertThat(ledger.sendRequest(0, Envelope.newBuilder().setDiscard(discard)).getGeneration())
         .isZero();
     assertThat(ledger.readStatus(0).value().orElseThrow().staleEpochWrites()).isEqualTo(4);

@@ -14,6 +14,7 @@ import io.tallystream.ledger.read.RowScan;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.BootstrapRequest;
 import io.tallystream.protocol.proto.CommitRequest;
 import io.tallystream.protocol.proto.CommitResult;
 import io.tallystream.protocol.proto.CommitStatus;
@@ -27,7 +28,6 @@ import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.Publish;
 import io.tallystream.protocol.proto.QueryRequest;
-import io.tallystream.protocol.proto.SeedRequest;
 import io.tallystream.protocol.proto.ShardPrimary;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardStatus;
@@ -179,8 +179,8 @@ final class LedgerFixture {
     for (int index = chunks.size() - 1; index >= 0; index--) {
       requests.add(
           Envelope.newBuilder()
-              .setSeedRequest(
-                  SeedRequest.newBuilder()
+              .setBootstrapRequest(
+                  BootstrapRequest.newBuilder()
                       .setEpoch(epoch)
                       .setGeneration(getLastStatus(partition % shardCount).getGeneration())
                       .setAttempt(attempt)
@@ -216,7 +216,7 @@ final class LedgerFixture {
         shard,
         Envelope.newBuilder()
             .setDiscard(
-                Discard.newBuilder().setEpoch(epoch).setGeneration(generation).setReseed(reseed)));
+                Discard.newBuilder().setEpoch(epoch).setGeneration(generation).setRebuild(reseed)));
   }
 
   /** Drives every shard to {@code lastBatch} from wherever it is, through any fault that heals. */

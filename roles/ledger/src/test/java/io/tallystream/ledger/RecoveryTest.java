@@ -78,12 +78,12 @@ class RecoveryTest {
             .isEqualTo(COMMIT_STATUS_COMMITTED);
       }
     }
-    assertThat(ledger.sendPublish(0, ledger.job.getManifest(12)).getReseeding())
+    assertThat(ledger.sendPublish(0, ledger.job.getManifest(12)).getRebuilding())
         .as("before the audit replica answers")
         .isTrue();
     ledger.messageFaults.removeInterceptor(dropsAuditReplica);
     ledger.simulator.runFor(20_000);
-    assertThat(ledger.sendPublish(0, ledger.job.getManifest(11)).getReseeding())
+    assertThat(ledger.sendPublish(0, ledger.job.getManifest(11)).getRebuilding())
         .as("before the last seed")
         .isTrue();
     assertThat(ledger.sendPublish(0, ledger.job.getManifest(12)).getPublishedBatch()).isEqualTo(12);

@@ -268,13 +268,13 @@ class PublishedFailuresTest extends ScenarioTestBase {
             BodyCase.COMMIT_REQUEST,
             BodyCase.PUBLISH,
             BodyCase.DISCARD,
-            BodyCase.SEED_REQUEST)) {
+            BodyCase.BOOTSTRAP_REQUEST)) {
       List<Message> held = new ArrayList<>();
       MessageFaults.Interceptor holdFirst =
           message ->
               held.isEmpty() && message.envelope().getBodyCase() == type && held.add(message);
       cluster.getMessageFaults().addInterceptor(holdFirst);
-      if (type == BodyCase.DISCARD || type == BodyCase.SEED_REQUEST) {
+      if (type == BodyCase.DISCARD || type == BodyCase.BOOTSTRAP_REQUEST) {
         run.waitUntil("a release", () -> run.getHistory().getReleasedBatch() > 0);
         wipeNodes(cluster.listNodes(Role.LEDGER));
       }

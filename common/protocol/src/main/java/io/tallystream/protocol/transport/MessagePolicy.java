@@ -21,7 +21,7 @@ final class MessagePolicy {
           RECORD_LOOKUP_RESULT,
           COMMIT_REQUEST,
           STATE_REQUEST,
-          SEED_REQUEST ->
+          BOOTSTRAP_REQUEST ->
           sender == Role.WORKER;
       case COPY_QUERY, COMPARISON_COMMAND -> sender == Role.COORDINATOR;
       case FORWARDED_COMPARISONS, RESEND_REPORT, SITE_LOOKUP -> sender == Role.WORKER;

@@ -18,7 +18,7 @@ public enum Priority {
   PUBLICATION(2),
   /** Small messages that must take the background connection. They wait for no credit. */
   BACKGROUND_CONTROL(3),
-  /** Repairs, seeds, snapshots and the audit replicas. */
+  /** Repairs, bootstraps, snapshots and the audit replicas. */
   SPARE_COPY(4),
   CHECKPOINT(5),
   /** Scans, exports and comparisons. */

@@ -126,7 +126,7 @@ final class CommandExecutor {
     } else if (command instanceof PublishBatch publish) {
       publisher.sendPublish(publish.shard(), publish.batch(), publish.totals());
     } else if (command instanceof DiscardCommits discard) {
-      publisher.discardCommits(discard.shard(), discard.reseed());
+      publisher.discardCommits(discard.shard(), discard.rebuild());
     } else if (command instanceof RestartPublicationWait) {
       state.publication.restartWait(nowMillis);
     } else if (command instanceof ReplaceShortages replace) {

@@ -228,7 +228,7 @@ record StatusReporter(
         return "%s is waiting for %s, which is unreachable or not fenced."
             .formatted(isPublishedBatchKnown() ? "Batch " + batch : "The next batch", shard.name);
       }
-      if (shard.getStatus().getReseeding() || shard.getStatus().getPublishedBatch() < batch - 1) {
+      if (shard.getStatus().getRebuilding() || shard.getStatus().getPublishedBatch() < batch - 1) {
         return "Batch %d is waiting for %s, which lost data and is being rebuilt."
             .formatted(batch, shard.name);
       }

@@ -95,7 +95,7 @@ public record HistoryView(Metadata metadata) {
 
   /**
    * Returns whether the log has the publish intent of a plan. Only a retained plan's hash is
-   * compared: a shard at an earlier batch is reseeded.
+   * compared: a shard at an earlier batch is rebuilt.
    */
   public boolean containsPublishedPlan(long batch, long planHash) {
     return batch <= metadata.getIntentBatch()

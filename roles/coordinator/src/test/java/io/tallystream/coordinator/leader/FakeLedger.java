@@ -97,15 +97,15 @@ final class FakeLedger {
     }
     if (request.hasDiscard()) {
       ShardStatus.Builder status = statuses.get(request.getDiscard().getShardIndex());
-      boolean reseed = request.getDiscard().getReseed();
-      dropCommits(status.getShardIndex(), reseed ? -1 : status.getPublishedBatch());
-      return createStatus(status.setGeneration(status.getGeneration() + 1).setReseeding(reseed));
+      boolean rebuild = request.getDiscard().getRebuild();
+      dropCommits(status.getShardIndex(), rebuild ? -1 : status.getPublishedBatch());
+      return createStatus(status.setGeneration(status.getGeneration() + 1).setRebuilding(rebuild));
     }
     BatchHeader header = request.getPublish().getManifest().getHeader();
     return createStatus(
         statuses
             .get(request.getPublish().getShardIndex())
-            .setReseeding(false)
+            .setRebuilding(false)
             .setPublishedBatch(header.getBatch())
             .setPublishedPlanHash(header.getPlanHash()));
   }
@@ -122,10 +122,10 @@ final class FakeLedger {
     ShardStatus.Builder status =
         statuses.get(shardIndex).setRequestNumber(fence.getRequestNumber());
     if (fence.getStartNonce() == status.getStartNonce() && !fence.getForked()) {
-      if (fence.getReseed()) {
+      if (fence.getRebuild()) {
         dropCommits(shardIndex, -1);
         status
-            .setReseeding(true)
+            .setRebuilding(true)
             .setPublishedBatch(0)
             .clearPublishedPlanHash()
             .setGeneration(status.getGeneration() + 1);
@@ -141,7 +141,7 @@ final class FakeLedger {
     status.setReplicatedAuditBatch(nextBatch - 1).setFullyReplicatedAuditBatch(nextBatch - 1);
     streamPartitions(status.getShardIndex())
         .forEach(partition -> status.addCommittedBatches(committedBatches[partition]));
-    if (!status.getReseeding()
+    if (!status.getRebuilding()
         && cluster.getMetadata().hasPlan(nextBatch)
         && status.getCommittedBatchesList().stream().allMatch(batch -> batch >= nextBatch)) {
       long recordCount = cluster.getMetadata().getPlan(nextBatch).getManifest().getRecordCount();

@@ -221,7 +221,7 @@ final class FakeWorker {
                 .setAppliedBatch(batch)
                 .setCommittedBatch(Math.max(batch, spec.getCommitAfterBatch()))
                 .setAwaitingInput(true);
-        cluster.ledger.commitBatch(spec.getPartition(), spec.getSeed() ? batch : -1);
+        cluster.ledger.commitBatch(spec.getPartition(), spec.getBootstrap() ? batch : -1);
       }
       attemptsByPartition.put(
           spec.getPartition(),

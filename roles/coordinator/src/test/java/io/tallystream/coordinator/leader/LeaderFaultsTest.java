@@ -146,7 +146,7 @@ class LeaderFaultsTest {
                             .listReceived(Envelope::hasWorkerPoll, Envelope::getWorkerPoll)
                             .stream())
                 .flatMap(poll -> poll.getAssignment().getAttemptsList().stream())
-                .filter(AttemptSpec::getSeed)
+                .filter(AttemptSpec::getBootstrap)
                 .map(AttemptSpec::getPartition))
         .containsOnly(1, 3);
   }

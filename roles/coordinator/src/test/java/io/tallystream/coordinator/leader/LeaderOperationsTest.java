@@ -233,7 +233,7 @@ class LeaderOperationsTest {
 
     assertThat(readHistory().historyNumber()).isZero();
     assertThat(readHistory().obstacle()).contains("batch=50, which l0 saw published");
-    assertThat(cluster.ledger.fences).noneMatch(Fence::getReseed);
+    assertThat(cluster.ledger.fences).noneMatch(Fence::getRebuild);
   }
 
   private void resolveFork() {

@@ -55,7 +55,7 @@ public record PolicyTable(Policy.Factory policy, Supplier<TestCluster> clusterFa
               spec.hasStateSource()
                   ? spec.getStateSource().getBatch() + " on " + spec.getStateSource().getNode()
                   : String.valueOf(spec.getCheckpoint().getBatch()),
-              spec.getSeed() ? "seeding" : "committing after " + spec.getCommitAfterBatch(),
+              spec.getBootstrap() ? "seeding" : "committing after " + spec.getCommitAfterBatch(),
               start.reason());
     } else if (command instanceof StopAttempt stop) {
       return "stop %s: %s".formatted(formatAttempt(stop.attempt()), stop.reason());
@@ -114,7 +114,7 @@ public record PolicyTable(Policy.Factory policy, Supplier<TestCluster> clusterFa
     } else if (command instanceof LogIntent intent) {
       return "intent " + intent.batch();
     } else if (command instanceof DiscardCommits discard) {
-      return discard.reseed() ? "reseed" : "discard";
+      return discard.rebuild() ? "reseed" : "discard";
     } else if (command instanceof ReplaceShortages replace) {
       return "shortages "
           + replace.shortages().stream()

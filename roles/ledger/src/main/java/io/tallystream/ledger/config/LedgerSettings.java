@@ -71,7 +71,7 @@ public final class LedgerSettings {
           256 << 20,
           1,
           1L << 34,
-          "Size of the queued commits and seeds, above which workers must retry.");
+          "Size of the queued commits and bootstraps, above which workers must retry.");
   public static final Setting READ_FLOOR_MILLIS =
       new Setting(
           "ledger_read_floor_millis",

@@ -29,6 +29,7 @@ import io.tallystream.protocol.ManifestCheck;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BootstrapRequest;
 import io.tallystream.protocol.proto.CommitRequest;
 import io.tallystream.protocol.proto.CommitResponse;
 import io.tallystream.protocol.proto.CommitResult;
@@ -42,7 +43,6 @@ import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.Publish;
-import io.tallystream.protocol.proto.SeedRequest;
 import io.tallystream.protocol.proto.ShardPrimary;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.SplitOutcomes;
@@ -71,20 +71,20 @@ public final class ContractEnforcer {
   private final AuditStore audit;
   private final ConflictFile conflictFile;
 
-  /** The view in which the last rebuild or seed ended, and so cut off the row history. */
-  private final AdvisoryFile<ShardPrimary> seedViewFile;
+  /** The view in which the last rebuild or bootstrap ended, and so cut off the row history. */
+  private final AdvisoryFile<ShardPrimary> bootstrapViewFile;
 
   private final ContractMetrics metrics;
   private final long startNonce;
   private final RowValidator validator;
-  private final SeedAssembler seeds = new SeedAssembler();
+  private final BootstrapAssembler bootstraps = new BootstrapAssembler();
   private final List<StateCommit> bufferedCommits = new ArrayList<>();
   private List<PartitionChain> chains = List.of();
   private WriteToken token = new WriteToken(0, 0);
   private long publishedBatch;
   private long publishedPlanHash;
   private @Nullable HistoryMark publishedMark;
-  private boolean reseeding;
+  private boolean rebuilding;
   private boolean confirmed;
   private boolean renewalDue;
   private String conflict = "";
@@ -119,7 +119,7 @@ public final class ContractEnforcer {
     this.sink = sink;
     this.audit = audit;
     conflictFile = new ConflictFile(disk, spec.shardIndex());
-    seedViewFile =
+    bootstrapViewFile =
         new AdvisoryFile<>(disk, "seed-view-" + spec.shardIndex(), ShardPrimary.parser());
     this.metrics = metrics;
     this.startNonce = startNonce;
@@ -136,7 +136,7 @@ public final class ContractEnforcer {
       return;
     }
     if (token.epoch() < fence.getDiscardBeforeEpoch()) {
-      discardCommits(fence.getReseed());
+      discardCommits(fence.getRebuild());
       leader = "";
       requiredBatch = 0;
     }
@@ -176,11 +176,11 @@ public final class ContractEnforcer {
     if (copy && !leader.isEmpty() && epoch == token.epoch() && sink instanceof StateSink states) {
       write.writeCopy(states, token);
       conflict = "";
-      seeds.clear();
-      boolean wasReseeding = reseeding;
+      bootstraps.clear();
+      boolean wasRebuilding = rebuilding;
       loadState();
-      if (wasReseeding && !reseeding) {
-        seedViewFile.storeMessage(primary);
+      if (wasRebuilding && !rebuilding) {
+        bootstrapViewFile.storeMessage(primary);
       }
     }
   }
@@ -198,11 +198,11 @@ public final class ContractEnforcer {
     return response.build();
   }
 
-  /** Returns no result while the seed is incomplete. */
-  public CommitResponse handleSeed(SeedRequest request) throws IOException {
+  /** Returns no result while the bootstrap is incomplete. */
+  public CommitResponse handleBootstrap(BootstrapRequest request) throws IOException {
     CommitStatus status = checkToken(request.getEpoch(), request.getGeneration());
     Optional<CommitStatus> outcome =
-        status == COMMIT_STATUS_COMMITTED ? applySeed(request) : Optional.of(status);
+        status == COMMIT_STATUS_COMMITTED ? applyBootstrap(request) : Optional.of(status);
     CommitResponse.Builder response = CommitResponse.newBuilder();
     outcome.ifPresent(value -> response.addResults(createResult(request, value)));
     return response.build();
@@ -215,14 +215,14 @@ public final class ContractEnforcer {
         || !canPublish(batch)
         || !chains.stream().allMatch(chain -> chain.matchesPlan(header))
         || (publish.hasOutputDigest()
-            && !reseeding
+            && !rebuilding
             && publish.getOutputDigest() != computeNextDigest())
         || audit.hasOtherPlan(batch, header.getPlanHash())) {
       return;
     }
     try {
       ManifestCheck.checkManifest(publish.getManifest());
-      if (!reseeding) {
+      if (!rebuilding) {
         ControlTotalsCheck.checkTotals(
             publish, sumNextTotals(), spec.shardIndex(), spec.shardCount());
       }
@@ -231,7 +231,7 @@ public final class ContractEnforcer {
       return;
     }
     flushCommits();
-    if (reseeding) {
+    if (rebuilding) {
       try {
         new FinalRowRestorer(sink, token)
             .restoreRows(audit, batch, partition -> getChain(partition).getBaseBatch());
@@ -241,12 +241,12 @@ public final class ContractEnforcer {
     }
     SinkManifest manifest = describeManifest(publish.getManifest());
     sink.publishBatch(token, batch, header.getPlanHash(), manifest);
-    if (reseeding) {
+    if (rebuilding) {
       LOGGER.info("Reseeded at batch {}", batch);
       metrics.reseeds().increment();
-      seeds.clear();
-      reseeding = false;
-      seedViewFile.storeMessage(primary);
+      bootstraps.clear();
+      rebuilding = false;
+      bootstrapViewFile.storeMessage(primary);
     } else {
       metrics.rejectedRecords().add(manifest.rejectedCount() + manifest.conflictCount());
     }
@@ -274,16 +274,16 @@ public final class ContractEnforcer {
       return;
     }
     requiredBatch = Math.max(requiredBatch, publishedBatch);
-    discardCommits(discard.getReseed());
+    discardCommits(discard.getRebuild());
   }
 
-  private void discardCommits(boolean reseed) throws IOException {
-    LOGGER.warn("Discarding the commits after batch {}, reseed={}", publishedBatch, reseed);
+  private void discardCommits(boolean rebuild) throws IOException {
+    LOGGER.warn("Discarding the commits after batch {}, reseed={}", publishedBatch, rebuild);
     flushCommits();
-    sink.discardCommits(token, reseed);
+    sink.discardCommits(token, rebuild);
     conflict = "";
     differingBatch = 0;
-    seeds.clear();
+    bootstraps.clear();
     metrics.discards().increment();
     loadState();
   }
@@ -325,11 +325,13 @@ public final class ContractEnforcer {
             .setGeneration(token.generation())
             .setPublishedBatch(publishedBatch)
             .setPublishedPlanHash(publishedPlanHash)
-            .setReseeding(reseeding)
+            .setRebuilding(rebuilding)
             .setConflict(conflict)
             .setConflictBatch(conflict.isEmpty() ? 0 : conflictBatch);
     conflictFile.findConflict().ifPresent(status::setPublishedConflict);
-    seedViewFile.findMessage().ifPresent(view -> status.setSeedViewNumber(view.getViewNumber()));
+    bootstrapViewFile
+        .findMessage()
+        .ifPresent(view -> status.setBootstrapViewNumber(view.getViewNumber()));
     chains.forEach(chain -> status.addCommittedBatches(chain.getLastBatch()));
     chains.stream()
         .filter(chain -> chain.getLastBatch() > chain.getBaseBatch())
@@ -341,11 +343,11 @@ public final class ContractEnforcer {
                     .build())
         .distinct()
         .forEach(status::addCommittedPlans);
-    if (reseeding) {
-      status.setLatestSeedBatch(
+    if (rebuilding) {
+      status.setLatestBootstrapBatch(
           chains.stream().mapToLong(PartitionChain::getBaseBatch).reduce(0, Math::max));
     }
-    if (!reseeding && canPublish(publishedBatch + 1)) {
+    if (!rebuilding && canPublish(publishedBatch + 1)) {
       status.setNextTotals(sumNextTotals()).setNextDigest(computeNextDigest());
       if (status.getFenced() && !copy) {
         Columns winners = new Columns(AuditSchemas.WINNERS, chains.size());
@@ -360,7 +362,7 @@ public final class ContractEnforcer {
     return new DurableShardState(
         status.build(),
         leader,
-        status.getFenced() && !copy && !reseeding && publishedBatch >= requiredBatch,
+        status.getFenced() && !copy && !rebuilding && publishedBatch >= requiredBatch,
         primary,
         chains.stream().map(PartitionChain::getBaseHash).toList());
   }
@@ -374,13 +376,13 @@ public final class ContractEnforcer {
         .build();
   }
 
-  static CommitResult createResult(SeedRequest seed, CommitStatus status) {
+  static CommitResult createResult(BootstrapRequest bootstrap, CommitStatus status) {
     return CommitResult.newBuilder()
-        .setPartition(seed.getPartition())
-        .setBatch(seed.getBatch())
-        .setAttempt(seed.getAttempt())
+        .setPartition(bootstrap.getPartition())
+        .setBatch(bootstrap.getBatch())
+        .setAttempt(bootstrap.getAttempt())
         .setStatus(status)
-        .setSeed(true)
+        .setBootstrap(true)
         .build();
   }
 
@@ -391,12 +393,12 @@ public final class ContractEnforcer {
     publishedPlanHash = state.publishedPlanHash();
     publishedMark = null;
     conflictFile.publishPending(publishedBatch, publishedPlanHash, publishedMark);
-    reseeding = state.reseeding();
+    rebuilding = state.reseeding();
     chains = spec.listPartitions().stream().map(partition -> new PartitionChain()).toList();
     state
         .heads()
         .forEach(
-            head -> getChain(head.partition()).setBase(head, reseeding ? 0 : publishedPlanHash));
+            head -> getChain(head.partition()).setBase(head, rebuilding ? 0 : publishedPlanHash));
     state
         .unpublishedCommits()
         .forEach(commit -> getChain(commit.head().partition()).addCommit(commit));
@@ -432,7 +434,7 @@ public final class ContractEnforcer {
         return status;
       }
       if (status == COMMIT_STATUS_RETRY
-          || (!reseeding && output.getBatch() > publishedBatch + MAX_UNPUBLISHED_BATCHES)) {
+          || (!rebuilding && output.getBatch() > publishedBatch + MAX_UNPUBLISHED_BATCHES)) {
         metrics.retries().increment();
         return COMMIT_STATUS_RETRY;
       }
@@ -455,12 +457,12 @@ public final class ContractEnforcer {
     }
   }
 
-  private Optional<CommitStatus> applySeed(SeedRequest request) throws IOException {
+  private Optional<CommitStatus> applyBootstrap(BootstrapRequest request) throws IOException {
     PartitionChain chain;
     Optional<List<PackedRows>> chunks;
     try {
       chain = findChain(request.getPartition(), request.getBatch(), 0);
-      if (chain.isSeeded()) {
+      if (chain.isBootstrapped()) {
         return Optional.of(COMMIT_STATUS_DUPLICATE);
       }
       if (request.getChunkIndex() < 0 || request.getChunkIndex() >= request.getChunkCount()) {
@@ -471,11 +473,12 @@ public final class ContractEnforcer {
       if (request.getStateChunksCount() > 0) {
         checkStoresState();
       }
-      chunks = seeds.addChunk(request, validator.checkRows(request.getRows()));
+      chunks = bootstraps.addChunk(request, validator.checkRows(request.getRows()));
     } catch (MalformedDataException invalid) {
       return Optional.of(
           reportConflict(
-              "seed of partition=%d: %s".formatted(request.getPartition(), invalid.getMessage())));
+              "bootstrap of partition=%d: %s"
+                  .formatted(request.getPartition(), invalid.getMessage())));
     }
     if (chunks.isEmpty()) {
       return Optional.empty();
@@ -485,12 +488,12 @@ public final class ContractEnforcer {
     if (sink instanceof StateSink states) {
       List<ByteSlice> image =
           request.getStateChunksList().stream().map(ByteStrings::toSlice).toList();
-      states.seedState(token, head, new StateSink.PartitionImage(chunks.get(), image));
+      states.bootstrapState(token, head, new StateSink.PartitionImage(chunks.get(), image));
     } else {
       sink.seedPartition(token, head, chunks.get());
     }
     chain.setBase(head, 0);
-    metrics.seeds().increment();
+    metrics.bootstraps().increment();
     return Optional.of(COMMIT_STATUS_COMMITTED);
   }
 
@@ -501,20 +504,21 @@ public final class ContractEnforcer {
   }
 
   private boolean canPublish(long batch) {
-    // A reseed ends only once the audit trail, with the final rows, is back from the audit replica.
+    // A rebuild ends only once the audit trail, with the final rows, is back from the audit
+    // replica.
     boolean inOrder =
-        reseeding ? audit.getPosition().getBatch() >= batch : batch == publishedBatch + 1;
+        rebuilding ? audit.getPosition().getBatch() >= batch : batch == publishedBatch + 1;
     return inOrder
         && chains.stream()
             .allMatch(
                 chain ->
-                    chain.isSeeded()
+                    chain.isBootstrapped()
                         && chain.getBaseBatch() <= batch
                         && chain.getLastBatch() >= batch);
   }
 
   private SinkManifest describeManifest(Manifest manifest) {
-    ControlTotals totals = reseeding ? ControlTotals.getDefaultInstance() : sumNextTotals();
+    ControlTotals totals = rebuilding ? ControlTotals.getDefaultInstance() : sumNextTotals();
     return new SinkManifest(
         ByteSlice.wrap(manifest.toByteArray()),
         manifest.getHeader().getCutTimeMillis(),
@@ -527,7 +531,7 @@ public final class ContractEnforcer {
 
   /** The first shard counts the split records of all. */
   private long countRejectedSplitRecords(Manifest manifest) {
-    return reseeding || spec.shardIndex() > 0
+    return rebuilding || spec.shardIndex() > 0
         ? 0
         : manifest.getSplitOutcomes().getSitesList().stream()
             .mapToLong(SplitOutcomes.Site::getRejectedCount)

@@ -12,7 +12,7 @@ public record ContractMetrics(
     Metric conflicts,
     Metric retries,
     Metric discards,
-    Metric seeds,
+    Metric bootstraps,
     Metric reseeds,
     Metric publishedBatch) {
   public static ContractMetrics registerMetrics(Metrics metrics) {
@@ -32,7 +32,7 @@ public record ContractMetrics(
         metrics.getMetric("ledger_discards_total", "Times that unpublished commits were dropped."),
         metrics.getMetric(
             "ledger_seeded_partitions_total", "Partitions rebuilt from a worker's state."),
-        metrics.getMetric("ledger_reseeds_total", "Reseeds that the shard completed."),
+        metrics.getMetric("ledger_reseeds_total", "Rebuilds that the shard completed."),
         metrics.getMetric("ledger_published_batch", "The last batch that this shard published."));
   }
 }

@@ -17,7 +17,8 @@ import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 
 /**
- * Puts the final rows that precede each partition's seed back into a reseeding sink. Idempotent.
+ * Puts the final rows that precede each partition's bootstrap back into a rebuilding sink.
+ * Idempotent.
  */
 final class FinalRowRestorer {
   private static final long FLUSH_BYTES = 64 << 20;
@@ -32,7 +33,7 @@ final class FinalRowRestorer {
     this.token = token;
   }
 
-  void restoreRows(AuditStore audit, long lastBatch, IntToLongFunction seedBatchByPartition)
+  void restoreRows(AuditStore audit, long lastBatch, IntToLongFunction bootstrapBatchByPartition)
       throws IOException {
     for (long batch : audit.listFinalRowBatches(lastBatch)) {
       audit.readItems(
@@ -41,7 +42,7 @@ final class FinalRowRestorer {
           page -> {
             for (PartitionRows entry :
                 ByteStrings.parseMessage(PartitionRowsPage.parser(), page).getEntriesList()) {
-              if (batch <= seedBatchByPartition.applyAsLong(entry.getPartition())) {
+              if (batch <= bootstrapBatchByPartition.applyAsLong(entry.getPartition())) {
                 addRows(entry);
               }
             }

@@ -15,7 +15,9 @@ import io.tallystream.protocol.proto.PartitionOutput;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One partition's hash chain: a base, which is published or a seed, and the commits after it. */
+/**
+ * One partition's hash chain: a base, which is published or a bootstrap, and the commits after it.
+ */
 final class PartitionChain {
   private static final long UNSEEDED = -1;
 
@@ -34,7 +36,7 @@ final class PartitionChain {
   /** 0 if unknown. */
   private long basePlanHash;
 
-  boolean isSeeded() {
+  boolean isBootstrapped() {
     return baseBatch != UNSEEDED;
   }
 
@@ -46,7 +48,7 @@ final class PartitionChain {
     return baseHash;
   }
 
-  /** Returns the last committed batch, or -1 before the seed. */
+  /** Returns the last committed batch, or -1 before the bootstrap. */
   long getLastBatch() {
     return baseBatch + links.size();
   }
@@ -81,7 +83,7 @@ final class PartitionChain {
   /** Returns COMMITTED if {@code output} extends the chain, and otherwise why it does not. */
   CommitStatus classifyOutput(PartitionOutput output) {
     long batch = output.getBatch();
-    if (!isSeeded() || batch > getLastBatch() + 1) {
+    if (!isBootstrapped() || batch > getLastBatch() + 1) {
       return CommitStatus.COMMIT_STATUS_RETRY;
     }
     if (followsOtherPlan(output)) {

@@ -111,7 +111,7 @@ public final class WriteQueue {
             .getMetric("ledger_busy_refusals_total", "Write requests refused by a full queue.");
   }
 
-  /** Answers a commit or seed request with RETRY, and ignores any other. */
+  /** Answers a commit or bootstrap request with RETRY, and ignores any other. */
   public static void refuseRequest(Messenger messenger, String sender, Envelope envelope) {
     if (!isDataRequest(envelope)) {
       return;
@@ -120,10 +120,10 @@ public final class WriteQueue {
     for (PartitionCommit commit : envelope.getCommitRequest().getCommitsList()) {
       response.addResults(ContractEnforcer.createResult(commit, CommitStatus.COMMIT_STATUS_RETRY));
     }
-    if (envelope.hasSeedRequest()) {
+    if (envelope.hasBootstrapRequest()) {
       response.addResults(
           ContractEnforcer.createResult(
-              envelope.getSeedRequest(), CommitStatus.COMMIT_STATUS_RETRY));
+              envelope.getBootstrapRequest(), CommitStatus.COMMIT_STATUS_RETRY));
     }
     messenger
         .getRequests()
@@ -177,7 +177,7 @@ public final class WriteQueue {
   }
 
   private static boolean isDataRequest(Envelope envelope) {
-    return envelope.hasCommitRequest() || envelope.hasSeedRequest();
+    return envelope.hasCommitRequest() || envelope.hasBootstrapRequest();
   }
 
   private void addDataRequest(String sender, Envelope envelope, Responder responder) {
@@ -268,8 +268,9 @@ public final class WriteQueue {
         case DISCARD -> enforcer.handleDiscard(envelope.getDiscard());
         case COMMIT_REQUEST ->
             replies.add(new Reply(request, enforcer.handleCommits(envelope.getCommitRequest())));
-        case SEED_REQUEST ->
-            replies.add(new Reply(request, enforcer.handleSeed(envelope.getSeedRequest())));
+        case BOOTSTRAP_REQUEST ->
+            replies.add(
+                new Reply(request, enforcer.handleBootstrap(envelope.getBootstrapRequest())));
         default ->
             throw new IllegalArgumentException(
                 "unexpected request=" + envelope.getBodyCase().getNumber());

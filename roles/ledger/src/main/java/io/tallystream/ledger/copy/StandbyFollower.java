@@ -25,31 +25,31 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * While a shard is fenced as a copy, fetches the batches that its primary has published, one step
- * at a time. A copy that cannot continue from the primary's history is seeded with one version of
- * the totals. Runs on the main event loop.
+ * at a time. A copy that cannot continue from the primary's history is bootstrapped with one
+ * version of the totals. Runs on the main event loop.
  */
 public final class StandbyFollower {
   private final WriteQueue writes;
   private final QueryRouter router;
   private final LongSupplier auditedBatch;
   private final Metrics.Metric copiedBatches;
-  private final Metrics.Metric seeds;
+  private final Metrics.Metric bootstraps;
 
   /** The epoch in which the running step started. A step of another epoch is abandoned. */
   private long epoch;
 
   private long stepNumber;
   private boolean busy;
-  private boolean seeded;
+  private boolean bootstrapped;
 
   /** Whether {@link #advanceCopy} was called during the running step. */
   private boolean advanceRequested;
 
-  /** The view whose primary supplied every unpublished commit and seed in the sink, or -1. */
+  /** The view whose primary supplied every unpublished commit and bootstrap in the sink, or -1. */
   private long sourceViewNumber = -1;
 
-  /** The version that is being seeded. */
-  private @Nullable CopyPage seedHead;
+  /** The version that is being bootstrapped. */
+  private @Nullable CopyPage bootstrapHead;
 
   /** {@code auditedBatch} supplies the last batch of this node's copy of the audit trail. */
   public StandbyFollower(
@@ -63,15 +63,18 @@ public final class StandbyFollower {
     this.auditedBatch = auditedBatch;
     copiedBatches =
         metrics.getMetric("ledger_copied_batches_total", "Batches that standbys have stored.");
-    seeds =
+    bootstraps =
         metrics.getMetric(
-            "ledger_copy_seeds_total", "Standbys that were seeded with their primary's totals.");
+            "ledger_copy_seeds_total",
+            "Standbys that were bootstrapped with their primary's totals.");
   }
 
-  /** Keeps the primary from compacting the version that is being seeded. Call it regularly. */
-  public void pinSeed() {
-    if (seedHead != null && writes.getView().isFencedStandby()) {
-      sendQuery(createQuery(ShardQuery.Kind.COPY_HEAD, seedHead.getBatch()), result -> {});
+  /**
+   * Keeps the primary from compacting the version that is being bootstrapped. Call it regularly.
+   */
+  public void pinBootstrap() {
+    if (bootstrapHead != null && writes.getView().isFencedStandby()) {
+      sendQuery(createQuery(ShardQuery.Kind.COPY_HEAD, bootstrapHead.getBatch()), result -> {});
     }
   }
 
@@ -88,19 +91,19 @@ public final class StandbyFollower {
     busy = true;
     epoch = status.getEpoch();
     stepNumber++;
-    long baseBatch = status.getReseeding() ? -1 : status.getPublishedBatch();
+    long baseBatch = status.getRebuilding() ? -1 : status.getPublishedBatch();
     int nextIndex = status.getCommittedBatchesList().indexOf(baseBatch);
     if (status.getCommittedBatchesList().stream().allMatch(batch -> batch == baseBatch)
         && status.getConflict().isEmpty()) {
-      if (sourceViewNumber != state.primary().getViewNumber() || !status.getReseeding()) {
-        seedHead = null;
+      if (sourceViewNumber != state.primary().getViewNumber() || !status.getRebuilding()) {
+        bootstrapHead = null;
       }
       sourceViewNumber = state.primary().getViewNumber();
     }
     if (sourceViewNumber != state.primary().getViewNumber()) {
-      discardCommits(status.getReseeding());
-    } else if (status.getReseeding()) {
-      advanceSeed(nextIndex);
+      discardCommits(status.getRebuilding());
+    } else if (status.getRebuilding()) {
+      advanceBootstrap(nextIndex);
     } else {
       fetchCommits(state, nextIndex);
     }
@@ -110,7 +113,7 @@ public final class StandbyFollower {
     ShardQuery.Builder query =
         createQuery(ShardQuery.Kind.COPY_COMMITS, state.status().getPublishedBatch() + 1)
             .setPosition(nextIndex)
-            .setSeeded(seeded)
+            .setBootstrapped(bootstrapped)
             .setPreviousDigest(DurableShardState.computeDigest(state.outputHashes()));
     fetchResult(
         query,
@@ -130,14 +133,14 @@ public final class StandbyFollower {
                 }));
   }
 
-  /** {@code nextIndex} is the local index of the first partition without a seed, or -1. */
-  private void advanceSeed(int nextIndex) {
-    CopyPage head = seedHead;
+  /** {@code nextIndex} is the local index of the first partition without a bootstrap, or -1. */
+  private void advanceBootstrap(int nextIndex) {
+    CopyPage head = bootstrapHead;
     if (head == null) {
       fetchResult(
           createQuery(ShardQuery.Kind.COPY_HEAD, 0),
           result -> {
-            seedHead = result.getCopyPage();
+            bootstrapHead = result.getCopyPage();
             finishStep(true);
           });
     } else if (nextIndex >= 0) {
@@ -151,25 +154,27 @@ public final class StandbyFollower {
                     result.getRowsList().stream().map(EncodedRowsCodec::toPacked).toList(),
                     result.getStateChunksList().stream().map(ByteStrings::toSlice).toList());
             submitWrite(
-                (sink, token) -> sink.seedState(token, toHead(commit, head.getBatch()), image));
+                (sink, token) ->
+                    sink.bootstrapState(token, toHead(commit, head.getBatch()), image));
           });
     } else if (auditedBatch.getAsLong() >= head.getBatch()) {
-      seeded = true;
-      // A seeded sink lacks the batches from which a promoted copy would record this audit trail.
+      bootstrapped = true;
+      // A bootstrapped sink lacks the batches from which a promoted copy would record this audit
+      // trail.
       submitWrite(
           (sink, token) -> {
             sink.publishBatch(token, head.getBatch(), head.getPlanHash(), toManifest(head));
-            seeds.increment();
+            bootstraps.increment();
           });
     } else {
       busy = false;
     }
   }
 
-  private void discardCommits(boolean reseed) {
+  private void discardCommits(boolean rebuild) {
     sourceViewNumber = -1;
-    seedHead = null;
-    submitWrite((sink, token) -> sink.discardCommits(token, reseed));
+    bootstrapHead = null;
+    submitWrite((sink, token) -> sink.discardCommits(token, rebuild));
   }
 
   private ShardQuery.Builder createQuery(ShardQuery.Kind kind, long batch) {

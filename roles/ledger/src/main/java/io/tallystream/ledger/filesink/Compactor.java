@@ -124,7 +124,7 @@ final class Compactor {
           Math.min(
               index.getPublishedBatch(),
               honorsPin ? retention.pinnedBatch() : retention.floorBatch());
-      merge = index.isReseeding() ? null : findDueMerge(batch);
+      merge = index.isRebuilding() ? null : findDueMerge(batch);
     }
     if (merge == null) {
       return false;

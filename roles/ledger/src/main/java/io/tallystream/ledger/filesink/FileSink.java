@@ -110,9 +110,9 @@ public final class FileSink implements StateSink {
     List<CommitSummary> unpublished = new ArrayList<>();
     synchronized (index) {
       for (PartitionIndex partition : index.listPartitions()) {
-        if (partition.isSeeded()) {
+        if (partition.isBootstrapped()) {
           StoredSnapshot snapshot = partition.keyed.getSnapshot();
-          long batch = index.isReseeding() ? snapshot.getBatch() : index.getPublishedBatch();
+          long batch = index.isRebuilding() ? snapshot.getBatch() : index.getPublishedBatch();
           heads.add(new PartitionHead(snapshot.getPartition(), batch, partition.getOutputHash()));
         }
         partition.unpublished.forEach(commit -> unpublished.add(toSummary(commit)));
@@ -121,7 +121,7 @@ public final class FileSink implements StateSink {
           index.getToken(),
           index.getPublishedBatch(),
           index.getPlanHash(),
-          index.isReseeding(),
+          index.isRebuilding(),
           heads,
           unpublished);
     }
@@ -185,7 +185,7 @@ public final class FileSink implements StateSink {
       checkToken(token);
       SinkChange.Published.Builder published =
           SinkChange.Published.newBuilder().setBatch(batch).setPlanHash(planHash);
-      if (!index.isReseeding()) {
+      if (!index.isRebuilding()) {
         published.setEntry(writeHistoryEntry(manifest.encoded()));
       }
       files.writeChange(SinkChange.newBuilder().setPublished(published));
@@ -193,21 +193,21 @@ public final class FileSink implements StateSink {
   }
 
   @Override
-  public void discardCommits(WriteToken token, boolean reseed) throws IOException {
+  public void discardCommits(WriteToken token, boolean rebuild) throws IOException {
     synchronized (files) {
       checkToken(token);
-      files.writeChange(SinkChange.newBuilder().setDiscarded(reseed));
+      files.writeChange(SinkChange.newBuilder().setDiscarded(rebuild));
     }
   }
 
   @Override
   public void seedPartition(WriteToken token, PartitionHead head, List<PackedRows> chunks)
       throws IOException {
-    seedState(token, head, new PartitionImage(chunks, List.of()));
+    bootstrapState(token, head, new PartitionImage(chunks, List.of()));
   }
 
   @Override
-  public void seedState(WriteToken token, PartitionHead head, PartitionImage image)
+  public void bootstrapState(WriteToken token, PartitionHead head, PartitionImage image)
       throws IOException {
     synchronized (files) {
       checkToken(token);
@@ -216,7 +216,7 @@ public final class FileSink implements StateSink {
           files.writeStateImage(head.partition(), head.batch(), image.state()::forEach);
       files.writeChange(
           SinkChange.newBuilder()
-              .setSeeded(
+              .setBootstrapped(
                   StoredPartition.newBuilder()
                       .setSnapshot(snapshot)
                       .setState(StoredLayers.newBuilder().setSnapshot(state))
@@ -322,7 +322,8 @@ public final class FileSink implements StateSink {
         batch,
         partition,
         version ->
-            new PartitionImage(reader.readSeedRows(version), reader.mergeState(version.state())));
+            new PartitionImage(
+                reader.readBootstrapRows(version), reader.mergeState(version.state())));
   }
 
   @Override
@@ -333,7 +334,7 @@ public final class FileSink implements StateSink {
       return Optional.empty();
     }
     return readPartition(batch, partition, version -> reader.readState(version.state()))
-        // A reseed during the read may have replaced the batch.
+        // A rebuild during the read may have replaced the batch.
         .filter(chunks -> !chunks.isEmpty() && hashes.equals(findRecentHashes(batch)))
         .map(
             chunks ->
@@ -478,7 +479,7 @@ public final class FileSink implements StateSink {
     synchronized (index) {
       PartitionIndex partitionIndex = index.getPartition(partition);
       boolean readable =
-          !index.isReseeding()
+          !index.isRebuilding()
               && batch <= index.getPublishedBatch()
               && batch >= partitionIndex.getFirstBatch();
       return readable ? partitionIndex.getVersion(batch) : null;

@@ -29,11 +29,11 @@ final class PartitionIndex {
   /** Earlier images of the state with their deltas, oldest first, while the history needs them. */
   final Deque<LayerStack> retiredStates = new ArrayDeque<>();
 
-  private final boolean seeded;
+  private final boolean bootstrapped;
   private long outputHash;
 
   PartitionIndex(StoredPartition stored) {
-    seeded = stored.hasSnapshot();
+    bootstrapped = stored.hasSnapshot();
     keyed = new LayerStack(stored.getSnapshot(), stored.getDeltasList(), 0);
     state = readStack(stored.getState());
     stored.getRetiredStatesList().forEach(retired -> retiredStates.add(readStack(retired)));
@@ -51,7 +51,7 @@ final class PartitionIndex {
         retiredStates.stream().map(LayerStack::captureState).toList();
     return () -> {
       StoredLayers keyedLayers = capturedKeyed.get();
-      if (seeded) {
+      if (bootstrapped) {
         stored.setSnapshot(keyedLayers.getSnapshot());
       }
       capturedRetired.forEach(retired -> stored.addRetiredStates(retired.get()));
@@ -59,8 +59,8 @@ final class PartitionIndex {
     };
   }
 
-  boolean isSeeded() {
-    return seeded;
+  boolean isBootstrapped() {
+    return bootstrapped;
   }
 
   long getOutputHash() {

@@ -184,7 +184,7 @@ final class SinkFiles {
     Integer partition = unverifiedPartitions.poll();
     PartitionIndex.Version version;
     synchronized (index) {
-      if (partition == null || index.isReseeding()) {
+      if (partition == null || index.isRebuilding()) {
         return false;
       }
       version = index.getPartition(partition).getVersion(Long.MAX_VALUE);
@@ -246,7 +246,7 @@ final class SinkFiles {
   private void verifyRecords(SinkIndex recovered) throws IOException {
     long byteCount = 0;
     for (PartitionIndex partition : recovered.listPartitions()) {
-      if (partition.isSeeded()) {
+      if (partition.isBootstrapped()) {
         PartitionIndex.Version version = partition.getVersion(Long.MAX_VALUE);
         for (LayerStack stack : List.of(partition.keyed, partition.state)) {
           byteCount += stack.getSnapshotBytes() + stack.getDeltaBytes();

@@ -33,7 +33,7 @@ final class SinkIndex {
   private WriteToken token;
   private long publishedBatch;
   private long planHash;
-  private boolean reseeding;
+  private boolean rebuilding;
   private long historyBytes;
 
   SinkIndex(SinkSpec spec, SinkImage image) {
@@ -46,14 +46,14 @@ final class SinkIndex {
     token = new WriteToken(image.getEpoch(), image.getGeneration());
     publishedBatch = image.getPublishedBatch();
     planHash = image.getPlanHash();
-    reseeding = image.getReseeding();
+    rebuilding = image.getRebuilding();
     partitions =
         image.getPartitionsList().stream().map(PartitionIndex::new).toArray(PartitionIndex[]::new);
     long batch = publishedBatch - image.getHistoryCount();
     for (HistoryEntry entry : image.getHistoryList()) {
       addHistory(++batch, entry);
     }
-    if (!reseeding) {
+    if (!rebuilding) {
       rememberHashes();
     }
   }
@@ -79,7 +79,7 @@ final class SinkIndex {
             .setGeneration(token.generation())
             .setPublishedBatch(publishedBatch)
             .setPlanHash(planHash)
-            .setReseeding(reseeding)
+            .setRebuilding(rebuilding)
             .addAllHistory(history.values());
     return () -> image.addAllPartitions(captured.stream().map(Supplier::get).toList()).build();
   }
@@ -94,9 +94,9 @@ final class SinkIndex {
               .forEach(commit -> getPartition(commit.getPartition()).unpublished.add(commit));
       case PUBLISHED -> applyPublish(change.getPublished());
       case DISCARDED -> applyDiscard(change.getDiscarded());
-      case SEEDED ->
-          partitions[spec.getLocalIndex(change.getSeeded().getSnapshot().getPartition())] =
-              new PartitionIndex(change.getSeeded());
+      case BOOTSTRAPPED ->
+          partitions[spec.getLocalIndex(change.getBootstrapped().getSnapshot().getPartition())] =
+              new PartitionIndex(change.getBootstrapped());
       case RESTORED -> {
         LayerStack keyed = getPartition(change.getRestored().getPartition()).keyed;
         keyed.replaceSnapshot(
@@ -129,8 +129,8 @@ final class SinkIndex {
     return planHash;
   }
 
-  boolean isReseeding() {
-    return reseeding;
+  boolean isRebuilding() {
+    return rebuilding;
   }
 
   long getHistoryBytes() {
@@ -156,10 +156,10 @@ final class SinkIndex {
     for (PartitionIndex partition : partitions) {
       partition.publishCommits(publishedBatch);
     }
-    if (!reseeding) {
+    if (!rebuilding) {
       addHistory(publishedBatch, published.getEntry());
     }
-    reseeding = false;
+    rebuilding = false;
     rememberHashes();
   }
 
@@ -171,17 +171,17 @@ final class SinkIndex {
     recentHashes.headMap(publishedBatch - MAX_RECENT_BATCH_COUNT).clear();
   }
 
-  private void applyDiscard(boolean reseed) {
+  private void applyDiscard(boolean rebuild) {
     token = new WriteToken(token.epoch(), token.generation() + 1);
-    reseeding |= reseed;
-    if (reseeding) {
+    rebuilding |= rebuild;
+    if (rebuilding) {
       publishedBatch = 0;
       planHash = 0;
       recentHashes.clear();
       deleteHistoryBefore(Long.MAX_VALUE);
     }
     for (int index = 0; index < partitions.length; index++) {
-      if (reseeding) {
+      if (rebuilding) {
         partitions[index] = new PartitionIndex(StoredPartition.getDefaultInstance());
       }
       partitions[index].unpublished.clear();

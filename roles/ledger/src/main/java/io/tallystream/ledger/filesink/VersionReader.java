@@ -146,7 +146,7 @@ final class VersionReader {
   }
 
   /** Returns the keyed rows for a copy's snapshot, in which the first row of a key counts. */
-  List<PackedRows> readSeedRows(PartitionIndex.Version version) throws IOException {
+  List<PackedRows> readBootstrapRows(PartitionIndex.Version version) throws IOException {
     if (version.state().isEmpty() || selectRange(version, 0).equals(KeyRange.ALL)) {
       return mergeKeyedRows(version, KeyRange.ALL);
     }

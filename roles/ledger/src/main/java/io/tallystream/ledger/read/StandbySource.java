@@ -22,10 +22,13 @@ public record StandbySource(SinkSpec spec, StateSink sink) {
   /** A page ends after the partition that reaches this size. */
   private static final long PAGE_BYTES = 8 << 20;
 
-  /** A copy that lacks more batches is seeded, which is faster but leaves it without their rows. */
+  /**
+   * A copy that lacks more batches is bootstrapped, which is faster but leaves it without their
+   * rows.
+   */
   private static final long MAX_LAG_BATCHES = 3_600;
 
-  /** Describes the published batch of {@code state}, at which a seed starts. */
+  /** Describes the published batch of {@code state}, at which a bootstrap starts. */
   public CopyPage createHead(DurableShardState state) {
     CopyPage.Builder page =
         CopyPage.newBuilder()
@@ -48,14 +51,14 @@ public record StandbySource(SinkSpec spec, StateSink sink) {
   public Optional<ShardResult.Builder> readCommits(DurableShardState state, ShardQuery query)
       throws IOException {
     long batch = query.getBatch();
-    if (!query.getSeeded() && state.status().getPublishedBatch() - batch > MAX_LAG_BATCHES) {
+    if (!query.getBootstrapped() && state.status().getPublishedBatch() - batch > MAX_LAG_BATCHES) {
       return Optional.empty();
     }
     PublishedBatch published = sink.readBatch(batch).orElse(null);
     if (published == null
         || (batch > 1
             && !hasDigest(batch - 1, query.getPreviousDigest())
-            && !followsSeed(published, query.getPreviousDigest()))) {
+            && !followsBootstrap(published, query.getPreviousDigest()))) {
       return Optional.empty();
     }
     List<StateCommit> commits =
@@ -104,8 +107,10 @@ public record StandbySource(SinkSpec spec, StateSink sink) {
         .build();
   }
 
-  /** Returns whether {@code published} follows a seed of this primary that has {@code digest}. */
-  private static boolean followsSeed(PublishedBatch published, long digest) {
+  /**
+   * Returns whether {@code published} follows a bootstrap of this primary that has {@code digest}.
+   */
+  private static boolean followsBootstrap(PublishedBatch published, long digest) {
     List<CommitDetails> details =
         published.commits().stream()
             .map(commit -> ByteStrings.parseMessage(CommitDetails.parser(), commit.details()))

@@ -39,7 +39,8 @@ public interface StateSink extends Sink {
   void commitStates(WriteToken token, List<StateCommit> commits) throws IOException;
 
   /** As {@link #seedPartition}. */
-  void seedState(WriteToken token, PartitionHead head, PartitionImage image) throws IOException;
+  void bootstrapState(WriteToken token, PartitionHead head, PartitionImage image)
+      throws IOException;
 
   /**
    * Returns commits of a published batch as they were stored: from the partition with the local
@@ -48,7 +49,7 @@ public interface StateSink extends Sink {
   Optional<List<StateCommit>> readCommits(long batch, int firstIndex, long maxBytes)
       throws IOException;
 
-  /** Returns what seeds a copy, or empty if that version has been compacted away. */
+  /** Returns what bootstraps a copy, or empty if that version has been compacted away. */
   Optional<PartitionImage> readImage(long batch, int partition) throws IOException;
 
   /** Returns a state, or empty unless the sink has recently published that batch and plan. */

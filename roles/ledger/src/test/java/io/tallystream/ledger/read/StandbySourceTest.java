@@ -43,7 +43,7 @@ class StandbySourceTest {
             List.of());
 
     new StandbySource(new SinkSpec("test", 0, 1, 1, new JobSchemas(schema, schema, 1, 1)), sink)
-        .readCommits(state, ShardQuery.newBuilder().setBatch(2).setSeeded(seeded).build());
+        .readCommits(state, ShardQuery.newBuilder().setBatch(2).setBootstrapped(seeded).build());
 
     assertThat(calledMethods.contains("readBatch")).isEqualTo(seeded);
   }

@@ -4,13 +4,13 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.AttemptSpec;
+import io.tallystream.protocol.proto.BootstrapRequest;
 import io.tallystream.protocol.proto.CommitRequest;
 import io.tallystream.protocol.proto.CommitResponse;
 import io.tallystream.protocol.proto.CommitResult;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
-import io.tallystream.protocol.proto.SeedRequest;
 import io.tallystream.protocol.transport.MessengerSettings;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
@@ -20,7 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Sends outputs and seeds to the ledger until it confirms them. */
+/** Sends outputs and bootstraps to the ledger until it confirms them. */
 final class LedgerWriter {
   /** The due time of a write whose request awaits its response. */
   private static final long IN_FLIGHT = Long.MAX_VALUE;
@@ -95,7 +95,7 @@ final class LedgerWriter {
     long unansweredBytes = 0;
     List<Write> dueWrites = new ArrayList<>();
     for (PartitionAttempt attempt : attempts.getAttempts()) {
-      sendSeed(attempt, nowMillis);
+      sendBootstrap(attempt, nowMillis);
       for (UncommittedOutput pending : attempt.outputs) {
         PartitionOutput output = pending.getOutput();
         if (output == null) {
@@ -179,8 +179,8 @@ final class LedgerWriter {
   }
 
   private void confirmWrite(PartitionAttempt attempt, CommitResult result) {
-    if (result.getSeed()) {
-      attempt.confirmSeed();
+    if (result.getBootstrap()) {
+      attempt.confirmBootstrap();
     } else {
       attempt.confirmCommit(result.getBatch());
       attempt.dropCopiedOutputs(standbyBatch);
@@ -189,9 +189,9 @@ final class LedgerWriter {
 
   private void resendAfter(PartitionAttempt attempt, CommitResult result, long delayMillis) {
     long dueMillis = context.getMonotonicMillis() + delayMillis;
-    if (result.getSeed()) {
-      attempt.seedCall.cancelRequest();
-      attempt.seedDueMillis = dueMillis;
+    if (result.getBootstrap()) {
+      attempt.bootstrapCall.cancelRequest();
+      attempt.bootstrapDueMillis = dueMillis;
     }
     for (UncommittedOutput pending : attempt.outputs) {
       if (pending.batch == result.getBatch()) {
@@ -200,43 +200,43 @@ final class LedgerWriter {
     }
   }
 
-  private void sendSeed(PartitionAttempt attempt, long nowMillis) {
-    if (!attempt.getSeedChunks().isEmpty()
-        && attempt.seedDueMillis <= nowMillis
+  private void sendBootstrap(PartitionAttempt attempt, long nowMillis) {
+    if (!attempt.getBootstrapChunks().isEmpty()
+        && attempt.bootstrapDueMillis <= nowMillis
         && context.messenger().hasCredit(getPrimaryName(attempt), Priority.SPARE_COPY)) {
-      attempt.seedDueMillis = IN_FLIGHT;
-      sendSeedChunk(attempt, 0);
+      attempt.bootstrapDueMillis = IN_FLIGHT;
+      sendBootstrapChunk(attempt, 0);
     }
   }
 
   /** Each response asks for the next chunk, until one has a result. */
-  private void sendSeedChunk(PartitionAttempt attempt, int chunkIndex) {
-    if (attempt.getPhase() != PartitionAttempt.Phase.SEEDING
-        || chunkIndex == attempt.getSeedChunks().size()) {
+  private void sendBootstrapChunk(PartitionAttempt attempt, int chunkIndex) {
+    if (attempt.getPhase() != PartitionAttempt.Phase.BOOTSTRAPPING
+        || chunkIndex == attempt.getBootstrapChunks().size()) {
       // A shard that restarts forgets the earlier chunks.
-      attempt.seedDueMillis = Long.MIN_VALUE;
+      attempt.bootstrapDueMillis = Long.MIN_VALUE;
       return;
     }
     String shard = getPrimaryName(attempt);
-    SeedRequest.Builder chunk =
-        attempt.getSeedChunks().get(chunkIndex).toBuilder()
+    BootstrapRequest.Builder chunk =
+        attempt.getBootstrapChunks().get(chunkIndex).toBuilder()
             .setEpoch(epoch + attempt.getTarget().getViewNumber())
             .setGeneration(attempt.getTarget().getGeneration());
-    attempt.seedCall =
+    attempt.bootstrapCall =
         context
             .messenger()
             .getRequests()
             .sendRequest(
                 new Requests.Target(shard, Priority.SPARE_COPY, Requests.Deadline.LONG),
-                Envelope.newBuilder().setSeedRequest(chunk),
+                Envelope.newBuilder().setBootstrapRequest(chunk),
                 response -> {
                   if (response.getCommitResponse().getResultsCount() == 0) {
-                    sendSeedChunk(attempt, chunkIndex + 1);
+                    sendBootstrapChunk(attempt, chunkIndex + 1);
                   } else {
                     handleResponse(shard, response.getCommitResponse());
                   }
                 },
-                () -> attempt.seedDueMillis = Long.MIN_VALUE);
+                () -> attempt.bootstrapDueMillis = Long.MIN_VALUE);
   }
 
   private void sendRequest(RequestKey key, Request request) {

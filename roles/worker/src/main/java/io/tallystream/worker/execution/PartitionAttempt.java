@@ -5,7 +5,7 @@ import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.proto.AttemptProgress;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.BatchHeader;
-import io.tallystream.protocol.proto.SeedRequest;
+import io.tallystream.protocol.proto.BootstrapRequest;
 import io.tallystream.protocol.transport.Requests;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,7 +23,7 @@ final class PartitionAttempt {
     /** It has no state yet. */
     LOADING,
     /** Its shard has yet to confirm the loaded rows. Skipped unless the shard lost them. */
-    SEEDING,
+    BOOTSTRAPPING,
     RUNNING,
     /** It failed or left the assignment. A task that is still running has no effect. */
     ENDED
@@ -32,11 +32,11 @@ final class PartitionAttempt {
   /** The tasks that own the state, each with the phases in which it may start. */
   enum Task {
     LOAD(Phase.LOADING),
-    EXPORT_SEED(Phase.SEEDING),
+    EXPORT_BOOTSTRAP(Phase.BOOTSTRAPPING),
     REDUCE(Phase.RUNNING),
     CHECKPOINT(Phase.RUNNING),
     ISOLATED_RUN(Phase.RUNNING),
-    READ_LOOKUP_TABLE(Phase.SEEDING, Phase.RUNNING);
+    READ_LOOKUP_TABLE(Phase.BOOTSTRAPPING, Phase.RUNNING);
 
     private final Phase firstPhase;
     private final Phase lastPhase;
@@ -68,11 +68,11 @@ final class PartitionAttempt {
   /** The fewest changed rows that a commit may omit, as the shard last announced it. */
   int minOmittedRowCount = Integer.MAX_VALUE;
 
-  /** When the seed is next sent. */
-  long seedDueMillis = Long.MIN_VALUE;
+  /** When the bootstrap is next sent. */
+  long bootstrapDueMillis = Long.MIN_VALUE;
 
-  /** The request that carries a chunk of the seed. */
-  Requests.Call seedCall = () -> {};
+  /** The request that carries a chunk of the bootstrap. */
+  Requests.Call bootstrapCall = () -> {};
 
   /** Confirmed outputs that the shard's standby may lack, in batch order. */
   private final Deque<UncommittedOutput> keptOutputs = new ArrayDeque<>();
@@ -86,7 +86,7 @@ final class PartitionAttempt {
   private long committedBatch;
   private long inputBytes;
   private long stateBytes;
-  private List<SeedRequest> seedChunks = List.of();
+  private List<BootstrapRequest> bootstrapChunks = List.of();
 
   PartitionAttempt(AttemptSpec spec) {
     this.spec = spec;
@@ -97,7 +97,7 @@ final class PartitionAttempt {
         spec.hasStateSource()
             ? spec.getStateSource().getBranchId()
             : HistoryMarks.getBranchId(spec.getCheckpoint());
-    committedBatch = spec.getSeed() ? -1 : Math.max(appliedBatch, spec.getCommitAfterBatch());
+    committedBatch = spec.getBootstrap() ? -1 : Math.max(appliedBatch, spec.getCommitAfterBatch());
   }
 
   Phase getPhase() {
@@ -133,20 +133,21 @@ final class PartitionAttempt {
   }
 
   /**
-   * Returns the last batch that needs no commit from this attempt; -1 until its seed is confirmed.
+   * Returns the last batch that needs no commit from this attempt; -1 until its bootstrap is
+   * confirmed.
    */
   long getCommittedBatch() {
     return committedBatch;
   }
 
-  /** Returns the chunks of the seed while it awaits confirmation. */
-  List<SeedRequest> getSeedChunks() {
-    return seedChunks;
+  /** Returns the chunks of the bootstrap while it awaits confirmation. */
+  List<BootstrapRequest> getBootstrapChunks() {
+    return bootstrapChunks;
   }
 
-  /** Returns whether a seed takes memory. */
-  boolean holdsSeed() {
-    return runningTask == Task.EXPORT_SEED || !seedChunks.isEmpty();
+  /** Returns whether a bootstrap takes memory. */
+  boolean holdsBootstrap() {
+    return runningTask == Task.EXPORT_BOOTSTRAP || !bootstrapChunks.isEmpty();
   }
 
   void startTask(Task task) {
@@ -167,18 +168,18 @@ final class PartitionAttempt {
     if (phase == Phase.LOADING) {
       state = loaded;
       stateBytes = loaded.getRetainedBytes();
-      phase = spec.getSeed() ? Phase.SEEDING : Phase.RUNNING;
+      phase = spec.getBootstrap() ? Phase.BOOTSTRAPPING : Phase.RUNNING;
     }
   }
 
-  void setSeedChunks(List<SeedRequest> chunks) {
-    seedChunks = chunks;
+  void setBootstrapChunks(List<BootstrapRequest> chunks) {
+    bootstrapChunks = chunks;
   }
 
-  void confirmSeed() {
-    if (phase == Phase.SEEDING) {
+  void confirmBootstrap() {
+    if (phase == Phase.BOOTSTRAPPING) {
       phase = Phase.RUNNING;
-      seedChunks = List.of();
+      bootstrapChunks = List.of();
       committedBatch = appliedBatch;
     }
   }
@@ -222,10 +223,10 @@ final class PartitionAttempt {
     resendWrites();
   }
 
-  /** Makes the seed and every unconfirmed output due. */
+  /** Makes the bootstrap and every unconfirmed output due. */
   void resendWrites() {
-    seedCall.cancelRequest();
-    seedDueMillis = Long.MIN_VALUE;
+    bootstrapCall.cancelRequest();
+    bootstrapDueMillis = Long.MIN_VALUE;
     for (UncommittedOutput pending : outputs) {
       if (pending.getOutput() != null) {
         pending.dueMillis = Long.MIN_VALUE;

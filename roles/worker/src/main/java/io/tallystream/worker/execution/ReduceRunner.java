@@ -7,8 +7,8 @@ import io.tallystream.engine.ReduceResult;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BootstrapRequest;
 import io.tallystream.protocol.proto.EncodedRows;
-import io.tallystream.protocol.proto.SeedRequest;
 import io.tallystream.worker.execution.PartitionAttempt.Task;
 import io.tallystream.worker.execution.ShuffleInbox.BatchInput;
 import io.tallystream.worker.storage.WorkerStorage;
@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the tasks that use a partition's state, one at a time for each attempt: load, seed, reduce
- * and checkpoint.
+ * Runs the tasks that use a partition's state, one at a time for each attempt: load, bootstrap,
+ * reduce and checkpoint.
  */
 final class ReduceRunner {
   /**
@@ -30,7 +30,7 @@ final class ReduceRunner {
   private static final long TASK_INPUT_BYTES = 512 << 10;
 
   private static final int MAX_PENDING_OUTPUTS = 8;
-  private static final int MAX_CONCURRENT_SEEDS = 4;
+  private static final int MAX_CONCURRENT_BOOTSTRAPS = 4;
 
   /** Consecutive batches for one attempt. */
   private record Work(
@@ -65,20 +65,21 @@ final class ReduceRunner {
 
   /** Starts the next task of every idle attempt that has one. */
   void startTasks() {
-    long seedCount = attempts.getAttempts().stream().filter(PartitionAttempt::holdsSeed).count();
+    long seedCount =
+        attempts.getAttempts().stream().filter(PartitionAttempt::holdsBootstrap).count();
     List<Work> group = new ArrayList<>();
     long groupBytes = 0;
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       if (attempt.canStartTask(Task.LOAD) && !attempt.spec.hasStateSource()) {
         loadState(attempt);
-      } else if (attempt.canStartTask(Task.EXPORT_SEED)) {
-        if (!attempt.holdsSeed() && seedCount++ < MAX_CONCURRENT_SEEDS) {
+      } else if (attempt.canStartTask(Task.EXPORT_BOOTSTRAP)) {
+        if (!attempt.holdsBootstrap() && seedCount++ < MAX_CONCURRENT_BOOTSTRAPS) {
           PartitionState state = attempt.getState();
           submitTask(
               attempt,
-              Task.EXPORT_SEED,
-              () -> createSeed(attempt.spec, state),
-              attempt::setSeedChunks);
+              Task.EXPORT_BOOTSTRAP,
+              () -> createBootstrap(attempt.spec, state),
+              attempt::setBootstrapChunks);
         }
       } else if (attempt.canStartTask(Task.CHECKPOINT) && attempt.checkpoints.needsImage()) {
         submitTask(
@@ -136,14 +137,14 @@ final class ReduceRunner {
         });
   }
 
-  private static List<SeedRequest> createSeed(AttemptSpec spec, PartitionState state) {
+  private static List<BootstrapRequest> createBootstrap(AttemptSpec spec, PartitionState state) {
     List<ByteSlice> image = spec.getSendsChangelog() ? state.exportChangelogImage() : List.of();
     List<EncodedRows> chunks =
         image.isEmpty() ? state.exportRows() : List.of(EncodedRows.getDefaultInstance());
-    List<SeedRequest> requests = new ArrayList<>();
+    List<BootstrapRequest> requests = new ArrayList<>();
     for (EncodedRows rows : chunks) {
       requests.add(
-          SeedRequest.newBuilder()
+          BootstrapRequest.newBuilder()
               .setGeneration(spec.getGeneration())
               .setAttempt(spec.getAttempt())
               .setPartition(spec.getPartition())

@@ -19,6 +19,7 @@ import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.BootstrapRequest;
 import io.tallystream.protocol.proto.CommitResponse;
 import io.tallystream.protocol.proto.CommitResult;
 import io.tallystream.protocol.proto.CommitStatus;
@@ -30,7 +31,6 @@ import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.Routes;
 import io.tallystream.protocol.proto.Routes.Row;
-import io.tallystream.protocol.proto.SeedRequest;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.protocol.transport.Messenger;
@@ -281,7 +281,7 @@ final class ExecutorCluster {
               messenger.setHandler(
                   BodyCase.STATE_REQUEST,
                   (sender, envelope) -> stateRequests.add(new LedgerRequest(name, envelope)));
-              List.of(BodyCase.COMMIT_REQUEST, BodyCase.SEED_REQUEST)
+              List.of(BodyCase.COMMIT_REQUEST, BodyCase.BOOTSTRAP_REQUEST)
                   .forEach(
                       type ->
                           messenger.setHandler(
@@ -303,15 +303,15 @@ final class ExecutorCluster {
               .setPartition(commit.getOutput().getPartition())
               .setBatch(commit.getOutput().getBatch()));
     }
-    if (envelope.hasSeedRequest()) {
-      SeedRequest seed = envelope.getSeedRequest();
+    if (envelope.hasBootstrapRequest()) {
+      BootstrapRequest seed = envelope.getBootstrapRequest();
       response.addResults(
           CommitResult.newBuilder()
               .setStatus(commitStatus)
               .setAttempt(seed.getAttempt())
               .setPartition(seed.getPartition())
               .setBatch(seed.getBatch())
-              .setSeed(true));
+              .setBootstrap(true));
     }
     messengersByName
         .get(node)

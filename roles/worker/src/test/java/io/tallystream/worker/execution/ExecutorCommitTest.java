@@ -137,10 +137,10 @@ class ExecutorCommitTest {
     cluster.commitStatus = null;
     cluster.writes.clear();
     cluster.assignAttempt(
-        0, cluster.createSpec(0).setCheckpoint(listCheckpoints(0).get(0)).setSeed(true));
+        0, cluster.createSpec(0).setCheckpoint(listCheckpoints(0).get(0)).setBootstrap(true));
     assertThat(
             ExecutorCluster.decodeTotals(
-                cluster.writes.get(0).envelope().getSeedRequest().getRows()))
+                cluster.writes.get(0).envelope().getBootstrapRequest().getRows()))
         .containsOnly(5L);
     cluster.runBatch(2, 7);
     assertThat(cluster.pollWorker(0).getAttempts(0).getAppliedBatch()).isEqualTo(1);

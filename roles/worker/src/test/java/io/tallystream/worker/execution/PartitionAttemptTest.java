@@ -29,21 +29,21 @@ class PartitionAttemptTest {
       new PartitionAttempt(
           AttemptSpec.newBuilder()
               .setPartition(3)
-              .setSeed(true)
+              .setBootstrap(true)
               .setCheckpoint(CheckpointRef.newBuilder().setBatch(7))
               .build());
 
   @ParameterizedTest
   @CsvSource({
     "LOADING, '[LOAD]', -1",
-    "SEEDING, '[EXPORT_SEED, READ_LOOKUP_TABLE]', -1",
+    "BOOTSTRAPPING, '[EXPORT_BOOTSTRAP, READ_LOOKUP_TABLE]', -1",
     "RUNNING, '[REDUCE, CHECKPOINT, ISOLATED_RUN, READ_LOOKUP_TABLE]', 7",
     "ENDED, '[]', 7",
   })
   void allowsTasksByPhase(Phase phase, String expectedTasks, long expectedCommittedBatch) {
     Iterator<Runnable> transitions =
         List.<Runnable>of(
-                () -> attempt.setLoadedState(STATE), attempt::confirmSeed, attempt::markEnded)
+                () -> attempt.setLoadedState(STATE), attempt::confirmBootstrap, attempt::markEnded)
             .iterator();
     while (attempt.getPhase() != phase) {
       transitions.next().run();
@@ -56,10 +56,10 @@ class PartitionAttemptTest {
   @Test
   void refusesSecondTaskUntilFirstHasFinished() {
     attempt.setLoadedState(STATE);
-    attempt.startTask(Task.EXPORT_SEED);
+    attempt.startTask(Task.EXPORT_BOOTSTRAP);
     assertThatThrownBy(() -> attempt.startTask(Task.READ_LOOKUP_TABLE))
         .hasMessage(
-            "task=READ_LOOKUP_TABLE cannot start for partition=3 with phase=SEEDING and runningTask=EXPORT_SEED");
+            "task=READ_LOOKUP_TABLE cannot start for partition=3 with phase=BOOTSTRAPPING and runningTask=EXPORT_BOOTSTRAP");
     attempt.finishTask();
     assertThat(attempt.canStartTask(Task.READ_LOOKUP_TABLE)).isTrue();
     assertThat(attempt.getProgress(false).getStateBytes()).isEqualTo(4_096);
@@ -70,7 +70,7 @@ class PartitionAttemptTest {
     attempt.startTask(Task.LOAD);
     attempt.markEnded();
     attempt.setLoadedState(STATE);
-    attempt.confirmSeed();
+    attempt.confirmBootstrap();
     assertThat(attempt.getPhase()).isEqualTo(Phase.ENDED);
   }
 }

@@ -132,7 +132,7 @@ public final class FaultInjector {
 
   private static boolean isRecoveryStep(Envelope envelope) {
     return envelope.hasDiscard()
-        || envelope.hasSeedRequest()
+        || envelope.hasBootstrapRequest()
         || envelope.hasRecordLookup()
         || envelope.getRaft().hasVoteRequest()
         || envelope.getRaft().hasSnapshotChunk()

@@ -61,7 +61,7 @@ final class OutputsAreVisibleOnce implements Invariant {
           message.envelope().getCommitRequest().getGeneration());
     }
     for (CommitResult result : message.envelope().getCommitResponse().getResultsList()) {
-      if (result.getStatus() == CommitStatus.COMMIT_STATUS_COMMITTED && !result.getSeed()) {
+      if (result.getStatus() == CommitStatus.COMMIT_STATUS_COMMITTED && !result.getBootstrap()) {
         int shardIndex =
             ClusterSpec.getShardIndex(result.getPartition(), cluster.getSpec().getShardCount());
         CommitKey key =

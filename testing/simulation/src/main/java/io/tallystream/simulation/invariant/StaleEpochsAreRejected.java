@@ -99,7 +99,7 @@ final class StaleEpochsAreRejected implements Invariant {
     for (CommitResult result : message.envelope().getCommitResponse().getResultsList()) {
       CommitKey key = new CommitKey(result.getBatch(), result.getPartition(), result.getAttempt());
       if (result.getStatus() == CommitStatus.COMMIT_STATUS_COMMITTED
-          && !result.getSeed()
+          && !result.getBootstrap()
           && !getShard(message.sender(), getShardIndex(result.getPartition()))
               .permittedCommits
               .contains(key)) {

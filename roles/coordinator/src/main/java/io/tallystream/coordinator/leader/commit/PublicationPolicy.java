@@ -58,17 +58,17 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
   }
 
   /** Returns whether the commits that {@code shard} lacks cannot be recomputed from lineage. */
-  private boolean needsReseed(ShardView shard) {
-    if (!shard.getStatus().getReseeding()) {
+  private boolean needsRebuild(ShardView shard) {
+    if (!shard.getStatus().getRebuilding()) {
       return shard.getStatus().getPublishedBatch()
           < metadata.getPlans().getLatestReleasedCheckpointBatch();
     }
-    // A promoted copy can hold seeds that are later than the batch at which the reseed ends.
-    if (shard.getStatus().getLatestSeedBatch()
+    // A promoted copy can hold bootstraps that are later than the batch at which the rebuild ends.
+    if (shard.getStatus().getLatestBootstrapBatch()
         > metadata.getPlans().getLatestReleasedCheckpointBatch()) {
       return true;
     }
-    // An old disk can hold the seeds of an earlier reseed, whose lineage has been released.
+    // An old disk can hold the bootstraps of an earlier rebuild, whose lineage has been released.
     return IntStream.range(0, state.cluster.partitionCount())
         .anyMatch(
             partition ->
@@ -78,14 +78,14 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
   /** Returns whether {@code shard} cannot take part in publishing yet. */
   private boolean recoverShard(ShardView shard, List<Command> commands) {
     ShardStatus status = shard.getStatus();
-    if (needsReseed(shard)) {
+    if (needsRebuild(shard)) {
       if (!state.shards.getReplicaSets().get(shard.index).isAwaitingStandby()) {
         commands.add(new DiscardCommits(shard, true));
       }
       return true;
     }
     if (hasReplacedCommits(shard)) {
-      commands.add(new DiscardCommits(shard, status.getReseeding()));
+      commands.add(new DiscardCommits(shard, status.getRebuilding()));
       return true;
     }
     if (!status.getConflict().isEmpty()) {
@@ -98,14 +98,15 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
         discardIfDue(shard, commands);
       }
     }
-    if (status.getReseeding()) {
-      finishReseed(shard, commands);
+    if (status.getRebuilding()) {
+      finishRebuild(shard, commands);
     }
-    return status.getReseeding();
+    return status.getRebuilding();
   }
 
-  private void finishReseed(ShardView shard, List<Command> commands) {
-    // Seeds come from checkpoints up to this batch, and the audit replica reaches at least as far.
+  private void finishRebuild(ShardView shard, List<Command> commands) {
+    // Bootstraps come from checkpoints up to this batch, and the audit replica reaches at least as
+    // far.
     long batch = metadata.getPlans().getLatestReleasedCheckpointBatch();
     ShardStatus status = shard.getStatus();
     if (status.hasLongestAuditReplicaBatch() && status.getLongestAuditReplicaBatch() < batch) {
@@ -189,7 +190,7 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
 
   private void discardIfDue(ShardView shard, List<Command> commands) {
     if (state.publication.getWaitMillis(nowMillis) > DISCARD_DELAY_MILLIS) {
-      commands.add(new DiscardCommits(shard, shard.getStatus().getReseeding()));
+      commands.add(new DiscardCommits(shard, shard.getStatus().getRebuilding()));
       commands.add(new RestartPublicationWait());
     }
   }

@@ -38,7 +38,7 @@ public final class Publisher {
   /** Two discards have not helped by then. */
   private static final long JOB_STALL_MILLIS = 2 * PublicationPolicy.DISCARD_DELAY_MILLIS;
 
-  /** Ends the reseed of a shard that abandoned its totals before the first release. */
+  /** Ends the rebuild of a shard that abandoned its totals before the first release. */
   private static final Manifest EMPTY_MANIFEST =
       Manifest.newBuilder()
           .setAcceptedRuns(new RunList().encodeRuns())
@@ -191,14 +191,14 @@ public final class Publisher {
     }
   }
 
-  public void discardCommits(ShardView shard, boolean reseed) {
+  public void discardCommits(ShardView shard, boolean rebuild) {
     if (startRequest(shard, 0)) {
       LOGGER.warn(
           "Discarding unpublished commits on {}: reseed={}, publishedBatch={}",
           shard.name,
-          reseed,
+          rebuild,
           shard.getStatus().getPublishedBatch());
-      (reseed
+      (rebuild
               ? context.getMetric(
                   "ledger_reseed_requests_total",
                   "Requests to rebuild a ledger shard from checkpoints.")
@@ -214,7 +214,7 @@ public final class Publisher {
                       .setShardIndex(shard.index)
                       .setEpoch(shard.getEpoch(context.epoch))
                       .setGeneration(shard.getStatus().getGeneration())
-                      .setReseed(reseed)));
+                      .setRebuild(rebuild)));
     }
   }
 

@@ -152,7 +152,7 @@ public final class AttemptPlacer {
             .setPartition(partition)
             .setCommitAfterBatch(
                 Math.min(Math.max(0, committedBatch - 1), state.shards.getStandbyBatch(partition)))
-            .setSeed(committedBatch < 0);
+            .setBootstrap(committedBatch < 0);
     if (source.getBatch() > 0) {
       spec.setCheckpoint(source.checkpoint());
     }

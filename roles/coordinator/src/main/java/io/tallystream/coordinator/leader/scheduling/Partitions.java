@@ -23,7 +23,7 @@ final class Partitions {
               ShardView shard = state.shards.getShard(partition);
               return shard.isFenced()
                   && state.shards.canResume(partition)
-                  && (shard.getStatus().getReseeding()
+                  && (shard.getStatus().getRebuilding()
                       || shard.getStatus().getPublishedBatch() >= releasedBatch);
             })
         .toArray();

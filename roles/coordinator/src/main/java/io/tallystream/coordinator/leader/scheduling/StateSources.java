@@ -34,7 +34,7 @@ public final class StateSources {
 
   static List<StateSource> listShardSources(
       ClusterState state, Metadata metadata, ShardView primary) {
-    if (!primary.isFenced() || primary.getStatus().getReseeding()) {
+    if (!primary.isFenced() || primary.getStatus().getRebuilding()) {
       return List.of();
     }
     List<ShardView> views =
@@ -71,7 +71,7 @@ public final class StateSources {
     long batch = status.getPublishedBatch();
     return view.isFenced()
         && status.getStoresState()
-        && !status.getReseeding()
+        && !status.getRebuilding()
         && batch <= primary.getStatus().getPublishedBatch()
         && metadata.hasPlan(batch)
         && metadata.getHeader(batch).getPlanVersion() != 0;

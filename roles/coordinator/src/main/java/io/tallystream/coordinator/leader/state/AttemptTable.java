@@ -82,7 +82,7 @@ public final class AttemptTable {
         AttemptProgress.newBuilder()
             .setAppliedBatch(startBatch)
             .setCommittedBatch(
-                spec.getSeed() ? -1 : Math.max(startBatch, spec.getCommitAfterBatch()))
+                spec.getBootstrap() ? -1 : Math.max(startBatch, spec.getCommitAfterBatch()))
             .setViewNumber(spec.getViewNumber())
             .setLoading(true)
             .build();

@@ -158,7 +158,7 @@ public final class ClusterState {
         .allMatch(
             shard ->
                 shard.isReachable(nowMillis)
-                    && !shard.status.getReseeding()
+                    && !shard.status.getRebuilding()
                     && shard.status.getPublishedBatch() >= publication.getPublishedBatch());
   }
 

@@ -122,8 +122,8 @@ public sealed interface Command {
   /** Makes a batch visible on a shard; {@code totals} is empty if another shard has done so. */
   record PublishBatch(ShardView shard, long batch, List<ControlTotals> totals) implements Command {}
 
-  /** Drops a shard's unpublished commits, or with {@code reseed} all its rows. */
-  record DiscardCommits(ShardView shard, boolean reseed) implements Command {}
+  /** Drops a shard's unpublished commits, or with {@code rebuild} all its rows. */
+  record DiscardCommits(ShardView shard, boolean rebuild) implements Command {}
 
   /** Gives the next batch a new timeout, because it is computed again. */
   record RestartPublicationWait() implements Command {}

@@ -133,7 +133,7 @@ public final class ShardReplicas {
     primary.viewNumber = next.getViewNumber();
     primary.requestedBatch = -1;
     // Only a rebuild during its own term makes a primary hand over for the row history.
-    primary.seeded = false;
+    primary.bootstrapped = false;
     missedStatusCount = 0;
     missedHeartbeatCount = 0;
     for (ShardView view : getViews()) {
@@ -162,7 +162,7 @@ public final class ShardReplicas {
       view.silentRounds++;
       view.statusSilentRounds++;
       view.lagRounds++;
-      if (!view.status.getReseeding()
+      if (!view.status.getRebuilding()
           && view.status.getPublishedBatch() >= Math.min(view.awaitedBatch, primaryBatch)) {
         view.awaitedBatch = primaryBatch;
         view.checkedLagBatches = primaryBatch - view.status.getPublishedBatch();
@@ -172,7 +172,7 @@ public final class ShardReplicas {
         }
         view.lagRounds = 0;
       }
-      view.seeded |= view.status.getReseeding() || reportsRecentSeed(view);
+      view.bootstrapped |= view.status.getRebuilding() || reportsRecentBootstrap(view);
       view.caughtUp &= isAnswering(view);
       view.currentRounds =
           isCurrent(view) && (view.sharesSink || (view.caughtUp && !view.slow))
@@ -215,7 +215,7 @@ public final class ShardReplicas {
             .filter(view -> view.uptimeMillis >= MIN_UPTIME_MILLIS)
             .max(
                 Comparator.comparing(this::isCurrent)
-                    .thenComparing(view -> isCurrent(view) && !view.seeded)
+                    .thenComparing(view -> isCurrent(view) && !view.bootstrapped)
                     .thenComparingLong(view -> view.status.getPublishedBatch()));
     boolean failed =
         best.filter(view -> view.sharesSink).isPresent()
@@ -241,13 +241,13 @@ public final class ShardReplicas {
   }
 
   /** A standby may have been the rebuilt primary of the previous view. */
-  private boolean reportsRecentSeed(ShardView view) {
-    return view.status.hasSeedViewNumber()
-        && view.status.getSeedViewNumber() >= primary.viewNumber - (view == primary ? 0 : 1);
+  private boolean reportsRecentBootstrap(ShardView view) {
+    return view.status.hasBootstrapViewNumber()
+        && view.status.getBootstrapViewNumber() >= primary.viewNumber - (view == primary ? 0 : 1);
   }
 
   private boolean hasLongerHistory(ShardView standby) {
-    return primary.seeded && !standby.seeded && !standby.sharesSink;
+    return primary.bootstrapped && !standby.bootstrapped && !standby.sharesSink;
   }
 
   /** Returns the primary and then the standbys, without those that have not answered lately. */
@@ -358,10 +358,11 @@ public final class ShardReplicas {
 
   /** Returns whether {@code standby} may replace a primary that has not failed. */
   private boolean isHandoverDue(ShardView standby, long intentBatch) {
-    // A seeded standby lacks the rows of earlier batches, which readers of the changes may still
+    // A bootstrapped standby lacks the rows of earlier batches, which readers of the changes may
+    // still
     // need.
     int shift =
-        standby.seeded
+        standby.bootstrapped
             ? MAX_FAILBACK_BACKOFF_SHIFT
             : Math.min(Math.max(0, failoverCount - 1), MAX_FAILBACK_BACKOFF_SHIFT);
     return standby == preferredStandby
@@ -381,7 +382,7 @@ public final class ShardReplicas {
   }
 
   private boolean isHot(ShardView view) {
-    return !view.status.getReseeding() && view.status.getPublishedBatch() >= releasedBatch;
+    return !view.status.getRebuilding() && view.status.getPublishedBatch() >= releasedBatch;
   }
 
   Stream<ShardView> streamCopies() {

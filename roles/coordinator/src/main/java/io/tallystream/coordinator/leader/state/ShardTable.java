@@ -82,7 +82,7 @@ public final class ShardTable {
 
   /**
    * Returns the last batch that the fenced shard of {@code partition} has of it; -1 if it needs a
-   * seed.
+   * bootstrap.
    */
   public long getCommittedBatch(int partition) {
     return getShard(partition).status.getCommittedBatches(partition / shards.size());
@@ -108,7 +108,7 @@ public final class ShardTable {
   /** Returns the latest batch that every primary has now. */
   public long getLeastPublishedBatch() {
     return shards.stream()
-        .mapToLong(shard -> shard.status.getReseeding() ? 0 : shard.status.getPublishedBatch())
+        .mapToLong(shard -> shard.status.getRebuilding() ? 0 : shard.status.getPublishedBatch())
         .min()
         .orElseThrow();
   }

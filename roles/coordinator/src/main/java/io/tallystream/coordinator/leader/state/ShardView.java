@@ -62,8 +62,10 @@ public final class ShardView {
   /** Whether the node is to keep a standby. */
   boolean selected;
 
-  /** Whether this leader has seen the replica being seeded, or it reports a recent seed. */
-  boolean seeded;
+  /**
+   * Whether this leader has seen the replica being bootstrapped, or it reports a recent bootstrap.
+   */
+  boolean bootstrapped;
 
   /** A batch that the primary had published {@link #lagRounds} rounds ago. */
   long awaitedBatch;

@@ -40,7 +40,7 @@ final class SlowReplicas {
     }
     if (standby.lagRounds > 0
         && standby.lagRounds % ShardReplicas.MAX_LAG_ROUNDS == 0
-        && !standby.status.getReseeding()) {
+        && !standby.status.getRebuilding()) {
       standby.fallingBehind |=
           lagBatches >= standby.checkedLagBatches
               && currentStandbys.stream().anyMatch(other -> !other.name.equals(standby.name));

@@ -149,7 +149,7 @@ public record HistoryComparison(HistoryView history, long epoch) {
     if (precedesResolution(status)) {
       fence
           .setDiscardBeforeEpoch(history.getResolution().getEpochOffset() + 1)
-          .setReseed(
+          .setRebuild(
               !containsTotals(status) && isFencedBefore(status, history.getLastAbandonment()));
     }
     streamForeignCopies(status)

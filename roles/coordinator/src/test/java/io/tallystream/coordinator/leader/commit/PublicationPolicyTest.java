@@ -84,22 +84,23 @@ class PublicationPolicyTest {
             cluster -> cluster.reportShard(shard -> shard.setPublishedBatch(1)),
             "reseed"),
         table.createRow(
-            "seed missing",
+            "bootstrap missing",
             cluster ->
-                cluster.reportShard(shard -> shard.setReseeding(true).setCommittedBatches(0, -1))),
+                cluster.reportShard(shard -> shard.setRebuilding(true).setCommittedBatches(0, -1))),
         table.createRow(
-            "seeds complete",
+            "bootstraps complete",
             cluster ->
-                cluster.reportShard(shard -> shard.setReseeding(true).setCommittedBatches(0, 2)),
+                cluster.reportShard(shard -> shard.setRebuilding(true).setCommittedBatches(0, 2)),
             "publish 2 with 0 totals"),
         table.createRow(
-            "seed whose lineage is released",
+            "bootstrap whose lineage is released",
             cluster ->
-                cluster.reportShard(shard -> shard.setReseeding(true).setCommittedBatches(0, 1)),
+                cluster.reportShard(shard -> shard.setRebuilding(true).setCommittedBatches(0, 1)),
             "reseed"),
         table.createRow(
-            "seed past the release",
-            cluster -> cluster.reportShard(shard -> shard.setReseeding(true).setLatestSeedBatch(3)),
+            "bootstrap past the release",
+            cluster ->
+                cluster.reportShard(shard -> shard.setRebuilding(true).setLatestBootstrapBatch(3)),
             "reseed"),
         table.createRow(
             "short audit trail",
@@ -107,7 +108,7 @@ class PublicationPolicyTest {
                 cluster.reportShard(
                     shard ->
                         shard
-                            .setReseeding(true)
+                            .setRebuilding(true)
                             .setCommittedBatches(0, -1)
                             .setLongestAuditReplicaBatch(1)),
             "raise audit_trail_missing"));

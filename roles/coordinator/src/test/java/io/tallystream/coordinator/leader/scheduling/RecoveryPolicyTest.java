@@ -89,7 +89,7 @@ class RecoveryPolicyTest {
             cluster ->
                 cluster
                     .disconnectWorker(0)
-                    .reportShard(shard -> shard.setReseeding(true).setCommittedBatches(0, -1)),
+                    .reportShard(shard -> shard.setRebuilding(true).setCommittedBatches(0, -1)),
             "start p0 on w1 from 2, seeding: RECOVERY"),
         table.createRow(
             "unfenced shard",
