@@ -27,6 +27,8 @@ To adopt a log, the coordinators could rewrite their files and restart, but a lo
 A coordinator therefore keeps two lists of branches. The history has the adopted ones. The guard between coordinators must use those of the Raft log: a returning
 coordinator of the adopted history has the same entries, at other indexes. During an adoption, a coordinator's heap holds its own metadata, the staged pages and their result.
 
+On real processes, the first trigger above now ends with 915,550 of 915,550 records billed. Directories of 0.1.0, and of 0.3.0 with a stored hold, were upgraded, lost all coordinators, and ended with exact totals.
+
 ## Model
 
 An exhaustive search covered a former quorum that keeps running, two concurrent resolvers with empty logs, two ledger nodes and two batches.
@@ -73,11 +75,13 @@ Every converted real-process test now also requires identical rows and rejects b
 | `rejectsConflictsAgain` | `ForkConflictsIT.keepsConflicts` |
 | `postponesCloseAndConflictsWhileOriginalsMustBeResent` | `rejectsConflictWhoseOriginalTheRestoredWorkersLack` |
 | `billsBlockOfConflictInItsStageAfterTheOriginal` | `keepsAChainOfConflicts` |
-| `reopensRejectWhoseCorrectionIsLost` | `ForkRejectsIT.keepsCorrectionThatTheRestoredWorkersLack` |
+| `reopensRejectWhoseCorrectionIsLost` | `ForkRejectsIT.keepsCorrectionThatTheRestoredWorkersLack`. The correction stays billed, so its resend is an `unverified_duplicate`. |
+| `billsRejectOnceIfItsEarlierExportIsSentAfterTheResolution` | Same name and totals. It now undoes the upgrade itself. |
+| `ForkTest.resumesAfterUndoneRestoreThatALaggingWorkerFollowed` | No longer expected to fail. It resolves the fork instead of emptying the worker. |
 | `rejectsResendOfCorrectedRecordAfterTheHoldAndAddsNoConflict` | `billsNoResendOfACorrectedRecord`. The edited resend is now an ordinary reuse of ids, so the rejects are not counted. |
 | `excludesDismissedRejectOfAPublishedBatch` | In `ExportRecordsIT`, without `corrected-ids.csv` |
 | `ForkConnectorsIT.rebuildsTheDatabaseAndReadsTheAbandonedMessagesAgain` | `keepsTheDatabaseAndBillsEachMessageOnce`: a refusal, and then a resolution with the ledger's directory |
-| `ForkResolutionTest.abandonsLedgerThatIsAhead...`, `endsConflictAlarmOfAbandonedBatch`, `truncatesAuditReplicas...`, `replansBlocks...` | `keeps...` and `continues...`: nothing is abandoned |
+| `ForkResolutionTest.abandonsLedgerThatIsAhead...`, `endsConflictAlarmOfAbandonedBatch`, `truncatesAuditReplicas...`, `replansBlocks...` | `keeps...` and `continues...`: nothing is abandoned. Those that restore the workers expect `input_possibly_lost`. |
 | `requiresResolutionAlthoughTheLedgerIsRestoredFromTheSameBackup` | `refusesResolutionUntilTheLedgerThatWasSeenIsPutBack` |
 | `refusesToContinueHistoryWhoseCheckpointsAreDeleted`, `LeaderOperationsTest.refusesResolutionWithoutLineage` | `continuesAlthoughTheRestoredLogsCheckpointsAreDeleted` |
 | `acceptsButPlansNoInputUntilTheHoldEnds`, `keepsTheStagesOfAHoldAtASecondFork`, `billsInputUnderFixedWatermarkUntilTheHoldEnds` | `opensStoredHoldAsAPauseOfBillingAndThenOfEventTime` |

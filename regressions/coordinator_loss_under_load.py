@@ -2,7 +2,6 @@
 
 After each, one resolve-fork must give exact totals and leave every published batch as it was. --control only restarts the coordinators."""
 import threading
-import time
 
 from harness import Cluster, IS_CONTROL, create_records, format_records, log_step, report_result, require_condition, run_isolated, wait_until
 

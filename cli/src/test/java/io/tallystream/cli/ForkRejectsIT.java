@@ -27,6 +27,7 @@ class ForkRejectsIT extends ForkTestBase {
       restoreAndResolveFork(cluster);
       // Stands for a source that rewinds after the cause of the reject has gone.
       cluster.postCsvRows("worker-0", "1,1,1,201,2024-03-20T00:00:00Z,20,0\n");
+      waitForRows(cluster, "/v1/rejects", 1);
 
       assertThat(waitForRows(cluster, "/v1/totals", 3))
           .map(row -> row.path("uplink_bytes").asLong())
@@ -50,7 +51,7 @@ class ForkRejectsIT extends ForkTestBase {
 
       // Under the job of the restored log, the record would be valid.
       restoreAndResolveFork(cluster);
-
+      setJobOption(cluster, "max_record_age=P3650D");
       cluster.sendFile(rejectsFile).requireSuccess();
       cluster.postCsvRows("worker-0", "1,1,1,201,2024-03-20T00:00:00Z,7,0\n");
 
@@ -70,10 +71,13 @@ class ForkRejectsIT extends ForkTestBase {
       waitForRows(cluster, "/v1/totals", 1);
       restoreAndResolveFork(cluster, "worker");
 
-      cluster.sendFile(corrections).requireSuccess();
-      assertThat(waitForRows(cluster, "/v1/totals", 1).get(0).path("uplink_bytes").asLong())
-          .isEqualTo(20);
       waitForRows(cluster, "/v1/rejects", 0);
+
+      // No worker has the billed correction with which to compare its resend.
+      cluster.sendFile(corrections).requireSuccess();
+      assertThat(waitForRows(cluster, "/v1/rejects", 1).get(0).path("reason").asText())
+          .isEqualTo("unverified_duplicate");
+      assertUplinkBytes(cluster, "/v1/totals", 20L);
     }
   }
 

@@ -55,7 +55,7 @@ class ForkResolutionTest {
             cluster.listNodes().stream().filter(node -> !node.hasRole(Role.LEDGER)).toList());
     produceRecords();
     restoreDisks(backup);
-    resolveFork();
+    resolveFork(this::dismissLossOfRestoredWorkers);
     assertBilled(produceRecords());
   }
 
@@ -104,7 +104,7 @@ class ForkResolutionTest {
     assertRefused();
 
     restoreDisks(original);
-    resolveFork();
+    resolveFork(this::dismissLossOfRestoredWorkers);
     assertBilled(produceRecords());
   }
 
@@ -496,10 +496,22 @@ class ForkResolutionTest {
     return leader;
   }
 
-  /** Restarts every node afterwards, because deleted checkpoints can reappear then. */
+  private void dismissLossOfRestoredWorkers() {
+    var leader = cluster.findLeader().orElseThrow();
+    assertThat(leader.status().alarms()).singleElement().asString().startsWith("Possible loss 1");
+    leader.node().runOnCoordinator(role -> role.getMembers().dismissLoss(1, result -> {}));
+    simulator.runFor(1_000);
+  }
+
   private void resolveFork() {
+    resolveFork(() -> {});
+  }
+
+  /** Restarts every node afterwards, because deleted checkpoints can reappear then. */
+  private void resolveFork(Runnable afterResolution) {
     waitForFork().runOnCoordinator(role -> role.getTimelines().resolveFork(0));
     simulator.runFor(15_000);
+    afterResolution.run();
     assertThat(cluster.findLeader().orElseThrow().status())
         .matches(status -> status.fullyReplicated() && status.alarms().isEmpty());
     faults.killNodes(cluster.listNodes()).endFault();

@@ -1,7 +1,6 @@
 package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.config.CoordinatorSettings;
@@ -111,7 +110,7 @@ class ForkTest extends ScenarioTestBase {
         .startsWith(ALARM);
   }
 
-  /** Expected to fail; see "Known issues" in README.md. */
+  /** That worker may have seen entries of the restored log, which only a resolution supersedes. */
   @SeededTest
   void resumesAfterUndoneRestoreThatALaggingWorkerFollowed(long seed) {
     startCluster(seed);
@@ -138,12 +137,12 @@ class ForkTest extends ScenarioTestBase {
 
     simulator.runFor(30_000);
     boolean remainedForked = getLeader().callCoordinator(role -> role.getTimelines().isForked());
-    wipeNodes(List.of(getWorker(0)));
+    if (remainedForked) {
+      new ForkPhase(run).resolveFork();
+    }
+
     run.waitForBatches(10);
     run.finishRun();
-    if (remainedForked) {
-      abort("failed as expected: the fork remained until worker-0 was emptied");
-    }
   }
 
   @SeededTest
