@@ -59,6 +59,7 @@ After `finish-upgrade`, an old file that was never registered is new if it was e
 Each of the three earlier releases sent files to a real cluster, which was then upgraded. Unchanged, grown and edited copies were recognized or refused.
 
 `FileRegistryTest` first required a conflict of two updates in every random run. Seeds 24 and 26 had none, and violated no invariant. The test now continues each run until there is one.
+It catches each of three planted bugs within two seeds.
 
 | Replaced test | Replacement |
 |---|---|
