@@ -470,7 +470,7 @@ final class ReceiverLink {
     return Math.min(MAX_RETRY_DELAY_MILLIS, Math.max(1, delayMillis));
   }
 
-  private void handleRefusal(ReceiverConnection source, Refusal refusal) {
+  private void handleRefusal(Refusal refusal) {
     String problem = refusal.code() + ": " + refusal.reason();
     if (refusal.code() == RefusalCode.PROTOCOL_ERROR) {
       switchReceiver(problem, null);
@@ -540,7 +540,7 @@ final class ReceiverLink {
       } else if (answer instanceof RetryLater retry) {
         handleRetryLater(retry);
       } else if (answer instanceof Refusal refusal) {
-        handleRefusal(source, refusal);
+        handleRefusal(refusal);
       } else if (answer instanceof SiteLimited limited) {
         handleSiteLimit(limited);
       } else {
