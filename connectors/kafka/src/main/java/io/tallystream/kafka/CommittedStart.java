@@ -12,13 +12,18 @@ final class CommittedStart {
    * Returns an offset before which {@code history} has every message that the group has read.
    *
    * @param receivedEnd the offset after the last one that the cluster has accepted as an id
+   * @param groupHasOffsets whether the group has an offset in any partition of the topic
    * @throws TopicRefusedException if the commit does not determine such an offset
    */
   static long findStartOffset(
-      TopicInspector.Progress progress, HistoryStatus history, long receivedEnd) {
+      TopicInspector.Progress progress,
+      HistoryStatus history,
+      long receivedEnd,
+      boolean groupHasOffsets) {
     OffsetAndMetadata commit = progress.commit();
     if (commit == null) {
-      if (progress.endOffset() > 0) {
+      // Release 0.1 committed nothing for an empty partition.
+      if (receivedEnd > 0 || (!groupHasOffsets && progress.endOffset() > 0)) {
         throw createRefusal(progress, "the group has no offset; check --group");
       }
       return 0;

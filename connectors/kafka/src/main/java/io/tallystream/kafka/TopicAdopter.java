@@ -34,6 +34,7 @@ public final class TopicAdopter {
       // The planner would reject an earlier source's unplanned records as outside the intervals.
       HistoryStatus history = awaitHistory.get();
       ReceivedOffsets received = ReceivedOffsets.readOffsets(store, topic.createEntry());
+      boolean groupHasOffsets = partitions.stream().anyMatch(progress -> progress.commit() != null);
       Map<Integer, Long> startOffsets = new TreeMap<>(request.startOffsets());
       for (TopicInspector.Progress progress : partitions) {
         int partition = progress.partition().partition();
@@ -43,7 +44,8 @@ public final class TopicAdopter {
           startOffsets.computeIfAbsent(
               partition,
               index ->
-                  CommittedStart.findStartOffset(progress, history, received.getEndOffset(index)));
+                  CommittedStart.findStartOffset(
+                      progress, history, received.getEndOffset(index), groupHasOffsets));
         }
         if (startOffsets.getOrDefault(partition, 0L) > progress.endOffset()) {
           throw new TopicRefusedException(

@@ -8,6 +8,7 @@ import java.util.List;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,7 +29,7 @@ class CommittedStartTest {
     "tallystream-3 cluster kafka TOPIC 9 0 9 start=2 v1=0 8:1:7, 2"
   })
   void startsAfterWhatTheHistoryHas(String metadata, long expectedOffset) {
-    assertThat(findStartOffset(metadata, 9)).isEqualTo(expectedOffset);
+    assertThat(findStartOffset(metadata, 9, true)).isEqualTo(expectedOffset);
   }
 
   @ParameterizedTest
@@ -40,10 +41,17 @@ class CommittedStartTest {
     "tallystream-3 cluster kafka TOPIC 9 0 9 start=0 v1=4 8:1:4, was restored"
   })
   void refusesACommitThatDeterminesNoStart(String metadata, String expectedMessage) {
-    assertThatThrownBy(() -> findStartOffset(metadata, 10)).hasMessageContaining(expectedMessage);
+    assertThatThrownBy(() -> findStartOffset(metadata, 10, true))
+        .hasMessageContaining(expectedMessage);
   }
 
-  private static long findStartOffset(String metadata, long receivedEnd) {
+  @Test
+  void startsAnUnreadPartitionAtZeroOnlyIfTheGroupHasOtherOffsets() {
+    assertThat(findStartOffset(null, 0, true)).isZero();
+    assertThatThrownBy(() -> findStartOffset(null, 0, false)).hasMessageContaining("check --group");
+  }
+
+  private static long findStartOffset(String metadata, long receivedEnd, boolean groupHasOffsets) {
     OffsetAndMetadata commit =
         metadata == null
             ? null
@@ -51,6 +59,7 @@ class CommittedStartTest {
     return CommittedStart.findStartOffset(
         new TopicInspector.Progress(new TopicPartition("usage", 0), TOPIC_ID, commit, 20),
         HISTORY,
-        receivedEnd);
+        receivedEnd,
+        groupHasOffsets);
   }
 }

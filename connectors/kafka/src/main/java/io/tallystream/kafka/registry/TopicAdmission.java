@@ -81,7 +81,7 @@ public final class TopicAdmission {
     List<String> topicIds = topics.stream().map(TopicIdentity::topicId).toList();
     if (store.isUpgraded()) {
       return Optional.of(
-          "if an earlier release has billed its messages from another topic, they would be billed again");
+          "this cluster was upgraded, and copies of messages that an earlier release has read would be billed again");
     }
     return current.listTopics().stream()
         .filter(other -> other.getAdopted() || !topicIds.contains(other.getTopicId()))
