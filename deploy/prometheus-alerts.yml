@@ -103,7 +103,8 @@ groups:
           summary: Kafka messages have waited for more than 5 minutes.
 
       - alert: TallystreamKafkaSourceDown
-        expr: time() - tallystream_kafka_status_time_seconds > 120
+        # A lost host's series becomes stale, so this uses its last value for a day.
+        expr: time() - last_over_time(tallystream_kafka_status_time_seconds[1d]) > 120
         labels: { severity: critical }
         annotations:
           summary: "The Kafka source on {{ $labels.instance }} has stopped writing its metrics file."
