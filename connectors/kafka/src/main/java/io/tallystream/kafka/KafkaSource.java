@@ -157,7 +157,7 @@ public final class KafkaSource implements AutoCloseable {
       }
       throw new KafkaSourceException(failure);
     }
-    LOG.info("Reading {}", options);
+    LOG.info("Waiting for the cluster's leader to register {}", options);
     for (int index = 0; index < options.consumerCount(); index++) {
       int consumerIndex = index;
       SiteDeferral deferral = new SiteDeferral();
@@ -305,7 +305,11 @@ public final class KafkaSource implements AutoCloseable {
   /** The history shows that the coordinators are those of the target, and that it has no fork. */
   private void refreshRegistration() {
     if (history.isAvailable()) {
+      boolean wasRegistered = registration.isRegistered();
       registration.refreshEntries(knownTopics, history.hasBatchOfVersion1());
+      if (!wasRegistered) {
+        LOG.info("Reading {}", options);
+      }
     }
   }
 
