@@ -36,7 +36,8 @@ class EpochVerifierTest {
                 key,
                 epoch > 6
                     ? new EpochEnd(-1, -1)
-                    : new EpochEnd(writtenEpochs.get(endOffset - 1), endOffset));
+                    : new EpochEnd(
+                        endOffset == 0 ? epoch : writtenEpochs.get(endOffset - 1), endOffset));
           });
       return leading ? ends : Map.of();
     }
