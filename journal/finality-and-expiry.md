@@ -14,7 +14,7 @@ A worker cannot tell an evicted key from a new one. Tombstones were limited to 1
 
 A job that freed memory with `finalizeWhen` now grows until it declares `closeBy`.
 
-Keys that earlier releases evicted exist only in the ledger. `tally job seal-keys` sends the ledger's keys through plans, and each partition keeps those that it lacks. Restoring their rows was rejected, because their private fields are gone. The step is not automatic, because a row does not say whether `restartState` evicted it on purpose.
+Keys that earlier releases evicted exist only in the ledger. `tally job seal-keys` sends the ledger's keys through plans, and each partition keeps those that it lacks. Restoring their rows was rejected, because their private fields are gone. The step is not automatic, because a row does not say whether `restartState` evicted it on purpose. Instead, an upgraded cluster refuses to upgrade a job with `finalizeWhen` until the decision is logged. Nothing enforces the step for a predicate that a backward clock jump reopens, or for keys that expired under 0.1.0.
 
 ## Expiry
 

@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.cli.common.ExitCode;
@@ -8,10 +9,12 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.engine.SealedKeys;
 import java.io.IOException;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code tally job seal-keys}. */
 @Command(
@@ -25,16 +28,35 @@ final class SealKeysCommand implements Callable<Integer> {
 
   @Mixin private JobClientOptions options;
 
+  @Option(
+      names = "--allow-restarts",
+      description =
+          "Seal nothing, and permit upgrades: a later record may replace the total of such a key.")
+  private boolean allowsRestarts;
+
   @Override
   public Integer call() throws IOException {
+    if (allowsRestarts) {
+      logDecision("restarts allowed");
+      options.printResult(Map.of(), "No key was sealed, and the job can be upgraded.");
+      return ExitCode.SUCCESS;
+    }
     KeyUpload upload = new KeyUpload(options.getConfig(), options.createClient());
     options.createTotalsReader().readTotals(upload::addRows);
     Result result = upload.finishUpload();
+    logDecision("sealed");
     options.printResult(
         result,
         "Those of the ledger's %d keys that the workers lack are sealed as of batch %d."
             .formatted(result.ledgerKeyCount(), result.batch()));
     return ExitCode.SUCCESS;
+  }
+
+  private void logDecision(String decision) {
+    options
+        .createSourceStore()
+        .compareAndSet(
+            SealedKeys.REGISTRY_KEY, ByteString.EMPTY, ByteString.copyFromUtf8(decision));
   }
 
   private static final class KeyUpload {

@@ -23,6 +23,11 @@ public final class SealedKeys {
   /** The type of a command whose payload is a {@link LookupChunk} with rows of key fields. */
   public static final String COMMAND_TYPE = "seal_keys";
 
+  /**
+   * The source registry has this key once the keys are sealed, or an operator has declined that.
+   */
+  public static final String REGISTRY_KEY = "evicted_keys";
+
   public static final int MAX_KEY_COUNT = 1 << 17;
 
   private SealedKeys() {}
@@ -47,9 +52,7 @@ public final class SealedKeys {
 
   /** Throws {@link MalformedDataException} unless the workers can apply {@code command}. */
   public static void checkCommand(ControlCommand command, Pipeline pipeline) {
-    if (pipeline.window().isPresent()
-        || pipeline.restartsOutput()
-        || pipeline.restartsFinalKeys()) {
+    if (evictsOnPurpose(pipeline)) {
       throw new MalformedDataException(
           "a job with windows, restartAfter or restartWhen evicts its keys on purpose, so they cannot be sealed");
     }
@@ -62,6 +65,23 @@ public final class SealedKeys {
       }
       RowCodec.appendRows(part.getRows(), keys);
     }
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if an upgrade from {@code current} could reopen a key
+   * that an earlier release evicted, and that is not sealed yet.
+   */
+  public static void checkUnsealedUpgrade(Pipeline current) {
+    if (current.finalPredicate().isPresent() && !evictsOnPurpose(current)) {
+      throw new IllegalArgumentException(
+          "an earlier release may have evicted keys by finalizeWhen, and an upgrade could restart their totals; first run 'tally job seal-keys'");
+    }
+  }
+
+  private static boolean evictsOnPurpose(Pipeline pipeline) {
+    return pipeline.window().isPresent()
+        || pipeline.restartsOutput()
+        || pipeline.restartsFinalKeys();
   }
 
   /** Returns the tombstones that the commands of {@code header} add to {@code state}. */

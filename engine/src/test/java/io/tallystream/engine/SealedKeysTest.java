@@ -1,6 +1,7 @@
 package io.tallystream.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.Columns;
@@ -70,6 +71,17 @@ class SealedKeysTest {
     assertThatThrownBy(
             () -> SealedKeys.checkCommand(createCommand(SealedKeys.MAX_KEY_COUNT + 1), COUNTS))
         .hasMessageContaining("at most 131072 keys");
+  }
+
+  @Test
+  void refusesAnUnsealedUpgradeOnlyOfAJobWithFinalizeWhen() {
+    assertThatThrownBy(() -> SealedKeys.checkUnsealedUpgrade(FINAL_COUNTS))
+        .hasMessageContaining("tally job seal-keys");
+    assertThatNoException()
+        .isThrownBy(
+            () ->
+                List.of(COUNTS, COUNTS.restartWhen(row -> true))
+                    .forEach(SealedKeys::checkUnsealedUpgrade));
   }
 
   private List<PartitionOutput> runBatch(int keyCount) {
