@@ -86,7 +86,9 @@ final class TimeCommand {
             "ID=%s must be one of the holds %s".formatted(holdId, descriptionsById));
       }
       WatermarkHolds.removeHold(registry, holdId);
-      printStatus(options.createClient().getTimeStatus(), options);
+      options.printResult(
+          Map.of("released_id", holdId.toString()),
+          "Removed the hold of %s.".formatted(descriptionsById.get(holdId)));
     }
   }
 }
