@@ -36,3 +36,20 @@ before the membership, health and admission parts, where they were interleaved. 
 - `Retention.archivedBatch` means the batch that the audit replicas have. The first renaming changed it, but it belongs to the sink interface that users implement.
 - `SequenceIndex` and `AuditState` stay two classes. Both keep their older ids in `PackedIdSet`, but their recent ids differ for stored data: the plans of 0.1 need an event time per
   interval, and the audit trail's runs are encoded against the order of its stream dictionary.
+  The three plain maps of intervals per stream, in the exporter, a resolution's corrected ids and `RepeatedCorrections`, became one `RecordIdSet`.
+
+## Vocabulary
+
+| Before | After | Names that stay, because programs or stored data use them |
+|---|---|---|
+| a shard's holder, hot copy | primary, standby | `ledger_copy_missing`, the metrics |
+| seed, reseed | bootstrap, rebuild | `Sink.seedPartition`, `SinkState.reseeding`, `seed-view-SHARD`, SQL columns, the metrics |
+| history, for a branch of the metadata log | timeline | `history_number`, `/v1/history`, the alarms, the worker's file |
+| archive | audit replica | `Retention.archivedBatch` |
+| verdict | comparison result | |
+| screening | isolated run | `screening_unavailable`, the metric |
+| opening | new sequence interval | the settings, the alarm and the metric |
+| `Suspicion`, `BatchTimeline` | `DegradationBackoff`, `BatchTiming` | |
+
+The renames replaced whole words of identifiers in listed files. A first attempt compiled, but had also renamed `randomSeed` and the holders of audit pages: only reading the list of
+changed names showed that. `cut_time` stays, since it is a documented field of manifests.
