@@ -195,6 +195,11 @@ class ArchitectureTest {
         .check(CLASSES.that(JavaClass.Predicates.resideInAnyPackage(toPackages(module))));
   }
 
+  @Test
+  void coordinatorSubpackagesHaveNoCycle() {
+    slices().matching("io.tallystream.coordinator.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
   /** Every coordinator must derive the same state from the same log entries. */
   @Test
   void replicatedStateDependsOnNoOtherPartOfTheCoordinator() {
