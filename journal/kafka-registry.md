@@ -22,6 +22,9 @@ It starts at the latest known epoch, because an earlier one may have higher offs
 
 `TopicRegistryTest` runs a concurrent source or command before each call to the store. `KafkaIntervalsTest` opens and closes intervals in the simulator under random faults, while a site ignores them.
 
+The manual first called `received_end_offset` the first unbilled message. That is wrong for a partition that has been idle since a move: a second move billed 1,400 records for 1,100 messages.
+`status` now prints `first_unbilled_offset`, and `adopt` refuses an earlier end offset unless the topic replaces itself.
+
 What stays the operator's responsibility: the mirror's offset of the first unbilled message.
 `send` still refuses to correct a reject of release 0.1 whose lines have arrived, because a group of release 0.2 or 0.3 may have billed them before the upgrade.
 

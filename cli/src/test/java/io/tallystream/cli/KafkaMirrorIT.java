@@ -20,11 +20,7 @@ class KafkaMirrorIT extends KafkaTestBase {
     kafka.sendRecords("usage", "1", 3);
     Process originalSource = kafka.startSource("usage", "--group", "usage");
     kafka.assertRecordCount("1", 3);
-    JsonNode original =
-        Json.parseJson(
-                Tally.runTally("kafka", "status", "-d", kafka.cluster.directory, "--json")
-                    .requireSuccess())
-            .at("/topics/0");
+    JsonNode original = readStatus().at("/topics/0");
     assertThat(original.at("/partitions/0/received_end_offset").asLong()).isEqualTo(3);
 
     moveToMirror(directory);
@@ -69,9 +65,18 @@ class KafkaMirrorIT extends KafkaTestBase {
       mirror
           .adoptTopic("copy", "--offsets=0=3", "--replaces=usage", "--end-offsets=0=3")
           .requireSuccess();
+      JsonNode idlePartition = readStatus().at("/topics/0/partitions/0");
+      assertThat(idlePartition.get("received_end_offset").asLong()).isZero();
+      assertThat(idlePartition.get("first_unbilled_offset").asLong()).isEqualTo(3);
       mirror.runUntilCaughtUp("copy", newHost).requireSuccess();
       kafka.assertRecordCount("1", 5);
     }
+  }
+
+  private JsonNode readStatus() throws Exception {
+    return Json.parseJson(
+        Tally.runTally("kafka", "status", "-d", kafka.cluster.directory, "--json")
+            .requireSuccess());
   }
 
   /** Sends offset 3 as a source would that has not seen the replacement. */

@@ -20,7 +20,12 @@ record TopicStatus(
     @Nullable String replacedBy,
     boolean deleted,
     List<Partition> partitions) {
-  record Partition(int partition, List<Interval> admitted, long receivedEndOffset) {}
+  /** {@code firstUnbilledOffset} is null in a replaced topic. */
+  record Partition(
+      int partition,
+      List<Interval> admitted,
+      long receivedEndOffset,
+      @Nullable Long firstUnbilledOffset) {}
 
   /** {@code endOffset} is exclusive, or null for an open interval. */
   record Interval(long startOffset, @Nullable Long endOffset) {
@@ -30,18 +35,25 @@ record TopicStatus(
   }
 
   static TopicStatus readStatus(SourceStore store, KafkaTopic topic) {
-    List<Long> receivedEnds = ReceivedOffsets.readOffsets(store, topic).listEndOffsets();
+    ReceivedOffsets received = ReceivedOffsets.readOffsets(store, topic);
+    List<Long> unbilledOffsets = received.listFirstUnbilledOffsets();
+    boolean isOpen = topic.getReplacedBy().isEmpty();
     return new TopicStatus(
         topic.getName(),
         topic.getTopicId(),
         topic.getKafkaClusterId(),
         topic.getSiteId(),
         topic.getAdopted(),
-        topic.getReplacedBy().isEmpty() ? null : topic.getReplacedBy(),
+        isOpen ? null : topic.getReplacedBy(),
         topic.getDeleted(),
-        IntStream.range(0, receivedEnds.size())
+        IntStream.range(0, unbilledOffsets.size())
             .mapToObj(
-                index -> new Partition(index, listIntervals(topic, index), receivedEnds.get(index)))
+                index ->
+                    new Partition(
+                        index,
+                        listIntervals(topic, index),
+                        received.getEndOffset(index),
+                        isOpen ? unbilledOffsets.get(index) : null))
             .toList());
   }
 
@@ -61,9 +73,12 @@ record TopicStatus(
               .map(Interval::formatText)
               .collect(Collectors.joining(" and "));
       output.printf(
-          "  partition=%s received_end_offset=%s admitted: %s%n",
+          "  partition=%s received_end_offset=%s%s admitted: %s%n",
           partition.partition(),
           partition.receivedEndOffset(),
+          partition.firstUnbilledOffset() == null
+              ? ""
+              : " first_unbilled_offset=" + partition.firstUnbilledOffset(),
           admitted.isEmpty() ? "none" : admitted);
     }
   }

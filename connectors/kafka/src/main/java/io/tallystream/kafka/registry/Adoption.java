@@ -118,7 +118,9 @@ public final class Adoption {
   private void closeTopic(KafkaTopic replaced) {
     boolean closed = !replaced.getReplacedBy().isEmpty();
     ReceivedOffsets received = ReceivedOffsets.readOffsets(store, replaced);
-    List<Long> receivedEnds = received.listEndOffsets();
+    boolean isCorrection = replaced.getTopicId().equals(topic.topicId());
+    List<Long> receivedEnds =
+        isCorrection ? received.listEndOffsets() : received.listFirstUnbilledOffsets();
     if (request.endOffsets().isEmpty()) {
       throw new TopicRefusedException(
           "--replaces needs --end-offsets; topic=%s is received up to %s"

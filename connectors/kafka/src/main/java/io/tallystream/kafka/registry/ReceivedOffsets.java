@@ -5,6 +5,7 @@ import io.tallystream.protocol.proto.SourceUpdate.UnusedIds;
 import io.tallystream.protocol.proto.StreamEnd;
 import io.tallystream.protocol.sources.SourceStore;
 import io.tallystream.protocol.sources.kafka.OffsetStreams;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -43,6 +44,19 @@ public final class ReceivedOffsets {
   public long getEndOffset(int partition) {
     StreamEnd stream = latestStreams.get(partition);
     return stream == null ? 0 : stream.getLastSequence() + 1;
+  }
+
+  /**
+   * Returns {@link #listEndOffsets}, each raised to the start of its partition's open interval. The
+   * messages before that start were billed from another topic, or by an earlier release.
+   */
+  public List<Long> listFirstUnbilledOffsets() {
+    List<Long> offsets = new ArrayList<>(listEndOffsets());
+    List<Long> startOffsets = TopicIntervals.listStartOffsets(topic);
+    for (int partition = 0; partition < startOffsets.size(); partition++) {
+      offsets.set(partition, Math.max(offsets.get(partition), startOffsets.get(partition)));
+    }
+    return offsets;
   }
 
   /** Returns conditions that hold while no offset from {@code endOffsets} on is received. */

@@ -81,6 +81,28 @@ class TopicRegistryTest {
   }
 
   @Test
+  void refusesAnEndOffsetBeforeTheAdoptedOffsetOfAnIdlePartition() {
+    admitByOffset(ORIGINAL);
+    store.receiveOffset(ORIGINAL, 0, 0, 1);
+    replaceTopic(MIRROR, 1, "usage", 2);
+    assertThatThrownBy(() -> replaceTopic(OTHER, 0, "copy", 0))
+        .hasMessageContaining("received up to 0=1");
+
+    replaceTopic(ORIGINAL, 8, "copy", 7);
+    assertThatThrownBy(() -> replaceTopic(OTHER, 2, "usage", 2))
+        .hasMessageContaining("received up to 0=8");
+    replaceTopic(OTHER, 8, "usage", 8);
+    assertThat(listAdmitted(OTHER, 0)).containsExactly(8L, 9L);
+  }
+
+  @Test
+  void acceptsAnEndOffsetBeforeTheAdoptedOffsetInACorrection() {
+    adoptTopic(ORIGINAL, 8);
+    replaceTopic(ORIGINAL, 7, "A", 0);
+    assertThat(listAdmitted(ORIGINAL, 0)).containsExactly(7L, 8L, 9L);
+  }
+
+  @Test
   void acceptsANewTopicOnANewHostAfterAMove() {
     admitByOffset(ORIGINAL);
     replaceTopic(MIRROR, 1, "usage", 2);
