@@ -76,6 +76,10 @@ final class ChunkSpool implements Closeable {
     return contentHash;
   }
 
+  AssignedIds getAssignedIds() {
+    return assignedIds;
+  }
+
   Schema getSchema() {
     return schema;
   }

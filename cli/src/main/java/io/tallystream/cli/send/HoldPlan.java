@@ -57,7 +57,7 @@ record HoldPlan(
     }
     long latenessMillis = job.pipeline().window().get().latenessMillis();
     long configuredMinMillis = TimeOptions.parseOptions(job.parameters()).minEventTimeMillis();
-    EventTimeOrder order = EventTimeOrder.scanSpool(spool, configuredMinMillis);
+    EventTimeOrder order = scanWholeFile(spool, configuredMinMillis);
     boolean isOneFrame =
         order.runCount() <= 1 && spool.getStringByteCount() <= MAX_FRAME_STRING_BYTES;
     if (isOneFrame
@@ -75,7 +75,7 @@ record HoldPlan(
     long minValidMillis =
         limits.minEventTimeMillis() == null ? configuredMinMillis : limits.minEventTimeMillis();
     if (minValidMillis != configuredMinMillis) {
-      order = EventTimeOrder.scanSpool(spool, minValidMillis);
+      order = scanWholeFile(spool, minValidMillis);
     }
     HoldMemoryCheck.checkMemory(
         job.pipeline(), spool, limits, minValidMillis, target.acceptedIdCounter());
@@ -90,6 +90,16 @@ record HoldPlan(
 
   WatermarkHolder createHolder() {
     return new WatermarkHolder(registry, holdId, description);
+  }
+
+  /** Includes the billed rows, so that a repeated send plans the hold of the interrupted one. */
+  private static EventTimeOrder scanWholeFile(ChunkSpool spool, long minValidMillis)
+      throws IOException {
+    ChunkSpool.AssignedIds ids = spool.getAssignedIds();
+    spool.startReading(new ChunkSpool.AssignedIds(ids.stream(), /* skippedCount= */ 0));
+    EventTimeOrder order = EventTimeOrder.scanSpool(spool, minValidMillis);
+    spool.startReading(ids);
+    return order;
   }
 
   /** Each stream holds the watermark from its first record on, which suffices if it is ordered. */
