@@ -66,5 +66,13 @@ It catches each of three planted bugs within two seeds.
 | `IdAssignerTest` | `FileRegistrarTest` and `EarlierFilesTest`. Cases that accepted an edited file now expect its refusal. |
 | `PaddedQuotesTest` | `EarlierFilesTest.needsTheBilledRowCountOfAFileWithPaddedStrings` |
 | The two derivation tests of `RecordReaderTest` | `FileRegistrarTest.derivesTheStreamFromTheFirstRow`, and the streams in `EarlierFilesTest` |
-| `assigned_ids_of_earlier_release.py` | `StoredFormatsIT.refusesAnUnknownFileUntilTheUpgradeIsFinished`: the same ids and files, on the stored cluster of each release |
 | Two sends in `IngestIT`, one in `AssignedIdsIT` | They expect a refusal or give `--billed-rows`. The totals are unchanged. |
+
+## Failures in an independent test
+
+| Failure | Decision |
+|---|---|
+| A repeated send left the watermark hold of a killed one, because the hold's id covered only the unbilled rows. | The hold is planned from the whole file. Changing only its id would miss a repetition whose remaining rows need no hold. |
+| After `finish-upgrade`, an unnamed file of 0.2 or 0.3 was billed again under a name: 200 rows for 100. | It is refused if the stream of its first row has ids and no entry. A file that had another name cannot be found in this way. |
+| Five of six unnamed excerpts, each 100 of 10,000 rows, were billed again. | Open, as `file_excerpt_is_billed_again.py`. Refusing every excerpt needs a stored hash of every row. |
+| A new cluster that is given the ids of 0.1 bills an edited file again. An upgraded cluster refuses it, as `StoredFormatsIT` checks. | Open, as `assigned_ids_of_earlier_release.py`. Those ids have the same range as random ones and those of Kafka, so a refusal would affect unrelated clusters. |

@@ -46,6 +46,11 @@ final class FileRefusals {
         "an earlier release has sent another version of it; put the billed rows first, and give their number with --billed-rows");
   }
 
+  static MalformedDataException createUnnamedEarlierFile() {
+    return new MalformedDataException(
+        "an earlier release has billed a file with the same first record and no name; send it without --source-name if it is that file, or with --billed-rows=0 if all its rows are new usage");
+  }
+
   static MalformedDataException createUnfinishedUpgrade() {
     return new MalformedDataException(
         "it is not registered, and an earlier release may have billed it on this cluster; give the number of its first rows that are billed with --billed-rows, which is 0 for a new file. After 'tally files finish-upgrade', an unknown file counts as new");

@@ -206,6 +206,9 @@ final class FileRegistrar {
       if (isUnregistered && earlierFiles.hasOtherAlias(source, entry.getSiteId())) {
         throw FileRefusals.createEarlierVersion();
       }
+      if (isUnregistered && !isRecognized && hasUnregisteredFileWithSameFirstRow()) {
+        throw FileRefusals.createUnnamedEarlierFile();
+      }
       if (isUnregistered && !isRecognized && isUpgradeUnfinished()) {
         throw FileRefusals.createUnfinishedUpgrade();
       }
@@ -233,6 +236,13 @@ final class FileRegistrar {
             .setSiteId(stream.siteId())
             .setStreamId(stream.streamId())
             .setFirstSequence(firstSequence));
+  }
+
+  /** Releases 0.2 and 0.3 also derived the stream of a file without a name from its first row. */
+  private boolean hasUnregisteredFileWithSameFirstRow() throws IOException {
+    StreamKey stream = rows.deriveFirstRowStream();
+    return ids.countIdsFrom(stream.siteId(), stream.streamId(), 0) > 0
+        && registry.readValue(FileKeys.formatEntryKey(stream.siteId())).isEmpty();
   }
 
   private boolean isUpgradeUnfinished() {

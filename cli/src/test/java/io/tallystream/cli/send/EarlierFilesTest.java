@@ -118,6 +118,14 @@ class EarlierFilesTest {
   }
 
   @Test
+  void needsTheBilledRowCountOfAFileWithAQuoteAfterPadding() {
+    sender.addRecord(new StreamKey(7892104119827298824L, 2050794082L), 0, " \"a\"");
+    sender.assertRefusal(" \"a\"/b", null, "finish-upgrade");
+    sender.sendFile(" \"a\"/b", null, 1L);
+    sender.assertBilled(" \"a\"/b");
+  }
+
+  @Test
   void needsTheExactBilledRowCountOfAFileOfVersionTwo() {
     sender.addRecords(NAMED_STREAM, "a/b/c/d");
     finishUpgrade();
@@ -129,6 +137,17 @@ class EarlierFilesTest {
     sender.sendFile("a/b/c/d/x", "name", 4L);
     sender.sendFile("a/b/c/d/x/y", "name");
     sender.assertBilled("a/b/c/d/x/y");
+  }
+
+  @Test
+  void refusesANamedCopyOfAFileThatAnEarlierReleaseSentWithoutAName() {
+    sender.addRecords(new StreamKey(ROW_A_HASH, 3567657948L), "a/b");
+    finishUpgrade();
+    sender.assertRefusal("a/b", "name", "send it without --source-name");
+    sender.assertRefusal("a/b/c", "name", "send it without --source-name");
+    sender.sendFile("a/b/c", null, 2L);
+    sender.sendFile("a/x", "other");
+    sender.assertBilled("a/b/c/a/x");
   }
 
   @Test

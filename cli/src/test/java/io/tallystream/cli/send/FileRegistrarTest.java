@@ -76,12 +76,13 @@ class FileRegistrarTest {
     sender.assertBilled("a/b/c/d/b/c/e");
   }
 
-  @Test
-  void refusesALargeFileThatContainsASmallSentOne() {
-    sender.sendFile("a", null);
-    sender.assertRefusal("first/a/" + createFile(20_000), null, "another first record");
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c", "d", "e"})
+  void refusesALargeFileThatContainsASmallSentOne(String row) {
+    sender.sendFile(row, null);
+    sender.assertRefusal("first/" + row + "/" + createFile(20_000), null, "another first record");
     sender.sendFile(createFile(20_000), null);
-    sender.assertRefusal(createFile(20_000) + "/a", null, "rows of another file");
+    sender.assertRefusal(createFile(20_000) + "/" + row, null, "rows of another file");
   }
 
   @Test
