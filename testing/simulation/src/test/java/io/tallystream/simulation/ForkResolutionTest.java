@@ -226,6 +226,61 @@ class ForkResolutionTest {
   }
 
   @SeededTest
+  void ignoresReportOfAFollowerFromBeforeTheAdoption(long seed) {
+    startUnderLoad(seed);
+    emptyCoordinators();
+    SimulatedNode leader = waitForFork();
+    ActiveFault delay =
+        faults.withholdMessages(
+            message ->
+                message.sender().startsWith("coordinator")
+                    && message.envelope().hasHistoryReport());
+    simulator.runFor(2_000);
+    waitForResolution();
+    simulator.runFor(100);
+    delay.endFault();
+
+    for (int elapsedMillis = 0; elapsedMillis < 2_000; elapsedMillis += 10) {
+      simulator.runFor(10);
+      boolean forked = leader.callCoordinator(role -> role.getTimelines().isForked());
+      assertThat(forked).isFalse();
+    }
+    assertBilled(produceRecords());
+  }
+
+  @SeededTest
+  void holdsEventTimeUntilTheLossOfWorkersRestoredWithoutAReleaseIsDismissed(long seed) {
+    startCluster(seed, 3_600_000);
+    produceRecords();
+    ActiveFault outage = faults.killNodes(cluster.listNodes());
+    var backup =
+        ForkTest.copyDisks(
+            cluster.listNodes().stream().filter(node -> !node.hasRole(Role.LEDGER)).toList());
+    outage.endFault();
+    produceRecords();
+    long watermarkMillis = getLeaderMetadata().getLastHeader().getWatermarkMillis();
+    // The restored workers follow the restored log until a ledger node shows the fork.
+    ActiveFault ledgerOutage = faults.killNodes(cluster.listNodes(Role.LEDGER));
+    restoreDisks(backup);
+    simulator.runFor(8_000);
+    ledgerOutage.endFault();
+    SimulatedNode leader = waitForFork();
+    waitForResolution();
+    long resolvedBatch = getLeaderMetadata().getPlannedBatch();
+    produceRecords();
+
+    assertThat(cluster.findLeader().orElseThrow().status().alarms())
+        .anyMatch(alarm -> alarm.startsWith("Possible loss 1"));
+    assertThat(getLeaderMetadata().getIntentBatch()).isGreaterThan(resolvedBatch);
+    assertThat(getLeaderMetadata().getLastHeader().getWatermarkMillis()).isEqualTo(watermarkMillis);
+
+    leader.runOnCoordinator(role -> role.getMembers().dismissLoss(1, result -> {}));
+    produceRecords();
+    assertThat(getLeaderMetadata().getLastHeader().getWatermarkMillis())
+        .isGreaterThan(watermarkMillis);
+  }
+
+  @SeededTest
   void stopsTheFormerQuorumWhateverItsTerm(long seed) {
     startUnderLoad(seed);
     var formerQuorum = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));

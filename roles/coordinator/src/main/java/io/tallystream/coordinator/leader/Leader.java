@@ -328,7 +328,7 @@ public final class Leader {
     }
     members.reconcileMembers();
     diskLosses.checkDisks();
-    inventories.reconcileInventories();
+    inventories.reconcileInventories(forks.isVerified());
     timePlanner.observeAvailability(context.getMonotonicMillis());
     verifier.advanceRound();
     index.checkIndex();

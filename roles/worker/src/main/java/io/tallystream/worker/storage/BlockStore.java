@@ -54,12 +54,14 @@ final class BlockStore implements BlobStore.Owner {
   private final BoundedCache<StoredBlob, ByteSlice> runCache;
   private final BlobStore store;
   private final RetainedBlocks retainedBlocks;
+  private final DamagedBlocks damagedBlocks;
   private final UnindexedBlocks unindexedBlocks = new UnindexedBlocks();
 
   /** Recovers the log. Only blocks of {@code ownSegment} are cached. */
   BlockStore(WorkerContext context, SegmentId ownSegment) throws IOException {
     this.context = context;
     this.ownSegment = ownSegment;
+    damagedBlocks = new DamagedBlocks(context.inputReporter());
     long cacheBytes = context.getBufferSetting(StorageSettings.BLOCK_CACHE_BYTES);
     blockCache = createCache(cacheBytes, context.cluster().batchIntervalMillis() + 1_000);
     runCache = createCache(cacheBytes / 8, RUN_CACHE_AGE_MILLIS);
@@ -148,6 +150,10 @@ final class BlockStore implements BlobStore.Owner {
     return retainedBlocks;
   }
 
+  DamagedBlocks getDamagedBlocks() {
+    return damagedBlocks;
+  }
+
   UnindexedBlocks getUnindexedBlocks() {
     return unindexedBlocks;
   }
@@ -160,6 +166,7 @@ final class BlockStore implements BlobStore.Owner {
 
   /** {@code releaseMillis} is the monotonic time at which the blocks were first released. */
   void releaseBlocks(BlockInterval interval, long releaseMillis) {
+    damagedBlocks.releaseBlocks(interval);
     SegmentId segment = SegmentId.fromProto(interval.getSegment());
     removeBlocks(segment, interval.getStart(), interval.getEnd())
         .forEach(
@@ -304,7 +311,7 @@ final class BlockStore implements BlobStore.Owner {
       removeBlocks(key.segment(), key.index(), key.index() + 1)
           .values()
           .forEach(store::deleteRecord);
-      context.inputReporter().recordDamagedBlock();
+      damagedBlocks.addBlock(key);
     }
   }
 

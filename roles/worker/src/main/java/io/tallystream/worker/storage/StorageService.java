@@ -140,6 +140,9 @@ public final class StorageService implements WorkerStorage {
       blocks.getStore().markScanRepaired();
     }
     blocks.releaseBlocks(commands.getReleasedBlocksList());
+    if (commands.getReportedStart().equals(ownSegment.toProto())) {
+      blocks.getDamagedBlocks().confirmReleases();
+    }
     for (CheckpointRef obsolete : commands.getObsoleteCheckpointsList()) {
       checkpointTransfers.cancelTransfer(obsolete);
       checkpoints.deleteCheckpoint(obsolete);
@@ -176,6 +179,7 @@ public final class StorageService implements WorkerStorage {
     return inventory
         .setOwnSegment(ownSegment.toProto())
         .addAllBlocks(blocks.listSyncedBlocks())
+        .addAllDamagedBlocks(blocks.getDamagedBlocks().listPendingBlocks())
         .addAllCheckpoints(checkpoints.listCheckpoints())
         .addAllRunPages(runPages.createPages(commands.getRunRequestsList()))
         .setLogUsagePercent(diskSpace.getUsagePercent())

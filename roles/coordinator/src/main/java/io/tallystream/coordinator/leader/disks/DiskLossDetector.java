@@ -34,6 +34,10 @@ public final class DiskLossDetector {
   private final LongSupplier wallClockMillis;
   private final ClusterState state;
   private final WorkerDiskState logged;
+
+  /** Each worker's version when it was last unreconciled, as a backup from before its start has. */
+  private final Map<String, Long> startVersionsByWorker = new TreeMap<>();
+
   private long releasedBatchAtLastEntry;
   private int alarmedLossNumber;
   private boolean appending;
@@ -57,6 +61,9 @@ public final class DiskLossDetector {
   public void checkDisks() {
     for (WorkerView worker : state.workers.getWorkers()) {
       worker.expectDirectoryVersion(logged.getVersion(worker.name));
+      if (!worker.isReconciled()) {
+        startVersionsByWorker.put(worker.name, worker.getExpectedDirectoryVersion());
+      }
     }
     updateAlarm();
     if (hasUnloggedLoss()) {
@@ -102,10 +109,9 @@ public final class DiskLossDetector {
         >= state.cluster.getDurableDomainCount();
   }
 
-  /** Each entry raises the versions again, so those of running workers wait for a release. */
+  /** Each entry raises the versions again, so all but the first after a start await a release. */
   private boolean isVersionDue(WorkerView worker) {
-    return logged.getVersion(worker.name) == 0
-        || !worker.isReconciled()
+    return logged.getVersion(worker.name) <= startVersionsByWorker.getOrDefault(worker.name, 0L)
         || metadata.getReleasedBatch() != releasedBatchAtLastEntry;
   }
 

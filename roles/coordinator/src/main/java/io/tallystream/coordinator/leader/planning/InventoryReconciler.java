@@ -72,8 +72,13 @@ public final class InventoryReconciler {
     }
   }
 
-  /** Called on every tick, before its polls. */
-  public void reconcileInventories() {
+  /**
+   * Called on every tick, before its polls.
+   *
+   * @param isLogVerified false if the log may be restored. Reconciling would then raise the
+   *     directory versions of workers that were restored with it, and hide their rollback.
+   */
+  public void reconcileInventories(boolean isLogVerified) {
     long nowMillis = context.getMonotonicMillis();
     reconcileNewMembers(nowMillis);
     uncopiedInput.updateAlarms(listAwaitedSpans());
@@ -81,7 +86,7 @@ public final class InventoryReconciler {
     if (holders.isEmpty()) {
       completeMillis = nowMillis;
       context.alarms.clearAlarm(InputAlarms.INPUT_UNREPORTED, "");
-      if (!diskLosses.hasUnloggedLoss()) {
+      if (isLogVerified && !diskLosses.hasUnloggedLoss()) {
         advanceRound(nowMillis);
       }
     } else if (context.metadata.getHistory().isForked()) {

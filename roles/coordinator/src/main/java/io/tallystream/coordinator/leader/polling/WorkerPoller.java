@@ -230,6 +230,7 @@ public final class WorkerPoller {
           != context.metadata.getMembership().getVersion()) {
         poll.setMembership(context.metadata.getMembership());
       }
+      storage.setReportedStart(worker.getReport().getStorage().getOwnSegment());
       poll.setStorage(storage.setScrubId(state.repair.getScrubId()));
       if (worker.getReport().getAssignmentVersion() != worker.getAssignmentVersion()
           && state.publication.hasFencedAll()) {
@@ -250,6 +251,7 @@ public final class WorkerPoller {
   private void addDeletions(WorkerView worker, StorageCommands.Builder storage) {
     StorageInventory inventory = worker.getReport().getStorage();
     addReleasedBlocks(inventory.getBlocksList(), storage);
+    addReleasedBlocks(inventory.getDamagedBlocksList(), storage);
     addReleasedBlocks(inventory.getUnreadable().getBlocksList(), storage);
     CheckpointRef previous = CheckpointRef.getDefaultInstance();
     for (CheckpointRef checkpoint : inventory.getCheckpointsList()) {

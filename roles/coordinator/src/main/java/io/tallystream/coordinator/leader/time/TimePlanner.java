@@ -58,7 +58,7 @@ public final class TimePlanner {
   private Optional<StreamTimes.Stream> slowestStream = Optional.empty();
   private List<Alarm> raisedAlarms = List.of();
 
-  /** When a resolution's hold was last seen. The watermark waits for all earlier input. */
+  /** When event time was last held. The watermark waits for all earlier input. */
   private OptionalLong lastHeldMillis = OptionalLong.empty();
 
   public TimePlanner(
@@ -104,7 +104,10 @@ public final class TimePlanner {
         state.workers.getWorkers().stream()
             .filter(worker -> worker.isLive() && !worker.getReport().getRefusesInput())
             .toList();
-    boolean isHeld = new HoldView(context.metadata).isEventTimeHeld();
+    // The records of a possible loss must find their windows and keys when they are resent.
+    boolean isHeld =
+        new HoldView(context.metadata).isEventTimeHeld()
+            || context.metadata.getWorkerDisks().hasOpenLoss();
     if (isHeld) {
       lastHeldMillis = OptionalLong.of(nowMillis);
     }
@@ -334,6 +337,9 @@ public final class TimePlanner {
   private String describeWatermarkDelay() {
     if (context.metadata.getHistory().isForked()) {
       return "a fork";
+    }
+    if (context.metadata.getWorkerDisks().hasOpenLoss()) {
+      return "the dismissal of a possible loss";
     }
     if (!progress.isCaughtUp(
         context.getMonotonicMillis() - context.cluster.batchIntervalMillis())) {

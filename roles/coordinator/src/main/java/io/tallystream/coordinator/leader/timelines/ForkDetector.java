@@ -113,6 +113,11 @@ public final class ForkDetector {
     return !isHalted() && verifier.hasComparedWorkers();
   }
 
+  /** Returns whether the workers and the ledger rule out a restore of the log. */
+  public boolean isVerified() {
+    return !isHalted() && verifier.isVerified();
+  }
+
   /** Returns whether the workers rule out a restore of the log. */
   public boolean isVerifiedByWorkers() {
     return !isHalted() && verifier.hasAgreeingWorkers();
@@ -205,6 +210,10 @@ public final class ForkDetector {
 
   /** Receives the last entry that a follower has applied. */
   public void checkCoordinator(String name, HistoryMark mark) {
+    // An adoption replaces the branches, and a follower may apply it before or after this leader.
+    if (resolving || history.precedesResolution(mark)) {
+      return;
+    }
     if (checkCopy(name, () -> comparison.compareCoordinator(name, mark))) {
       divergedFollowers.remove(name);
     } else {
@@ -264,7 +273,7 @@ public final class ForkDetector {
             .setMark(history.getMark())
             .setPublishedMark(history.getBatchMark(publication.getPublishedBatch()))
             .setForked(isForked())
-            .setVerified(!isHalted() && verifier.isVerified() && !lineageMissing)
+            .setVerified(isVerified() && !lineageMissing)
             .setLineageMissing(lineageMissing)
             .setReleasedBatch(context.metadata.getPlans().getLatestReleasedCheckpointBatch());
     WorkerReport report = reportsByWorker.get(worker.name);
