@@ -19,6 +19,7 @@ import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.worker.TestRecords.StoredRow;
 import io.tallystream.worker.admission.InputRateLimiter;
 import io.tallystream.worker.context.HistoryWitness;
+import io.tallystream.worker.context.InputReporter;
 import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.ingest.HttpIngest;
 import io.tallystream.worker.ingest.Receiver;
@@ -38,6 +39,7 @@ public final class TestWorker {
   public final NodeSpec node;
   public final SimulatedHost host;
   public InputRateLimiter inputLimiter;
+  public InputReporter inputReporter;
   public boolean degraded;
   public boolean expandsRecords;
   private final Simulator simulator;
@@ -56,6 +58,7 @@ public final class TestWorker {
               WorkerContext.createContext(
                   environment, cluster, node.name(), faults.wrapMessenger(host, messenger));
           inputLimiter = context.inputLimiter();
+          inputReporter = context.inputReporter();
           history = context.history();
           history.markVerified();
           StorageService service = StorageService.start(context);

@@ -1,0 +1,60 @@
+package io.tallystream.worker.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallystream.protocol.proto.StorageCommands;
+import io.tallystream.protocol.proto.StorageInventory;
+import io.tallystream.protocol.proto.WorkerPoll;
+import io.tallystream.protocol.proto.WorkerReport;
+import io.tallystream.worker.TestWorker;
+import io.tallystream.worker.TestWorkers;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage that a worker finds before the leader has answered its first inventory. */
+class DamagedBlocksTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resetsDirectoryVersionUnlessTheLeaderReleasesTheBlock(boolean released) {
+    TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
+    cluster.connectSite(0).sendAcknowledgedFrames(10, 2_000);
+    TestWorker worker = cluster.getWorker(1);
+    WorkerPoll poll =
+        WorkerPoll.newBuilder()
+            .setReconciledInventoryId(createReport(worker).getUnreconciledInventoryId())
+            .build();
+    worker.host.callOnEventLoop(
+        () -> {
+          worker.inputReporter.handlePoll(poll);
+          return true;
+        });
+    cluster.simulator.runFor(2_000);
+    long version = createReport(worker).getDirectoryVersion();
+    assertThat(version).isPositive();
+    worker.host.getDisk().flipRandomBit(name -> name.startsWith("block-"));
+    assertThatThrownBy(worker::readAllRows).hasCauseInstanceOf(IOException.class);
+    cluster.simulator.runFor(3_000);
+    StorageInventory inventory = worker.getInventory();
+    assertThat(inventory.getDamagedBlocksList()).hasSize(1);
+
+    StorageCommands.Builder commands =
+        StorageCommands.newBuilder().setReportedStart(inventory.getOwnSegment());
+    worker.applyCommands(
+        released ? commands.addAllReleasedBlocks(inventory.getDamagedBlocksList()) : commands);
+
+    assertThat(createReport(worker).getDirectoryVersion()).isEqualTo(released ? version : 0);
+    assertThat(worker.getInventory().getDamagedBlocksList()).isEmpty();
+  }
+
+  private static WorkerReport createReport(TestWorker worker) {
+    return worker.host.callOnEventLoop(
+        () -> {
+          WorkerReport.Builder report = WorkerReport.newBuilder();
+          worker.inputReporter.addToReport(report);
+          return report.build();
+        });
+  }
+}
