@@ -10,6 +10,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [A registry of files without ids](source-registry.md) | A file is compared with a logged hash and sent only after its entry is published, which costs one batch interval and refuses every edit. |
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | Nothing measurable in the reference workload, 3 to 14% more CPU with 300 workers, and a second without input after a restart of all nodes. |
 | [Finality, expiry and watermark holds](finality-and-expiry.md) | A logged bound evicts keys, expiry names its fields, and a logged hold keeps our own senders from making records late. |
+| [The external regression scripts after the redesign](outdated-regression-scripts.md) | Of 198 scripts, two showed regressions in the resolution of forks, and 22 needed a new procedure. |
 | [Possible losses](possible-loss.md) | A logged version of each worker's directory shows when two domains have lost data together. |
 | [Deleting the worker fence](worker-fence-removal.md) | Time waits after a restart beside a dead worker, because no file that can be rolled back proves that it need not. |
 | [Untrue alarms and status](untrue-status.md) | Four claims that the leader inferred are now reported by the node that knows, or called unknown. |

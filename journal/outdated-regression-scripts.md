@@ -1,0 +1,59 @@
+# The external regression scripts after the redesign
+
+The 198 external regression scripts reproduce the bugs that 0.3.0 fixed, on real processes. On commit `7380d8ea`, 173 passed, 4 failed and 21 ended with an error.
+Of those 25, two showed regressions, one probably met a timeout, and 22 used a procedure that no longer exists. A model that wrote none of the redesign examined them.
+
+## Regressions
+
+Both scripts pass unchanged after the fixes.
+
+| Script | Result before | Cause and fix | Result after |
+|---|---|---|---|
+| `history/abandoned_records_refused.py` | `resolve-fork` exited with 1: `coordinator-0 has applied entries that the other coordinators lost`. | The leader compared a follower's report from before the adoption with the adopted log. It now ignores reports of an earlier timeline, and all reports while it writes the resolution. | Exit code 0 |
+| `operator/window_records_late_after_restore.py` | 19,800 of 20,000 records billed, 200 `late`, and no `input_possibly_lost` | The workers were restored too, and the deleted hold had kept windows open for their export. An open possible loss now holds event time until its dismissal. | 24,200 of 24,200 billed, no reject |
+
+The second fix needs the rollback to be detected without a release. The leader now also logs each worker's first directory version after a start,
+and reconciles no inventory before its log is verified, since restored workers would otherwise raise their versions under the restored log.
+Holding event time after every resolution was rejected, because intact workers would then need a second command. Logging the versions with every batch was rejected for its cost, unmeasured.
+So a snapshot of running workers from after their last release and start still raises no alarm, and its resent records can be `late`.
+
+`ForkResolutionTest` has a case for each regression, which failed before its fix.
+
+The added log entries made `PossibleLossTest.raisesNoAlarmForOneDomainAtATime` fail with a false alarm. A start recovers recently released blocks as unreleased, and old damage in one reset the directory version.
+Delaying the scrub did not help. The worker now lists such blocks, and resets its version only if the leader does not release them (`DamagedBlocksTest`).
+
+## A probable timeout
+
+In `stress/ipv6_hosts.py`, `cluster status` printed `Leader: none`, between a successful send and a successful export. The load average was over 100 on 32 cores, and the command's 2 s timeout is the same as in 0.3.0.
+The cause was not confirmed. One more run, unchanged, passed.
+
+## Outdated scripts
+
+Each adapted copy keeps its trigger and its expected result. Each ran once, and passed, on commit `57966f7c`; `bad_sector_start.py` ran with the fixes of the two regressions added.
+
+| Script | What outdated it | Change of procedure | Result |
+|---|---|---|---|
+| `jobs/fork_reuses_abandoned_version.py` | With the ledger restored too, `resolve-fork` refuses instead of abandoning batches. | Copy the ledger's directory before the restore. Require the refusal `No metadata log has the plan`, put that copy back, and resolve. | All 20 totals are 2. |
+| `operator/abandoned_ids_omitted.py` | The same; emptying the coordinators no longer returns to batch 0. | Require that refusal instead of `cannot continue`. Send the export and the listed ids to a new cluster, instead of emptying the coordinators and resolving. | The export says that it may be incomplete, as the script requires. It has 6,600 of 19,700 records; the senders must resend the others. |
+| `operator/export_with_reused_id_unsendable.py` | `export-records` uses the latest log, which is now the ledger's copy, so the export was empty. | Pass `--after-batch` with the backup's visible batch. The manual now says so. | 1,000 of 1,000 billed |
+| `operator/exported_text_keys_change.py` | The same | The same | `+4917000001` has 6,000. |
+| `cluster-leads/old_release_deletes_snapshot.py` | Since 0.3.0, release 0.1 refuses the upgraded `cluster.conf`, also in `cluster stop`. | After the failed start of 0.1, stop with the current release. | 600,000 of 600,000 records |
+| `cluster-leads/old_release_lowers_totals.py` | The same | The same | 60,000 of 60,000 records, no wrong subscriber |
+| `clients/spool_deleted_send_billed.py` | A cursor is now a `CursorUpdate`, so `ClientCases.java` did not compile. | Pass `new CursorUpdate(previous, next)`, where `previous` is `findCursor().orElse(null)` in a connection's first send. | All 206,600 billed after 40 deletions |
+| `clients/spool_oversized_send.py` | It compiles `ClientCases.java`. | None beyond that line | 80,000 billed |
+| `clients/spool_export_drops_source_errors.py` | The same | The same | 3 lines exported, 0 kept |
+| `clients/spool_flush_never_returns.py` | The same | The same | `flush` returns in 63 ms. |
+| `clients/spool_close_interrupted.py` | The same | The same | It reconnects. |
+| `clients/client_threads_limited.py` | The same | The same | 202,000 records/s in the last 5 s |
+| `clients/spool_readable_by_others.py` | The same | The same | No readable file |
+| `user-leads/spool_state_files_deleted.py` | `CursorSite.java` did not compile either. | Pass a `CursorUpdate` from the offset, or null at 0, to the next one. | 100 billed |
+| `jobs/expired_final_key_accepts_records.py` | `expireAfter` must name the private fields that it resets. | `expireAfter(duration, CLOSED)` in `FinalizingJob` | Total 100, and 4,500 `key_finalized` |
+| `jobs/expiry_reopens_final_key.py` | The same | The same | Total 100, and 2 `key_finalized` |
+| `jobs/upgrade_to_restart_after.py` | The same | `expireAfter(duration, LAST_AMOUNT)` in `RateJob` | Total 105 |
+| `known/docs03_private_total_restarts.py` | It accepts a refusal of the job, but did not recognize the new message. | Also recognize `expireAfter(duration) would reset`. | The job is refused, so its `clearState` case does not run. |
+| `user-leads/kafka_stale_history_rewinds_to_zero.py` | A second topic must be adopted. | After the original's records, run `tally kafka adopt --topic usage --group billing --from-committed`. | 120 billed |
+| `billing/follow_cursor_passes_last_batch.py` | `ledger follow --cursor` refuses a pipe. | Require that refusal. Keep the pipe and the failing reader, and resume with `--from-batch` after the reader's last stored batch. | 300 of 300 rows |
+| `billing/follow_fails_on_backlog_batch.py` | The same | Append the output to a file, and count its lines. | Exit code 0, and 2,000,008 lines |
+| `core/bad_sector_start.py` | A bad sector in a block log now keeps `fully_replicated` false. | Require `disk_unreadable` and that both nodes run. Then replace the worker's disk with an empty one; the coordinator keeps its bad sector. | Both nodes run, and the cluster is fully replicated. |
+
+Some fork scripts that pass unchanged now check less than before: no batch is abandoned, so the export that they send can be empty.
