@@ -36,6 +36,19 @@ A sender's report lived in the leader's memory and ended after a timeout. A hold
 
 `ThreadCounterAnalysis` is deleted, and the other bytecode analyses are frozen: a list in a `ThreadLocal` already evaded it, and the question is undecidable.
 
+## Later corrections
+
+| Case | Before | Change |
+|---|---|---|
+| A key without output is finalized and reopened. | It was evicted with its last counter value: 1,050 was billed for 50. | `finalizeWhen` evicts no key. |
+| An upgrade lowers `min_event_time`, and one row is valid under the old value too. | `send` logged no hold: 425,772 of 600,001 rows were late. | Any row before the configured value needs a hold. |
+| `send --assign-ids` waits for a stopped ledger. | Its key expired: a count of 1 for 2. | Expiry time stops while an earlier allocation's registry change is unpublished. A pause only for keys would log an extra batch after each change. |
+| The worker that deferred a site is killed. | Its key expired: 1 for 11. | The pause outlasts the last report, and a change of leader, by the longest retry delay. A deferral that was never logged is not covered. |
+
+A file that spans no more than the lateness still gets no hold, so the rest of an interrupted one can be late like any delayed record. With a hold, it would instead be late after an outage of the leader, during which the workers now acknowledge it.
+
+With `final-key-is-evicted`, the model's comparison fails before `EvictedKeysNeverRestart` can. When both the engine and the model accepted closed keys, that invariant failed in 4 of 4 seeds.
+
 ## Replaced tests
 
 | Before | Now |
@@ -47,7 +60,8 @@ A sender's report lived in the leader's memory and ended after a timeout. A hold
 | `send_without_watermark_hold.py`, `WatermarkHoldTest` | `send_holds_watermark.py`, which also kills `send` and the leader; `WatermarkHoldsTest` |
 | `backfill_by_stream_is_late.py`, `misdated_record_closes_windows.py`, `hidden_counter_publishes.py` | The same triggers assert the documented behaviour. |
 | Expected failures in `FinalTotalsTest` | They assert continued totals. Its tombstone tests are `StoredTombstonesTest`. |
-| Two in `EarlierPlanVersionsTest` | They seal the keys first. |
+| Two in `EarlierPlanVersionsTest` | They seal the keys first. The case without that step remains an expected failure. |
 | `SourceBacklogsTest.waitsForASourceThatDiesWithAShortBacklog` | Its source is registered. |
 | `WaitingSitesTest`, `ThreadCounterAnalysisTest` | Deleted with their classes. |
 | `Version2ReplayTest` | `StoredPlanReplayTest`, with three hashes that the build of 0.3.0 computed. |
+| `ClockFaultsTest.raisesAnAlarmIfEveryNodeStartsWithTheSameWrongClock` | The same trigger asserts the documented rejects and the recovery. |

@@ -340,8 +340,8 @@ final class BatchChanges {
       evictRow(rows, rowIndex);
       return true;
     }
-    // A later predicate may reopen the key, whose totals must then continue.
-    if (keepsFinalOutput && hasOutput && rules.isAtLeast(PlanRules.VERSION_4)) {
+    // A later predicate may reopen the key, whose output and private fields must then continue.
+    if (keepsFinalOutput && rules.isAtLeast(PlanRules.VERSION_4)) {
       return false;
     }
     // Earlier plan versions evict a final key that its key fields identify.

@@ -1,6 +1,7 @@
 package io.tallystream.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
@@ -29,16 +30,36 @@ class EarlierPlanVersionsTest {
   void keepsATotalThatExpiredUnderVersion1() {
     Pipeline pipeline = COUNTS.expireAfter(Duration.ofSeconds(1));
 
-    assertThat(isTotalRestarted(3, pipeline, pipeline)).isFalse();
-    assertThat(isTotalRestarted(0, pipeline, pipeline)).isFalse();
+    assertThat(isTotalRestarted(3, pipeline, pipeline, /* sealsKeys= */ false)).isFalse();
+    assertThat(isTotalRestarted(0, pipeline, pipeline, /* sealsKeys= */ true)).isFalse();
+  }
+
+  /** An expected failure; see "Known issues" in README.md. */
+  @Test
+  void keepsAnExpiredTotalWithoutTheUpgradeStep() {
+    Pipeline pipeline = COUNTS.expireAfter(Duration.ofSeconds(1));
+
+    assumeFalse(
+        isTotalRestarted(0, pipeline, pipeline, /* sealsKeys= */ false),
+        "failed as expected: count=2 became 1");
+  }
+
+  /** An expected failure; see "Known issues" in README.md. */
+  @Test
+  void keepsAFinalTotalWithoutTheUpgradeStep() {
+    Pipeline pipeline = COUNTS.finalizeWhen(row -> row.getLong(KEY) == 1);
+
+    assumeFalse(
+        isTotalRestarted(2, COUNTS, pipeline, /* sealsKeys= */ false),
+        "failed as expected: count=2 became 1");
   }
 
   @Test
   void keepsATotalThatWasFinalUnderVersion2() {
     Pipeline pipeline = COUNTS.finalizeWhen(row -> row.getLong(KEY) == 1);
 
-    assertThat(isTotalRestarted(3, COUNTS, pipeline)).isFalse();
-    assertThat(isTotalRestarted(2, COUNTS, pipeline)).isFalse();
+    assertThat(isTotalRestarted(3, COUNTS, pipeline, /* sealsKeys= */ false)).isFalse();
+    assertThat(isTotalRestarted(2, COUNTS, pipeline, /* sealsKeys= */ true)).isFalse();
   }
 
   @Test
@@ -49,9 +70,10 @@ class EarlierPlanVersionsTest {
 
   /**
    * Key 1 has two records, is idle under {@code upgraded}, and has a third under plan version 4,
-   * after the upgrade step that seals evicted keys.
+   * after the upgrade step that seals evicted keys if {@code sealsKeys}.
    */
-  private static boolean isTotalRestarted(int planVersion, Pipeline initial, Pipeline upgraded) {
+  private static boolean isTotalRestarted(
+      int planVersion, Pipeline initial, Pipeline upgraded, boolean sealsKeys) {
     LocalRunner runner =
         new LocalRunner(
             JobCompiler.compileVersions(
@@ -59,13 +81,15 @@ class EarlierPlanVersionsTest {
             1);
     runBatch(runner, planVersion, 0, 1, 1);
     runBatch(runner, planVersion, 1, 2);
-    Columns ledgerKeys = new Columns(SCHEMA, 0);
-    ledgerKeys.setLong(0, ledgerKeys.addRows(1), 1);
-    runner.runBatch(
-        createHeader(runner, 4, 1)
-            .addCommands(SealedKeys.createCommand("seal", 1, COUNTS.getSchemas(), ledgerKeys, 1))
-            .build(),
-        List.of());
+    if (sealsKeys) {
+      Columns ledgerKeys = new Columns(SCHEMA, 0);
+      ledgerKeys.setLong(0, ledgerKeys.addRows(1), 1);
+      runner.runBatch(
+          createHeader(runner, 4, 1)
+              .addCommands(SealedKeys.createCommand("seal", 1, COUNTS.getSchemas(), ledgerKeys, 1))
+              .build(),
+          List.of());
+    }
     PartitionOutput output = runBatch(runner, 4, 2, 1).get(0);
     if (output.getTotals().getRejected() == 1) {
       return false;

@@ -3,6 +3,7 @@ package io.tallystream.engine;
 import static io.tallystream.engine.testkit.JobTester.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
@@ -235,6 +236,26 @@ class FinalTotalsTest {
     List<String> reasons = tester.addRecord("b3001", 1, 5).runBatch().getRejectReasons();
 
     assertThat(reasons).isEmpty();
+    assertThat(tester.getLedgerRows()).contains(createRow("b3001", 1, 5));
+  }
+
+  /** An expected failure; see "Known issues" in README.md. */
+  @Test
+  void billsACounterOnceThatExpiredWithoutBeingNamed() {
+    Pipeline pipeline =
+        createPipeline(
+            (row, state) ->
+                state
+                    .setLong(
+                        TOTAL,
+                        state.getLong(TOTAL) + row.getLong(AMOUNT) - state.getLong(PRIVATE_VALUE))
+                    .setLong(PRIVATE_VALUE, row.getLong(AMOUNT)));
+    JobTester tester = upgradeJob(createExpiredKey(pipeline.expireAfter(HOUR), true), pipeline);
+
+    long expectedTotal = runRecord(tester, 150).isEmpty() ? 150 : 100;
+
+    assertThat(countTotals(tester, expectedTotal) + countTotals(tester, 250)).isOne();
+    assumeTrue(countTotals(tester, 250) == 0, "failed as expected: total=250 for counter=150");
   }
 
   @Test
@@ -250,6 +271,36 @@ class FinalTotalsTest {
       finalizeKeys(
           tester, row -> Integer.parseInt(row.getString(ACCOUNT).substring(16)) <= closedMonth);
     }
+  }
+
+  @Test
+  void reopenedKeyWithoutOutputKeepsItsLastCounter() {
+    Pipeline pipeline =
+        createPipeline(
+            (row, state) -> {
+              if (row.getLong(AMOUNT) > 1000) {
+                state.addLong(TOTAL, row.getLong(AMOUNT) - state.getLong(PRIVATE_VALUE));
+              }
+              state.setLong(PRIVATE_VALUE, row.getLong(AMOUNT));
+            });
+    JobTester tester = createTester(pipeline);
+    runRecord(tester, 1000);
+    upgradeJob(tester, pipeline.finalizeWhen(row -> row.getLong(PERIOD) == 1)).runBatch();
+    upgradeJob(tester, pipeline);
+
+    assertThat(runRecord(tester, 1050)).isEmpty();
+    assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 1, 50));
+  }
+
+  @Test
+  void finalKeyWithoutOutputRejectsRecords() {
+    JobTester tester =
+        createTester(
+            createPipeline((row, state) -> state.addLong(PRIVATE_VALUE, row.getLong(AMOUNT)))
+                .finalizeWhen(row -> row.getLong(PRIVATE_VALUE) >= 100));
+    runRecord(tester, 100);
+
+    assertThat(runRecord(tester, 5)).containsExactly("key_finalized");
   }
 
   @Test

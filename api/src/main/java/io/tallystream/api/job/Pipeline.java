@@ -104,8 +104,8 @@ public record Pipeline(
    * {@code key_finalized}. The predicate is tested after each batch that changes the key, and on
    * all keys after the job's code or parameters change.
    *
-   * <p>A final key with output stays in the workers' memory, so its totals continue if a later
-   * predicate reopens it. Only {@link #closeBy} evicts it. A final key without output is evicted.
+   * <p>A final key stays in the workers' memory, so its totals continue if a later predicate
+   * reopens it. To evict it, use {@link #closeBy}.
    */
   public Pipeline finalizeWhen(Predicate<Row> predicate) {
     return withRetention(timeToLive, restartsOutput, fieldExpiry, Optional.of(predicate), false);

@@ -15,9 +15,15 @@ import java.util.Map;
  * @param spanMillis the difference between the latest time and the earliest
  * @param streamDisorderMillis how far a row can be behind one of its stream that is sent before it
  * @param idHash identifies the rows that are sent, with their assigned ids
+ * @param hasInvalidTime whether a time is before {@code minValidMillis}
  */
 record EventTimeOrder(
-    long minMillis, long spanMillis, long streamDisorderMillis, long runCount, long idHash) {
+    long minMillis,
+    long spanMillis,
+    long streamDisorderMillis,
+    long runCount,
+    long idHash,
+    boolean hasInvalidTime) {
   /** Bounds the heap. A spool with more streams counts as unordered. */
   private static final int MAX_STREAM_COUNT = 100_000;
 
@@ -32,6 +38,7 @@ record EventTimeOrder(
     long runCount = 0;
     long idHash = 0;
     boolean hasOrderedIds = true;
+    boolean hasInvalidTime = false;
     spool.restartReading();
     while (spool.hasNextChunk()) {
       Chunk chunk = spool.readChunk();
@@ -45,6 +52,8 @@ record EventTimeOrder(
             minMillis = Math.min(minMillis, timeMillis);
             latestMillis = Math.max(latestMillis, timeMillis);
             disorderMillis = Math.max(disorderMillis, latestMillis - timeMillis);
+          } else {
+            hasInvalidTime = true;
           }
         }
         maxMillis = Math.max(maxMillis, latestMillis);
@@ -61,6 +70,11 @@ record EventTimeOrder(
     }
     long spanMillis = minMillis > maxMillis ? 0 : maxMillis - minMillis;
     return new EventTimeOrder(
-        minMillis, spanMillis, hasOrderedIds ? disorderMillis : spanMillis, runCount, idHash);
+        minMillis,
+        spanMillis,
+        hasOrderedIds ? disorderMillis : spanMillis,
+        runCount,
+        idHash,
+        hasInvalidTime);
   }
 }

@@ -60,8 +60,8 @@ record HoldPlan(
     EventTimeOrder order = scanWholeFile(spool, configuredMinMillis);
     boolean isOneFrame =
         order.runCount() <= 1 && spool.getStringByteCount() <= MAX_FRAME_STRING_BYTES;
-    if (isOneFrame
-        || (order.spanMillis() <= latenessMillis && order.minMillis() != Long.MAX_VALUE)) {
+    // An upgrade may have lowered min_event_time, and only the leader has its current value.
+    if (isOneFrame || (order.spanMillis() <= latenessMillis && !order.hasInvalidTime())) {
       return Optional.empty();
     }
     if (isSiteCredential(target.credential())) {

@@ -1,7 +1,6 @@
 package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.status.ClusterStatus.AlarmStatus;
@@ -174,18 +173,24 @@ class ClockFaultsTest extends ScenarioTestBase {
     run.finishRun();
   }
 
-  /** An expected failure; see "Known issues" in README.md. */
+  /** No node can distinguish this from senders whose clocks are ahead; see docs/time.md. */
   @Test
-  void raisesAnAlarmIfEveryNodeStartsWithTheSameWrongClock() {
+  void rejectsCurrentRecordsIfEveryNodeStartsWithTheSameWrongClock() {
     createCluster(1);
     cluster.listNodes().forEach(node -> node.getHost().shiftWallClock(-JUMP_MILLIS));
 
     simulator.runFor(20_000);
 
     assertThat(getAcknowledgedCount()).isPositive();
-    assumeTrue(
-        listAlarmCodes().stream().anyMatch(code -> code.contains("clock")),
-        "failed as expected: no alarm names the clocks");
+    assertThat(run.getHistory().listRejectReasons())
+        .contains("implausible_time: over a day ahead; a wrong clock or unit");
+
+    cluster.listNodes().forEach(node -> node.getHost().shiftWallClock(JUMP_MILLIS));
+    waitForAlarm("jumped forward");
+    acceptClocks();
+
+    assertPlanTimeIsTrueTimePlus(0);
+    run.finishRun();
   }
 
   /** The bound is far below {@link #JUMP_MILLIS}, and above the duration of a restart. */

@@ -78,6 +78,13 @@ class WatermarkHoldsTest extends ScenarioTestBase {
     getLeader()
         .runOnCoordinator(coordinator -> coordinator.getJobs().submitCommand(command, batch -> {}));
     run.waitUntil("the update of the hold", () -> readValue().equals(value));
+    String heldBy =
+        getLeader()
+            .callCoordinator(
+                role -> role.getTime().findTimeStatus().orElseThrow().watermarkHeldBy());
+    if (value.isEmpty()) {
+      assertThat(heldBy).doesNotContain(HOLD_ID.toString());
+    }
     run.waitForBatches(1);
   }
 

@@ -29,6 +29,9 @@ public final class Timeouts {
   /** The time after which a fault is no restart: what waits for it is given up or reported. */
   public static final long LOSS_MILLIS = 2 * RESTART_MILLIS;
 
+  /** Expiry time stops until a limited site's retry is due, so a site must renew a longer wait. */
+  public static final int MAX_SITE_DELAY_MILLIS = 10_000;
+
   /** How long a resend waits for an unreachable or unreadable copy that may be its original. */
   public static final long ORIGINAL_MILLIS = 60_000;
 

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits frames, and commits them to the block log in the groups that {@link CommitTimer} ends. */
 public final class Receiver {
-  /** Expiry time stops until a limited site's retry is due, so a site must renew a longer wait. */
-  private static final int MAX_SITE_DELAY_MILLIS = 10_000;
-
   private static final int MAX_REPORTED_SITE_COUNT = 1_024;
 
   private final WorkerContext context;
@@ -234,7 +231,7 @@ public final class Receiver {
       return null;
     }
     newIntervalDeferralCount.increment();
-    return newIntervalDeferral.limitDelay(MAX_SITE_DELAY_MILLIS);
+    return newIntervalDeferral.limitDelay(Timeouts.MAX_SITE_DELAY_MILLIS);
   }
 
   private void addFrame(ValidFrame frame, AppendListener listener) {

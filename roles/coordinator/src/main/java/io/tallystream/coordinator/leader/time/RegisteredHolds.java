@@ -42,9 +42,7 @@ final class RegisteredHolds {
   void updateHolds(long nowMillis) {
     SortedMap<String, WatermarkHold> previousHolds = holdsById;
     long previousBoundMillis = computeBoundMillis();
-    holdsById =
-        WatermarkHolds.parseHolds(
-            context.metadata.getSourceRegistry().listValues(WatermarkHolds.KEY_PREFIX));
+    holdsById = readHolds();
     // A sender raises its bound after an acknowledgement, but only a later allocation awaits the
     // plan of those records.
     if (computeBoundMillis() > previousBoundMillis) {
@@ -79,7 +77,7 @@ final class RegisteredHolds {
 
   /** Names the holds whose senders have records left to deliver. */
   String describeHolds() {
-    return holdsById.entrySet().stream()
+    return readHolds().entrySet().stream()
         .filter(
             hold ->
                 hold.getValue().hasMinEventTimeMillis()
@@ -87,6 +85,11 @@ final class RegisteredHolds {
         .limit(MAX_DESCRIBED_HOLD_COUNT)
         .map(hold -> describeHold(hold.getKey(), hold.getValue()))
         .collect(Collectors.joining(", "));
+  }
+
+  private SortedMap<String, WatermarkHold> readHolds() {
+    return WatermarkHolds.parseHolds(
+        context.metadata.getSourceRegistry().listValues(WatermarkHolds.KEY_PREFIX));
   }
 
   private long computeBoundMillis() {

@@ -61,6 +61,9 @@ public final class TimePlanner {
   /** When event time was last held. The watermark waits for all earlier input. */
   private OptionalLong lastHeldMillis = OptionalLong.empty();
 
+  /** The registry's last change before the latest allocation. A sender awaits its publication. */
+  private long registryBatch;
+
   public TimePlanner(
       LeaderContext context, ClusterState state, String nodeName, SteadyTime steadyTime) {
     this.context = context;
@@ -97,7 +100,8 @@ public final class TimePlanner {
 
   /** Records that are refused wait at their sites, so that time counts like a backlog. */
   public void observeAvailability(long nowMillis) {
-    if (waitingSenders.holdsExpiryTime(state.workers.getWorkers(), nowMillis)) {
+    if (waitingSenders.holdsExpiryTime(state.workers.getWorkers(), nowMillis)
+        || registryBatch > state.publication.getPublishedBatch()) {
       progress.recordAvailability(false, nowMillis);
     }
     List<WorkerView> accepting =
@@ -135,6 +139,7 @@ public final class TimePlanner {
     long nowMillis = context.getMonotonicMillis();
     long previousRunningMillis = progress.getRunningMillis();
     observeAvailability(nowMillis);
+    registryBatch = context.metadata.getSourceRegistry().getLastChangeBatch();
     observeBacklog(nowMillis);
     holds.updateHolds(nowMillis);
     BatchHeader previous = context.metadata.getLastHeader();

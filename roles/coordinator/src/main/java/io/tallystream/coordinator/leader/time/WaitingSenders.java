@@ -3,6 +3,7 @@ package io.tallystream.coordinator.leader.time;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.state.WorkerView;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.Collection;
 import java.util.List;
@@ -12,8 +13,11 @@ final class WaitingSenders {
   private final LeaderContext context;
   private long keyExpiryPauseMillis;
 
-  /** Whether a worker has limited a site since the previous allocation. */
+  /** Whether a limited site may have waited since the previous allocation. */
   private boolean hasLimitedSite;
+
+  /** When the last limited site has retried, even if the worker that deferred it has crashed. */
+  private long retryDeadlineMillis;
 
   /** When no worker last limited a site. */
   private long unlimitedMillis;
@@ -27,6 +31,9 @@ final class WaitingSenders {
     this.context = context;
     keyExpiryPauseMillis = context.metadata.getLastHeader().getTimes().getKeyExpiryPauseMillis();
     unlimitedMillis = context.getMonotonicMillis();
+    // The worker that deferred a site may have crashed with the previous leader.
+    retryDeadlineMillis =
+        unlimitedMillis + (keyExpiryPauseMillis > 0 ? Timeouts.MAX_SITE_DELAY_MILLIS : 0);
   }
 
   /**
@@ -37,10 +44,12 @@ final class WaitingSenders {
     List<WorkerReport> reports =
         workers.stream().filter(WorkerView::isLive).map(WorkerView::getReport).toList();
     boolean limitsSite = reports.stream().anyMatch(report -> report.getLimitedSiteIdsCount() > 0);
-    hasLimitedSite |= limitsSite;
-    if (!limitsSite) {
+    if (limitsSite) {
+      retryDeadlineMillis = nowMillis + Timeouts.MAX_SITE_DELAY_MILLIS;
+    } else {
       unlimitedMillis = nowMillis;
     }
+    hasLimitedSite |= nowMillis < retryDeadlineMillis;
     if (reports.stream().anyMatch(WorkerReport::getStateMemoryFull)) {
       // An unreachable worker cannot report its deferrals.
       mayWaitForStateMemory |=

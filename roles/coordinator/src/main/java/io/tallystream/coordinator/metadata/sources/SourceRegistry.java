@@ -49,6 +49,7 @@ public final class SourceRegistry {
   private final KafkaAdmission kafkaAdmission = new KafkaAdmission();
   private final LongFunction<NavigableMap<Long, Long>> findLastSequences;
   private long changeCount;
+  private long lastChangeBatch;
   private long retainedBytes;
   private boolean upgraded;
 
@@ -89,6 +90,11 @@ public final class SourceRegistry {
    */
   public long getChangeCount() {
     return changeCount;
+  }
+
+  /** Returns the batch whose publication makes every change so far readable. */
+  public long getLastChangeBatch() {
+    return lastChangeBatch;
   }
 
   public long getRetainedBytes() {
@@ -233,6 +239,7 @@ public final class SourceRegistry {
     }
     kafkaAdmission.applyEntry(entry);
     changeCount++;
+    lastChangeBatch = Math.max(lastChangeBatch, batch);
   }
 
   private static int estimateBytes(SourceEntry entry) {
