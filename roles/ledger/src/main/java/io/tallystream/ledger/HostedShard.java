@@ -54,6 +54,9 @@ final class HostedShard {
    */
   private boolean active;
 
+  /** Whether a session ended during the write of a batch, and no later one has published. */
+  private boolean batchWriteFailed;
+
   private long highestEpoch;
   private long openMillis;
 
@@ -180,18 +183,25 @@ final class HostedShard {
     return sinkSpec -> FileSink.openSink(sinkSpec, store, options);
   }
 
-  /** A storage that fails again soon after each opening is failing, even if it publishes. */
-  private boolean wasSessionHealthy(ShardStorage storage) {
-    ShardSession current = session;
-    return current != null
-        && current.getPublishedBatch() > storage.initialView().status().getPublishedBatch()
-        && environment.getEventLoop().getMonotonicMillis() - openMillis
-            >= MIN_HEALTHY_SESSION_MILLIS;
+  /**
+   * Ends the outage if the storage worked in {@code endedSession}. After a failed write of a batch,
+   * only a published batch shows that; otherwise a completed fence does, since an idle shard
+   * publishes nothing. A storage that fails again soon after each opening is failing in any case.
+   */
+  private void updateOutage(ShardSession endedSession, ShardStorage storage) {
+    boolean hasPublished =
+        endedSession.getPublishedBatch() > storage.initialView().status().getPublishedBatch();
+    long durationMillis = environment.getEventLoop().getMonotonicMillis() - openMillis;
+    if ((hasPublished || (endedSession.isReady() && !batchWriteFailed))
+        && durationMillis >= MIN_HEALTHY_SESSION_MILLIS) {
+      outages.endOutage();
+    }
+    batchWriteFailed = endedSession.hasUnfinishedBatchWrite() || (batchWriteFailed && !hasPublished);
   }
 
   private void closeStorage(ShardStorage storage, Optional<IOException> failure) {
-    if (wasSessionHealthy(storage)) {
-      outages.endOutage();
+    if (session != null) {
+      updateOutage(session, storage);
     }
     session = null;
     boolean dropped = !hosted && !sharesSink;

@@ -168,6 +168,10 @@ final class ShardSession {
         && view.status().getEpoch() == fence.getEpoch();
   }
 
+  boolean hasUnfinishedBatchWrite() {
+    return writes.hasUnfinishedBatchWrite();
+  }
+
   HistoryMark getStoredMark() {
     return auditReplica.getLocalMark().toBuilder()
         .setBatch(Math.max(auditReplica.getLocalBatch(), getPublishedBatch()))

@@ -84,6 +84,7 @@ public final class WriteQueue {
   private long statusNumber;
   private long nextGroupMillis;
   private boolean writing;
+  private boolean writingBatch;
   private boolean timerPending;
   private boolean diskProbeRequested;
 
@@ -134,6 +135,11 @@ public final class WriteQueue {
 
   public DurableShardState getView() {
     return view;
+  }
+
+  /** Returns whether a write other than a fence is running, or has failed. */
+  public boolean hasUnfinishedBatchWrite() {
+    return writingBatch;
   }
 
   /** Tells every coordinator if no fence arrives, so that one with a working link can take over. */
@@ -196,6 +202,7 @@ public final class WriteQueue {
 
   private void startCopyWrite(CopyRequest request) {
     writing = true;
+    writingBatch = true;
     writer
         .tasks()
         .submitTask(
@@ -230,6 +237,7 @@ public final class WriteQueue {
     boolean probesDisk = diskProbeRequested;
     diskProbeRequested = false;
     writing = true;
+    writingBatch = group.stream().anyMatch(request -> !request.envelope().hasFence());
     writer
         .tasks()
         .submitTask(
@@ -307,6 +315,7 @@ public final class WriteQueue {
     result.replies().forEach(WriteQueue::sendResponse);
     announceCapacity();
     writing = false;
+    writingBatch = false;
     startGroup();
     if (status.getPublishedBatch() != previous.getPublishedBatch()) {
       onPublished.run();
