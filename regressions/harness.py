@@ -86,6 +86,13 @@ def compile_source(work_directory, class_name):
     return jar_path, class_path
 
 
+def preload_read_faults(work_directory):
+    """Compiles device_read_faults.c, and loads it into every process that starts later."""
+    library_path = f"{work_directory}/device_read_faults.so"
+    subprocess.run(["gcc", "-O2", "-shared", "-fPIC", "-o", library_path, f"{os.path.dirname(os.path.abspath(__file__))}/device_read_faults.c", "-ldl"], check=True)
+    os.environ["LD_PRELOAD"] = library_path
+
+
 def format_job_configuration(work_directory, class_name, **job_options):
     return f'job = "com.example.{class_name}"\njob_classpath = ["{compile_source(work_directory, class_name)[0]}"]\njob_options = {json.dumps(job_options)}\n'
 

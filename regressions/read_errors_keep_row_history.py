@@ -4,10 +4,9 @@ In each round, direct I/O is unavailable for another reason; see device_read_fau
 TMPDIR must be on a disk file system, such as ext4."""
 import glob
 import os
-import subprocess
 import time
 
-from harness import Cluster, IS_CONTROL, START_MILLIS, format_records, log_step, report_result, require_condition, run_isolated, wait_until, write_file
+from harness import Cluster, IS_CONTROL, START_MILLIS, format_records, log_step, preload_read_faults, report_result, require_condition, run_isolated, wait_until, write_file
 
 RECORD_COUNT = 1000
 BATCH_RECORD_COUNT = 200
@@ -60,9 +59,7 @@ def run_round(work_directory, flag_name):
 
 
 def run_case(work_directory):
-    library_path = f"{work_directory}/device_read_faults.so"
-    subprocess.run(["gcc", "-O2", "-shared", "-fPIC", "-o", library_path, f"{os.path.dirname(os.path.abspath(__file__))}/device_read_faults.c", "-ldl"], check=True)
-    os.environ["LD_PRELOAD"] = library_path
+    preload_read_faults(work_directory)
     results = {flag_name: run_round(f"{work_directory}/{flag_name}", flag_name) for flag_name in ("fail_direct_open", "large_blocks")}
     return report_result("exact totals and the whole row history in each round", results, all(results.values()))
 
