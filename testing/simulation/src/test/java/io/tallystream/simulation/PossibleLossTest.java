@@ -24,7 +24,8 @@ class PossibleLossTest extends ScenarioTestBase {
   enum Damage {
     EMPTIED,
     ROLLED_BACK,
-    CORRUPTED
+    CORRUPTED,
+    BLOCK_LOG_DELETED
   }
 
   static Stream<Arguments> listDamagePairs() {
@@ -142,6 +143,7 @@ class PossibleLossTest extends ScenarioTestBase {
       switch (damages.get(index)) {
         case EMPTIED -> disk.wipeDisk();
         case ROLLED_BACK -> disk.restoreImage(images.get(index));
+        case BLOCK_LOG_DELETED -> disk.deleteFiles(name -> name.startsWith("block-"));
         case CORRUPTED -> {
           for (int flipCount = 0; flipCount < 2_000; flipCount++) {
             disk.flipRandomBit(name -> name.startsWith("block-"));

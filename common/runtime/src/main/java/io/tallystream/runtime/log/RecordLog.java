@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * notice that a whole file was lost: a caller that must know keeps its own sequence numbers.
  */
 public final class RecordLog implements Closeable {
+  public static final long FIRST_FILE_ID = 1;
+
   private static final int FORMAT_VERSION = 1;
 
   /**
@@ -383,7 +385,7 @@ public final class RecordLog implements Closeable {
   }
 
   private void createFile() throws IOException {
-    long id = filesById.isEmpty() ? 1 : getActiveFileId() + 1;
+    long id = filesById.isEmpty() ? FIRST_FILE_ID : getActiveFileId() + 1;
     // The id is mixed in so that even a repeated seed gives a recycled file a new salt.
     long salt = new SplittableRandom(saltGenerator.nextLong() + id).nextLong();
     String paddedId = "0".repeat(12 - Long.toString(id).length()) + id;

@@ -1,5 +1,6 @@
 package io.tallystream.worker.blob;
 
+import io.tallystream.protocol.proto.LogEnd;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.EventLoop;
@@ -94,6 +95,7 @@ public final class BlobStore {
 
   private final Optional<String> scanError;
   private final boolean recoveredDamagedFile;
+  private final LogEnd recoveredEnd;
   private final Set<String> missingMarkerNames;
   private final Metric readErrorCount;
   private final Metric damageCount;
@@ -111,6 +113,7 @@ public final class BlobStore {
 
   private boolean deletingFile;
   private long liveBytes;
+  private LogEnd syncedEnd = LogEnd.getDefaultInstance();
   private long liveCount;
   private long releasedBytes;
   private long nextOrdinal;
@@ -147,6 +150,7 @@ public final class BlobStore {
     recovery.deleteUnusedSummaries();
     scanError = recovery.findScanError();
     recoveredDamagedFile = recovery.hasDamagedFile();
+    recoveredEnd = recovery.getEndOfLastFile(log.getActiveFileId() - 1);
     missingMarkerNames = recovery.listMissingMarkers();
     log.listFileIds().forEach(files::addFile);
   }
@@ -177,6 +181,22 @@ public final class BlobStore {
   /** Returns whether the recovery found synced records destroyed, and not merely unreadable. */
   public boolean hasRecoveredDamagedFile() {
     return recoveredDamagedFile;
+  }
+
+  /** Returns the end of the last record that this start has synced, or the default instance. */
+  public LogEnd getSyncedEnd() {
+    return syncedEnd;
+  }
+
+  /**
+   * Returns whether this start found no file, or a readable log that ends before {@code
+   * expectedEnd}. A log never deletes its last file.
+   */
+  public boolean isTruncated(LogEnd expectedEnd) {
+    return recoveredEnd.getFileId() < Math.max(RecordLog.FIRST_FILE_ID, expectedEnd.getFileId())
+        || (recoveredEnd.getFileId() == expectedEnd.getFileId()
+            && recoveredEnd.getOffset() < expectedEnd.getOffset()
+            && scanError.isEmpty());
   }
 
   /** Returns whether a bad sector may hide records that repair has not replaced. */
@@ -465,6 +485,9 @@ public final class BlobStore {
       files.addCopy(record, locations.get(index));
       clearReadError(record);
       writtenBytes.add(record.getStoredBytes());
+    }
+    if (!locations.isEmpty()) {
+      syncedEnd = FileIndexRecovery.toLogEnd(locations.get(locations.size() - 1));
     }
     syncCount.increment();
     endMarkerDueMillis = context.getMonotonicMillis() + END_MARKER_DELAY_MILLIS;

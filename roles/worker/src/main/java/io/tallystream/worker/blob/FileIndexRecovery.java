@@ -1,5 +1,6 @@
 package io.tallystream.worker.blob;
 
+import io.tallystream.protocol.proto.LogEnd;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.Metrics.Metric;
@@ -31,6 +32,7 @@ final class FileIndexRecovery implements RecordLog.Visitor {
   private final Set<String> missingMarkerNames = new TreeSet<>();
   private final Set<Long> damagedFileIds = new TreeSet<>();
   private @Nullable String scanError;
+  private @Nullable RecordLocation lastScannedLocation;
 
   FileIndexRecovery(
       WorkerContext context, String logName, int keyBytes, FileIndex files, Metric damageCount) {
@@ -67,6 +69,7 @@ final class FileIndexRecovery implements RecordLog.Visitor {
   @Override
   public void visitRecord(RecordLocation location, ByteSlice content) {
     addRecord(content.slice(0, keyBytes), location);
+    lastScannedLocation = location;
   }
 
   @Override
@@ -91,6 +94,20 @@ final class FileIndexRecovery implements RecordLog.Visitor {
   Set<String> listMissingMarkers() throws IOException {
     disk.listFiles().forEach(missingMarkerNames::remove);
     return missingMarkerNames;
+  }
+
+  /** Returns the offset 0 if the file has no intact record. */
+  LogEnd getEndOfLastFile(long lastFileId) {
+    return lastScannedLocation != null && lastScannedLocation.fileId() == lastFileId
+        ? toLogEnd(lastScannedLocation)
+        : LogEnd.newBuilder().setFileId(lastFileId).build();
+  }
+
+  static LogEnd toLogEnd(RecordLocation location) {
+    return LogEnd.newBuilder()
+        .setFileId(location.fileId())
+        .setOffset(location.offset() + location.length())
+        .build();
   }
 
   /** Omits the files with a bad sector, whose records a later start may read. */

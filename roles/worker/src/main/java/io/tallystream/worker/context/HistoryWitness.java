@@ -1,5 +1,6 @@
 package io.tallystream.worker.context;
 
+import io.tallystream.protocol.proto.LogEnd;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryMark;
@@ -13,6 +14,7 @@ import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.runtime.log.TwoSlotFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +53,8 @@ public final class HistoryWitness {
   private long directoryVersion;
   private long syncedDirectoryVersion;
   private boolean advancesDirectoryVersion;
+  private final LogEnd previousBlockLogEnd;
+  private Supplier<LogEnd> blockLogEnd = LogEnd::getDefaultInstance;
 
   /** Whether no other node is ahead. That allows input, but is no evidence for other nodes. */
   private boolean hasCurrentDirectory;
@@ -68,7 +72,9 @@ public final class HistoryWitness {
     lastPollMillis = environment.getEventLoop().getMonotonicMillis();
     writeExecutor = environment.createSerialExecutor("history");
     file = new TwoSlotFile(environment.getDisk(), FILE_NAME);
-    stored = readFile(file);
+    HistoryUpdate content = readFile(file);
+    previousBlockLogEnd = content.getBlockLogEnd();
+    stored = content.toBuilder().clearBlockLogEnd().build();
     current = stored;
     directoryVersion = stored.getDirectoryVersion();
     syncedDirectoryVersion = directoryVersion;
@@ -96,6 +102,16 @@ public final class HistoryWitness {
   /** Returns a number that falls only if the data directory is emptied, rolled back or damaged. */
   long getDirectoryVersion() {
     return syncedDirectoryVersion;
+  }
+
+  /** Returns a position up to which an earlier start has synced the block log. */
+  public LogEnd getPreviousBlockLogEnd() {
+    return previousBlockLogEnd;
+  }
+
+  /** Stores the synced end of the block log with each later mark, which needs no further write. */
+  public void trackBlockLogEnd(Supplier<LogEnd> syncedEnd) {
+    blockLogEnd = syncedEnd;
   }
 
   /** Lets the version rise, from above {@code expectedVersion}. */
@@ -235,9 +251,10 @@ public final class HistoryWitness {
     }
     writing = true;
     HistoryUpdate state = current;
+    HistoryUpdate content = state.toBuilder().setBlockLogEnd(blockLogEnd.get()).build();
     writeExecutor.submitTask(
         () -> {
-          file.writeValue(ByteSlice.wrap(state.toByteArray()));
+          file.writeValue(ByteSlice.wrap(content.toByteArray()));
           return state;
         },
         written -> {

@@ -69,7 +69,9 @@ final class BlockStore implements BlobStore.Owner {
     store = new BlobStore(context, "block", BlockKey.BYTES, syncDelayMillis, this);
     retainedBlocks = new RetainedBlocks(context, store);
     store.replayRecords();
-    if (store.hasRecoveredDamagedFile()) {
+    context.history().trackBlockLogEnd(store::getSyncedEnd);
+    // In a new data directory, the directory version that this resets is already 0.
+    if (store.hasRecoveredDamagedFile() || store.isTruncated(context.history().getPreviousBlockLogEnd())) {
       context.inputReporter().recordDamagedBlock();
     }
     RetainedBlockList list = retainedBlocks.readList(context.environment().getDisk());
