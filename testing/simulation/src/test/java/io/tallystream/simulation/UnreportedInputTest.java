@@ -133,6 +133,8 @@ class UnreportedInputTest extends ScenarioTestBase {
 
     assertThat(run.getPublishedBatch()).isGreaterThan(earlier.getBatch() + 10);
     assertThat(getLastHeader().getWatermarkMillis()).isEqualTo(earlier.getWatermarkMillis());
+    assertThat(getLastHeader().getTimes().getExpiryTimeMillis())
+        .isEqualTo(earlier.getTimes().getExpiryTimeMillis());
     assertThat(waitForAlarm("may exist only")).contains("[worker-4], because [worker-1]");
 
     outage.endFault();
