@@ -22,5 +22,5 @@ An entry changes the history mark and so raises the versions again. Logging them
 
 The alarm is conservative: it is also raised if the lost blocks had a third copy. The manual lists the [damage that leaves no evidence](../docs/storage.md#detecting-lost-data).
 
-`PossibleLossTest` runs all nine pairs of damage kinds, with and without a restart of all nodes. `AlarmsAreJustified` fails any random seed in which one domain's damage raises the alarm.
+`PossibleLossTest` runs all pairs of damage kinds, with and without a restart of all nodes. `AlarmsAreJustified` fails any random seed in which one domain's damage raises the alarm.
 `regressions/two_disk_losses_raise_alarm.py` loses 1,000 records on real processes. The first version of the corruption cases damaged only released blocks, which rightly raised no alarm; they now keep blocks unreleased. No separate model was checked.

@@ -28,7 +28,9 @@ def run_round(work_directory, damage_file):
     cluster.start_cluster()
     cluster.wait_for_outcomes(1100, timeout=5)
     require_condition(cluster.wait_for_replication(), "fully_replicated is false after the fault")
-    return cluster.list_alarm_codes(), cluster.run_tally("audit", "reconcile").returncode, cluster.read_audit_totals()["billed"]
+    report = cluster.list_alarm_codes(), cluster.run_tally("audit", "reconcile").returncode, cluster.read_audit_totals()["billed"]
+    cluster.stop_cluster()
+    return report
 
 
 def run_case(work_directory):

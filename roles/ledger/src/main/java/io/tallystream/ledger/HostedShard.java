@@ -196,7 +196,8 @@ final class HostedShard {
         && durationMillis >= MIN_HEALTHY_SESSION_MILLIS) {
       outages.endOutage();
     }
-    batchWriteFailed = endedSession.hasUnfinishedBatchWrite() || (batchWriteFailed && !hasPublished);
+    batchWriteFailed =
+        endedSession.hasUnfinishedBatchWrite() || (batchWriteFailed && !hasPublished);
   }
 
   private void closeStorage(ShardStorage storage, Optional<IOException> failure) {

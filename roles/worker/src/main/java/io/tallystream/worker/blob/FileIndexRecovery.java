@@ -1,7 +1,7 @@
 package io.tallystream.worker.blob;
 
-import io.tallystream.protocol.proto.LogEnd;
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.proto.LogEnd;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.log.AtomicFiles;

@@ -1,10 +1,10 @@
 package io.tallystream.worker.context;
 
-import io.tallystream.protocol.proto.LogEnd;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.HistoryUpdate;
+import io.tallystream.protocol.proto.LogEnd;
 import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.runtime.Disk;

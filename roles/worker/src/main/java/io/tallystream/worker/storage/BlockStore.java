@@ -71,7 +71,8 @@ final class BlockStore implements BlobStore.Owner {
     store.replayRecords();
     context.history().trackBlockLogEnd(store::getSyncedEnd);
     // In a new data directory, the directory version that this resets is already 0.
-    if (store.hasRecoveredDamagedFile() || store.isTruncated(context.history().getPreviousBlockLogEnd())) {
+    if (store.hasRecoveredDamagedFile()
+        || store.isTruncated(context.history().getPreviousBlockLogEnd())) {
       context.inputReporter().recordDamagedBlock();
     }
     RetainedBlockList list = retainedBlocks.readList(context.environment().getDisk());
