@@ -58,6 +58,7 @@ final class HostedShard {
   private boolean batchWriteFailed;
 
   private long highestEpoch;
+  private long openStartMillis;
   private long openMillis;
 
   HostedShard(NodeContext node, SinkSpec spec, LongConsumer onPublished) {
@@ -148,6 +149,7 @@ final class HostedShard {
       return;
     }
     active = true;
+    openStartMillis = environment.getEventLoop().getMonotonicMillis();
     StoreContext store = LedgerSettings.createStoreContext(environment, node.cluster());
     getContext()
         .writeExecutor()
@@ -191,7 +193,9 @@ final class HostedShard {
   private void updateOutage(ShardSession endedSession, ShardStorage storage) {
     boolean hasPublished =
         endedSession.getPublishedBatch() > storage.initialView().status().getPublishedBatch();
-    long durationMillis = environment.getEventLoop().getMonotonicMillis() - openMillis;
+    // A successful opening can be long: after a failover, PostgreSQL waits for the former lease.
+    long healthySinceMillis = hasPublished ? openStartMillis : openMillis;
+    long durationMillis = environment.getEventLoop().getMonotonicMillis() - healthySinceMillis;
     if ((hasPublished || (endedSession.isReady() && !batchWriteFailed))
         && durationMillis >= MIN_HEALTHY_SESSION_MILLIS) {
       outages.endOutage();
