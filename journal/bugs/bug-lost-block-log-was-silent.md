@@ -11,3 +11,6 @@ and `audit reconcile` printed `Balanced`. The [directory version](../possible-lo
 
 The stored end does not advance without a leader, so damage to only the later blocks [leaves no evidence](../../docs/storage.md#detecting-lost-data), like a rollback to that time.
 `regressions/lost_block_log_raises_alarm.py` and the `BLOCK_LOG_DELETED` cases of `PossibleLossTest` fail without the fix.
+
+The changed timing made `raisesNoAlarmForOneDomainAtATime` fail on an older bug. A file's summary still listed the damaged blocks after their repair, so the next start found them damaged again.
+Beside one lost disk of another domain, that raised a false alarm. The summary is now rewritten when a record is found damaged.

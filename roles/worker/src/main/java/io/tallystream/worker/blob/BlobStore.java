@@ -439,6 +439,8 @@ public final class BlobStore {
       damageCount.increment();
       LOGGER.warn("Dropping a record of the {} log for repair: {}", name, failure.toString());
       owner.handleDamage(record);
+      // Otherwise the next start reports the repaired damage as a new loss.
+      files.invalidateSummary(location.fileId());
     } else if (!record.readFailed) {
       readErrorCount.increment();
       if (readErrors.isEmpty()) {

@@ -105,6 +105,14 @@ public final class FileIndex {
     return summaries;
   }
 
+  /** Makes the summary of {@code fileId} due again, so that a start omits its deleted records. */
+  void invalidateSummary(long fileId) {
+    FileUsage file = filesById.get(fileId);
+    if (file != null) {
+      file.summarized = false;
+    }
+  }
+
   public List<Long> listFileIds() {
     return List.copyOf(filesById.keySet());
   }
