@@ -8,8 +8,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -101,6 +104,27 @@ class KafkaAdoptionIT extends KafkaTestBase {
         .requireSuccess();
     readTopic("truncated");
     kafka.assertRecordCount("3", 3);
+  }
+
+  @Test
+  void readsAPartitionThatIsAddedWhileTheSourceRuns() throws Exception {
+    kafka.createAdoptedTopic("extended", 1, Map.of());
+    kafka.sendRecords("extended", "5", 1);
+    kafka.startSource("extended", "--group", "extended", "--consumers=1");
+    kafka.assertRecordCount("5", 1);
+
+    kafka
+        .broker
+        .admin
+        .createPartitions(Map.of("extended", NewPartitions.increaseTo(2)))
+        .all()
+        .get();
+    try (KafkaProducer<String, String> producer = kafka.broker.createProducer(Map.of())) {
+      producer
+          .send(new ProducerRecord<>("extended", 1, "", KafkaFixture.formatRecord("5", "")))
+          .get();
+    }
+    kafka.assertRecordCount("5", 2);
   }
 
   @Test

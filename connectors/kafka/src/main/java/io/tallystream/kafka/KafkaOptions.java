@@ -87,6 +87,8 @@ public record KafkaOptions(
     merged.putIfAbsent(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, 1 << 20);
     merged.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 50);
     merged.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, slowLink ? 1 << 20 : 16 << 20);
+    // A consumer finds an added partition only when it refreshes its metadata.
+    merged.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 5_000);
     if (!"consumer".equalsIgnoreCase(properties.get(ConsumerConfig.GROUP_PROTOCOL_CONFIG))) {
       // A false suspicion causes only resends, so a dead member is replaced early.
       merged.putIfAbsent(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 6_000);

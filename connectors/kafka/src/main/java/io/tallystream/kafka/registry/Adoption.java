@@ -149,7 +149,21 @@ public final class Adoption {
       }
     }
     conditions.addAll(received.createConditions(endOffsets));
+    checkPartitionCount(entry);
     putEntry(entry);
+  }
+
+  /** A partition that the topic gains later is admitted from offset 0, including its copies. */
+  private void checkPartitionCount(KafkaTopic closedEntry) {
+    for (int partition = topic.partitionCount();
+        partition < closedEntry.getPartitionsCount();
+        partition++) {
+      if (request.endOffsets().getOrDefault(partition, 0L) > 0) {
+        throw new TopicRefusedException(
+            "topic=%s lacks partition=%s of topic=%s, whose copies would be billed again once it is mirrored; add the partition, and pass its first unbilled message in --offsets"
+                .formatted(topic.name(), partition, closedEntry.getName()));
+      }
+    }
   }
 
   private void openTopic(List<Long> startOffsets) {

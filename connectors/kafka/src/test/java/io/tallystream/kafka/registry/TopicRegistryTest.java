@@ -110,6 +110,22 @@ class TopicRegistryTest {
     assertThat(admitByOffset(OTHER).entriesByName()).containsOnlyKeys("other");
   }
 
+  /** A partition that the mirror gained later would be admitted from offset 0, with its copies. */
+  @Test
+  void refusesAMirrorThatLacksABilledPartition() {
+    admitByOffset(ORIGINAL);
+    store.receiveOffset(ORIGINAL, 1, 0, 4);
+    assertThatThrownBy(() -> replaceTwoPartitions(5)).hasMessageContaining("lacks partition=1");
+    assertThat(admitByOffset(MIRROR).entriesByName()).isEmpty();
+  }
+
+  @Test
+  void acceptsAMirrorThatLacksAnUnbilledPartition() {
+    admitByOffset(ORIGINAL);
+    replaceTwoPartitions(0);
+    assertThat(listAdmitted(MIRROR, 1)).startsWith(0L);
+  }
+
   @Test
   void acceptsAnIndependentKafkaCluster() {
     admitByOffset(ORIGINAL);
@@ -228,6 +244,14 @@ class TopicRegistryTest {
         topic,
         new Adoption.Request(
             Map.of(0, startOffset), DefaultStart.NONE, replacedTopic, Map.of(0, endOffset), false));
+  }
+
+  private void replaceTwoPartitions(long secondEndOffset) {
+    Adoption.adoptTopic(
+        store,
+        MIRROR,
+        new Adoption.Request(
+            Map.of(0, 0L), DefaultStart.NONE, "usage", Map.of(0, 0L, 1, secondEndOffset), false));
   }
 
   /** Returns the admitted offsets below 10. */
