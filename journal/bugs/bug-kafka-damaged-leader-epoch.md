@@ -17,5 +17,15 @@ Only messages that need an id from their position are checked. That costs one re
 
 A wrong guess: the restart was expected to add the damaged epoch to the boundaries. A single broker of 3.7.2 or 4.4.0 instead dropped all boundaries before its new epoch, which stops the source too. Only a unit test exercises the check of the next batch.
 
-Two faults together can still pass: the first or last batch of an epoch flips so that the epochs keep ascending, and the broker then rebuilds or replicates its boundaries from that batch.
-The result equals a truncation followed by a producer's retry, which `--missing-ids=offset` bills twice by definition.
+## Still open
+
+Two faults together pass: the first or last batch of an epoch flips so that the epochs keep ascending, and the broker then rebuilds its boundaries from that batch.
+`KafkaEpochBoundaryIT` deletes `leader-epoch-checkpoint` and reads again under a new group. It bills 11 records for 10 in either direction, and is expected to fail. An intact log is billed once.
+
+| Option | Why it was not built |
+|---|---|
+| Stop at an offset that the cluster has accepted under another epoch | The logged ids are the same after a truncation, whose new messages must be billed. Every truncation would need an operator's statement. |
+| Stop only if the cluster has also accepted a later position | Misses the last billed batch, and stops wrongly when an unclean election returns to an earlier epoch. |
+| Send the message under the accepted id | After a truncation, new messages become `sequence_conflict` rejects, and one with equal values is dropped. |
+
+A fix must log a further fact, such as each truncation, or a checksum of each epoch's first and last batch.

@@ -3,9 +3,6 @@ package io.tallystream.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.cli.common.ExitCode;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,7 +11,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A bit flips in the leader epoch of a billed batch without ids, which is then read again. */
 class KafkaLeaderEpochIT extends KafkaTestBase {
   private static final int BATCH_COUNT = 10;
-  private static final int LAST_EPOCH_BYTE_INDEX = 15;
 
   @ParameterizedTest
   @CsvSource({"higher, 1, 15, 4", "negative, 2, 12, 128"})
@@ -23,10 +19,10 @@ class KafkaLeaderEpochIT extends KafkaTestBase {
     kafka.createAdoptedTopic(topic, 1, Map.of());
     kafka.sendRecords(topic, subscriberId, BATCH_COUNT);
     readTopic(topic).requireSuccess();
-    flipBits(topic, 4, byteIndex, mask);
+    flipBatchBits(topic, BATCH_COUNT, 4, byteIndex, mask);
     assertSecondReadStops(topic, subscriberId, 4);
 
-    flipBits(topic, 4, byteIndex, mask);
+    flipBatchBits(topic, BATCH_COUNT, 4, byteIndex, mask);
     kafka.runUntilCaughtUp(topic, "--group", "second-" + topic).requireSuccess();
     kafka.assertRecordCount(subscriberId, BATCH_COUNT);
   }
@@ -40,8 +36,9 @@ class KafkaLeaderEpochIT extends KafkaTestBase {
     kafka.broker.startBroker();
     kafka.sendRecords("previous", "3", BATCH_COUNT / 2);
     readTopic("previous").requireSuccess();
-    flipBits(
+    flipBatchBits(
         "previous",
+        BATCH_COUNT,
         BATCH_COUNT / 2,
         LAST_EPOCH_BYTE_INDEX,
         readCommit("previous").leaderEpoch().orElseThrow());
@@ -53,7 +50,7 @@ class KafkaLeaderEpochIT extends KafkaTestBase {
     kafka.createAdoptedTopic("rebuilt", 1, Map.of());
     kafka.sendRecords("rebuilt", "4", BATCH_COUNT);
     readTopic("rebuilt").requireSuccess();
-    flipBits("rebuilt", 4, LAST_EPOCH_BYTE_INDEX, 1);
+    flipBatchBits("rebuilt", BATCH_COUNT, 4, LAST_EPOCH_BYTE_INDEX, 1);
     kafka.broker.killBroker();
     kafka.broker.startBroker();
     assertSecondReadStops("rebuilt", "4", 4);
@@ -65,12 +62,5 @@ class KafkaLeaderEpochIT extends KafkaTestBase {
     kafka.assertRecordCount(subscriberId, BATCH_COUNT);
     assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
     assertThat(result.errors()).contains("is stopped at offset=" + offset, "leader_epoch=");
-  }
-
-  /** All batches have one message and the same size. */
-  private void flipBits(String topic, int offset, int byteIndex, int mask) throws IOException {
-    byte[] log = Files.readAllBytes(getSegment(topic));
-    log[log.length / BATCH_COUNT * offset + byteIndex] ^= (byte) mask;
-    Files.write(getSegment(topic), log, StandardOpenOption.WRITE);
   }
 }

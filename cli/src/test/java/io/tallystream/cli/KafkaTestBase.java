@@ -3,7 +3,10 @@ package io.tallystream.cli;
 import static io.tallystream.cli.ClusterFixture.waitUpToTimeout;
 import static io.tallystream.cli.KafkaFixture.formatRecord;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -20,6 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class KafkaTestBase {
+  static final int LAST_EPOCH_BYTE_INDEX = 15;
+
   KafkaFixture kafka;
   private final Object[] clusterOptions;
 
@@ -74,6 +79,14 @@ abstract class KafkaTestBase {
 
   Path getSegment(String topic) {
     return kafka.broker.dataDirectory.resolve(topic + "-0/00000000000000000000.log");
+  }
+
+  /** All {@code batchCount} batches must have one message and the same size. */
+  void flipBatchBits(String topic, int batchCount, int offset, int byteIndex, int mask)
+      throws IOException {
+    byte[] log = Files.readAllBytes(getSegment(topic));
+    log[log.length / batchCount * offset + byteIndex] ^= (byte) mask;
+    Files.write(getSegment(topic), log, StandardOpenOption.WRITE);
   }
 
   OffsetAndMetadata readCommit(String topic) throws Exception {
