@@ -34,7 +34,7 @@ class EarlierPlanVersionsTest {
     assertThat(isTotalRestarted(0, pipeline, pipeline, /* sealsKeys= */ true)).isFalse();
   }
 
-  /** An expected failure; see "Known issues" in README.md. */
+  /** An expected failure; see docs/known-issues.md. */
   @Test
   void keepsAnExpiredTotalWithoutTheUpgradeStep() {
     Pipeline pipeline = COUNTS.expireAfter(Duration.ofSeconds(1));
@@ -44,7 +44,7 @@ class EarlierPlanVersionsTest {
         "failed as expected: count=2 became 1");
   }
 
-  /** An expected failure; see "Known issues" in README.md. */
+  /** An expected failure; see docs/known-issues.md. */
   @Test
   void keepsAFinalTotalWithoutTheUpgradeStep() {
     Pipeline pipeline = COUNTS.finalizeWhen(row -> row.getLong(KEY) == 1);

@@ -239,7 +239,7 @@ class FinalTotalsTest {
     assertThat(tester.getLedgerRows()).contains(createRow("b3001", 1, 5));
   }
 
-  /** An expected failure; see "Known issues" in README.md. */
+  /** An expected failure; see docs/known-issues.md. */
   @Test
   void billsACounterOnceThatExpiredWithoutBeingNamed() {
     Pipeline pipeline =

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A key has the amounts 100 and 150. Each test passes its case without the trigger, and is then
- * expected to fail; see "Known issues" in README.md.
+ * expected to fail; see docs/known-issues.md.
  */
 class RestartedTotalsTest {
   private static final Field PERIOD = Field.ofInteger("period");
