@@ -43,6 +43,11 @@ public final class BlobStore {
     /** Reports a live record that is damaged. The owner deletes it. */
     void handleDamage(StoredBlob record);
 
+    /** Returns whether the next start must find a damaged record again, so summaries must stay. */
+    default boolean hasPendingDamage() {
+      return false;
+    }
+
     /**
      * Reports a change of {@link StoredBlob#readFailed}. While that is set, the owner keeps the
      * record but does not list it, and may replace it with {@link BlobStore#rewriteRecord}.
@@ -399,6 +404,9 @@ public final class BlobStore {
 
   /** Starts to write a {@link FileSummary} for each finished file that has none. */
   public void writeSummaries() {
+    if (owner.hasPendingDamage()) {
+      return;
+    }
     for (Map.Entry<Long, FileSummary> summary : files.takeNewSummaries().entrySet()) {
       writeFile(
           FileSummary.getNamePrefix(name) + summary.getKey(), summary.getValue()::encodeSummary);

@@ -319,6 +319,11 @@ final class BlockStore implements BlobStore.Owner {
   }
 
   @Override
+  public boolean hasPendingDamage() {
+    return !damagedBlocks.listPendingBlocks().isEmpty();
+  }
+
+  @Override
   public void updateReadability(StoredBlob record) {
     BlockKey key = BlockKey.decodeKey(record.key);
     if (!record.readFailed) {

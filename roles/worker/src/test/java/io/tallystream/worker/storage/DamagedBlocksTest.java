@@ -11,6 +11,7 @@ import io.tallystream.worker.TestWorker;
 import io.tallystream.worker.TestWorkers;
 import java.io.IOException;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +48,26 @@ class DamagedBlocksTest {
 
     assertThat(createReport(worker).getDirectoryVersion()).isEqualTo(released ? version : 0);
     assertThat(worker.getInventory().getDamagedBlocksList()).isEmpty();
+  }
+
+  @Test
+  void findsPendingDamageAgainAfterARestart() {
+    TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
+    cluster.connectSite(0).sendAcknowledgedFrames(10, 2_000);
+    TestWorker worker = cluster.getWorker(1);
+    worker.host.killProcess();
+    worker.restartProcess();
+    cluster.simulator.runFor(5_000);
+    worker.host.getDisk().flipRandomBit(name -> name.startsWith("block-v1-000000000001"));
+    assertThatThrownBy(worker::readAllRows).hasCauseInstanceOf(IOException.class);
+    cluster.simulator.runFor(5_000);
+    assertThat(worker.getInventory().getDamagedBlocksList()).hasSize(1);
+
+    worker.host.killProcess();
+    worker.restartProcess();
+    cluster.simulator.runFor(30_000);
+
+    assertThat(worker.getInventory().getDamagedBlocksList()).hasSize(1);
   }
 
   private static WorkerReport createReport(TestWorker worker) {
