@@ -10,4 +10,4 @@ A node whose storage keeps failing for 10 s now raises `ledger_storage_failing`.
 
 An independent, model-run check of this fix raised the alarm with two single failures, 15 s apart: nothing ended an outage but 30 s without a failure. It now also ends if the storage stayed open for 5 s and published a batch. One batch alone is not enough, or a disk that fails every few writes would have no alarm. `LedgerFailoverTest.raisesNoAlarmAfterTwoIsolatedWriteFailures` shows it.
 
-A later check raised it with two PostgreSQL failovers, because an idle shard publishes nothing in between. A completed fence now replaces the published batch, unless the write of a batch has failed since the last one. Accepting every storage that stays open for 5 s would hide one whose commits fail slowly. That alone did not fix the real run, in which the shard waited 6 s for the former lease, published, and was open for only 4 s. If the shard publishes, the 5 s now count from the start of the opening. `StorageAlarmTest` has the three cases.
+A later check raised it with two PostgreSQL failovers, because an idle shard publishes nothing in between. A completed fence now replaces the published batch, unless the write of a batch has failed since the last one. Accepting every storage that stays open for 5 s would hide one whose commits fail slowly. `StorageAlarmTest` has both cases.

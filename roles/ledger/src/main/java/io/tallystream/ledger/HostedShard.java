@@ -58,7 +58,6 @@ final class HostedShard {
   private boolean batchWriteFailed;
 
   private long highestEpoch;
-  private long openStartMillis;
   private long openMillis;
 
   HostedShard(NodeContext node, SinkSpec spec, LongConsumer onPublished) {
@@ -149,7 +148,6 @@ final class HostedShard {
       return;
     }
     active = true;
-    openStartMillis = environment.getEventLoop().getMonotonicMillis();
     StoreContext store = LedgerSettings.createStoreContext(environment, node.cluster());
     getContext()
         .writeExecutor()
@@ -193,9 +191,7 @@ final class HostedShard {
   private void updateOutage(ShardSession endedSession, ShardStorage storage) {
     boolean hasPublished =
         endedSession.getPublishedBatch() > storage.initialView().status().getPublishedBatch();
-    // A successful opening can be long: after a failover, PostgreSQL waits for the former lease.
-    long healthySinceMillis = hasPublished ? openStartMillis : openMillis;
-    long durationMillis = environment.getEventLoop().getMonotonicMillis() - healthySinceMillis;
+    long durationMillis = environment.getEventLoop().getMonotonicMillis() - openMillis;
     if ((hasPublished || (endedSession.isReady() && !batchWriteFailed))
         && durationMillis >= MIN_HEALTHY_SESSION_MILLIS) {
       outages.endOutage();

@@ -12,7 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Two storage failures, more than 10 s apart, with a successful opening in between. */
+/** Two storage failures, 15 s apart, with an open storage and no published batch in between. */
 class StorageAlarmTest {
   private static final String ALARM_CODE = "ledger_storage_failing";
 
@@ -30,20 +30,13 @@ class StorageAlarmTest {
     ledger.publishThrough(1);
 
     for (int index = 0; index < 2; index++) {
-      failFenceAndReopen(0);
-      ledger.simulator.runFor(15_000);
+      Fence.Builder fence =
+          Fence.newBuilder()
+              .setEpoch(++ledger.epoch)
+              .setLoggedBatch(1)
+              .setStartNonce(ledger.getLastStatus(0).getStartNonce());
+      failWriteAndReopen(Envelope.newBuilder().setFence(fence));
     }
-
-    assertThat(getFailureCount()).isEqualTo(2);
-    assertThat(alarmCodes).doesNotContain(ALARM_CODE);
-  }
-
-  @Test
-  void raisesNoAlarmIfAShardPublishesAfterASlowOpening() {
-    failFenceAndReopen(8_000);
-    ledger.publishThrough(1);
-    ledger.simulator.runFor(2_500);
-    failFenceAndReopen(0);
 
     assertThat(getFailureCount()).isEqualTo(2);
     assertThat(alarmCodes).doesNotContain(ALARM_CODE);
@@ -58,24 +51,14 @@ class StorageAlarmTest {
               .setEpoch(ledger.epoch)
               .setGeneration(ledger.getLastStatus(0).getGeneration())
               .setManifest(ledger.job.getManifest(1));
-      failWriteAndReopen(Envelope.newBuilder().setPublish(publish), 0);
-      ledger.simulator.runFor(15_000);
+      failWriteAndReopen(Envelope.newBuilder().setPublish(publish));
     }
 
     assertThat(ledger.getLastStatus(0).getPublishedBatch()).isZero();
     assertThat(alarmCodes).contains(ALARM_CODE);
   }
 
-  private void failFenceAndReopen(long openDelayMillis) {
-    Fence.Builder fence =
-        Fence.newBuilder()
-            .setEpoch(++ledger.epoch)
-            .setLoggedBatch(ledger.loggedBatch)
-            .setStartNonce(ledger.getLastStatus(0).getStartNonce());
-    failWriteAndReopen(Envelope.newBuilder().setFence(fence), openDelayMillis);
-  }
-
-  private void failWriteAndReopen(Envelope.Builder request, long openDelayMillis) {
+  private void failWriteAndReopen(Envelope.Builder request) {
     long previousFailureCount = getFailureCount();
     SimulatedDisk disk = ledger.getHost("ledger-0").getDisk();
     disk.setFailureProbabilities(1, 0);
@@ -83,8 +66,8 @@ class StorageAlarmTest {
     ledger.simulator.runUntil(
         "a storage failure", 1_000, () -> getFailureCount() > previousFailureCount);
     disk.setFailureProbabilities(0, 0);
-    disk.stallDisk(openDelayMillis);
     ledger.fenceShards();
+    ledger.simulator.runFor(15_000);
   }
 
   private long getFailureCount() {
