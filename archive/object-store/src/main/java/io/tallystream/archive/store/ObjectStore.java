@@ -8,8 +8,8 @@ import java.util.Optional;
  * A set of immutable objects, each named by an {@link ObjectKey}.
  *
  * <p>Every method blocks and may be called from any thread. A store that is missing or unreachable
- * throws {@link IOException}; it never reports an object as absent. No object's key may be the
- * parent of another's.
+ * throws {@link IOException}; it never reports an object as absent. A key that has been used as a
+ * parent must never be used for an object, nor the reverse.
  */
 public interface ObjectStore extends AutoCloseable {
   /**
@@ -34,7 +34,7 @@ public interface ObjectStore extends AutoCloseable {
   /** Returns the keys of the objects directly below {@code parent}, in ascending order of path. */
   List<ObjectKey> listObjects(ObjectKey parent) throws IOException;
 
-  /** Deletes an object, if it exists. */
+  /** Deletes an object, if it exists. A power loss can undo the deletion. */
   void deleteObject(ObjectKey key) throws IOException;
 
   @Override

@@ -7,9 +7,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Opens the store at a URL, which is a path or {@code s3://BUCKET/PREFIX}. The endpoint, region and
- * credentials of S3 come from the AWS SDK's standard settings, such as {@code AWS_ENDPOINT_URL_S3},
- * {@code AWS_REGION} and {@code AWS_PROFILE}.
+ * Opens the store at a URL, which is an absolute path or {@code s3://BUCKET/PREFIX}. The endpoint,
+ * region and credentials of S3 come from the AWS SDK's standard settings, such as {@code
+ * AWS_ENDPOINT_URL_S3}, {@code AWS_REGION} and {@code AWS_PROFILE}.
  */
 public final class ObjectStores {
   private static final Pattern S3_URL =
@@ -24,9 +24,9 @@ public final class ObjectStores {
     if (matcher.matches()) {
       return new S3ObjectStore(matcher.group(1), matcher.group(2));
     }
-    if (url.isBlank() || url.contains(":/")) {
+    if (!Path.of(url).isAbsolute()) {
       throw new IllegalArgumentException(
-          "url=%s must be a directory's path or s3://BUCKET/PREFIX".formatted(url));
+          "url=%s must be an absolute path or s3://BUCKET/PREFIX".formatted(url));
     }
     return new DirectoryObjectStore(Path.of(url));
   }

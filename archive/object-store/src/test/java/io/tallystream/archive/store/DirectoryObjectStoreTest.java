@@ -59,6 +59,8 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
         "",
         "s3://",
         "s3:/bucket",
+        "s3:bucket/a",
+        "s3//bucket/a",
         "S3://bucket",
         "gs://bucket",
         "s3://bucket//a",
