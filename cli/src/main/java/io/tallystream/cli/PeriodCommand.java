@@ -5,7 +5,7 @@ import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.command.JobStatus;
-import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.metering.PeriodTotalsJob;
 import io.tallystream.metering.admin.BillingPeriods;
 import java.time.Instant;

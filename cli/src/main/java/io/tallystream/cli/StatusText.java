@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.tallystream.cluster.admin.local.LocalClusterStatus;
 import io.tallystream.cluster.admin.local.LocalClusterStatus.Node;
-import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.formats.TextTable;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.tallystream.cli;
 
 import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.cluster.config.ConfigurationException;
-import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.protocol.sources.SourceStore;
 import io.tallystream.protocol.sources.WatermarkHolds;
 import java.time.Instant;

@@ -175,6 +175,7 @@ class ArchitectureTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "coordinator",
         "cli",
         "runtime",
         "protocol",
@@ -193,11 +194,6 @@ class ArchitectureTest {
         .should()
         .beFreeOfCycles()
         .check(CLASSES.that(JavaClass.Predicates.resideInAnyPackage(toPackages(module))));
-  }
-
-  @Test
-  void coordinatorSubpackagesHaveNoCycle() {
-    slices().matching("io.tallystream.coordinator.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   /** Every coordinator must derive the same state from the same log entries. */

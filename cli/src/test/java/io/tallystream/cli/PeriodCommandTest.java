@@ -3,7 +3,7 @@ package io.tallystream.cli;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.status.TimeStatus;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;

@@ -114,10 +114,6 @@ public final class Coordinator implements MetadataLog.StateMachine {
         getLeader().map(Leader::getStatus));
   }
 
-  public Optional<TimeStatus> findTimeStatus() {
-    return time.findTimeStatus();
-  }
-
   public boolean isLeading() {
     return leader != null;
   }

@@ -2,8 +2,8 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.config.CoordinatorSettings;
+import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BatchHeader;

@@ -1,8 +1,8 @@
 package io.tallystream.cluster.monitor;
 
-import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.coordinator.status.ClusterStatus;
+import io.tallystream.coordinator.status.TimeStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

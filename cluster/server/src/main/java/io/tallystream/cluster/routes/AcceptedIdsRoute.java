@@ -5,8 +5,8 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cluster.context.NodeContext;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;
@@ -71,6 +71,7 @@ public final class AcceptedIdsRoute {
 
   private static HttpResponse describePlanningDelay(Coordinator coordinator) {
     return coordinator
+        .getTime()
         .findTimeStatus()
         .map(status -> HttpResponse.createJson(200, String.valueOf(status.planningDelayMillis())))
         .orElse(NOT_LEADING);

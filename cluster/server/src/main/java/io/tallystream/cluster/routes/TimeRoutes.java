@@ -4,7 +4,7 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cluster.context.NodeContext;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;

@@ -1,9 +1,9 @@
 package io.tallystream.coordinator.service;
 
-import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.leader.Leader;
 import io.tallystream.coordinator.leader.time.SteadyTime;
 import io.tallystream.coordinator.leader.time.TimePlanner;
+import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.protocol.proto.ClockMessage;
 import io.tallystream.protocol.proto.Envelope;
 import java.util.Optional;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
 import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.status.ClusterStatus.BatchTiming;
+import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.config.Setting;

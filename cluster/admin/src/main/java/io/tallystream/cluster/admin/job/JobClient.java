@@ -14,7 +14,7 @@ import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.routes.DismissalRoute;
 import io.tallystream.cluster.routes.JobRoutes;
 import io.tallystream.cluster.routes.TimeRoutes;
-import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.metering.BuiltInJobs;
 import io.tallystream.protocol.HistoryProgress;

@@ -2,7 +2,7 @@ package io.tallystream.cluster.admin.local;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.status.TimeStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

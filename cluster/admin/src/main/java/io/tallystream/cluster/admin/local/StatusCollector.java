@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.process.Json;
-import io.tallystream.coordinator.TimeStatus;
+import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import java.util.ArrayList;

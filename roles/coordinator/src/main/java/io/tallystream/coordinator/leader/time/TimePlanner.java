@@ -2,13 +2,13 @@ package io.tallystream.coordinator.leader.time;
 
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.TimeOptions;
-import io.tallystream.coordinator.TimeStatus;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.ReportTimes;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.HoldView;
+import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.SegmentId;

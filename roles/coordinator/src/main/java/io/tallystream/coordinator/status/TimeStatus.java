@@ -1,4 +1,4 @@
-package io.tallystream.coordinator;
+package io.tallystream.coordinator.status;
 
 import org.jspecify.annotations.Nullable;
 
