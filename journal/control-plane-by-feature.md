@@ -44,7 +44,7 @@ before the membership, health and admission parts, where they were interleaved. 
 |---|---|---|
 | a shard's holder, hot copy | primary, standby | `ledger_copy_missing`, the metrics |
 | seed, reseed | bootstrap, rebuild | `Sink.seedPartition`, `SinkState.reseeding`, `seed-view-SHARD`, SQL columns, the metrics |
-| history, for a branch of the metadata log | timeline, so far only in packages and new classes | `history_number`, `/v1/history`, the alarms, the worker's file |
+| history, for a branch of the metadata log | timeline | `history_number`, `/v1/history`, the alarms, the worker's file |
 | archive | audit replica | `Retention.archivedBatch` |
 | verdict | comparison result | |
 | screening | isolated run | `screening_unavailable`, the metric |

@@ -4,7 +4,7 @@ import io.tallystream.cli.common.DirectoryOption;
 import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.recovery.ClusterRecovery;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.TimelineStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -45,7 +45,7 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
     PrintWriter progress = command.commandLine().getErr();
     ClusterConfig config = directoryOption.openCluster().getConfig();
     ClusterRecovery recovery = new ClusterRecovery(config);
-    HistoryStatus fork = recovery.waitForResolvableFork();
+    TimelineStatus fork = recovery.waitForResolvableFork();
     fork.disagreements().forEach(disagreement -> progress.printf("%s.%n", disagreement));
     confirmation.requireConfirmation(
         "The coordinators will continue from the latest copy of the metadata log, and any others that still run will be fenced. Continue?",
@@ -53,7 +53,7 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
     if (exportOptions != null) {
       exportOptions.exportRecords(config, /* afterBatch= */ Optional.empty(), progress);
     }
-    HistoryStatus resolved = recovery.resolveFork(fork.historyNumber(), timeout);
+    TimelineStatus resolved = recovery.resolveFork(fork.historyNumber(), timeout);
     progress.printf(
         "The fork is resolved: timeline %d has reached batch %d, and no published batch has changed. If workers were restored too, the senders must resend what those had not published.%n",
         resolved.historyNumber(), resolved.batch());

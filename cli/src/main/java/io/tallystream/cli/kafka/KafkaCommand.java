@@ -11,7 +11,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.monitor.MetricsExporter;
 import io.tallystream.cluster.process.Json;
-import io.tallystream.cluster.recovery.HistoryClient;
+import io.tallystream.cluster.recovery.TimelineClient;
 import io.tallystream.kafka.KafkaSource;
 import io.tallystream.kafka.MissingIds;
 import io.tallystream.runtime.Principal;
@@ -126,7 +126,7 @@ public final class KafkaCommand implements Callable<Integer> {
             new KafkaSource.Target(
                 config.spec().clusterId(),
                 clientOptions,
-                new HistoryClient(config, httpClient)::readProgress,
+                new TimelineClient(config, httpClient)::readProgress,
                 new SourceBacklogClient(config, httpClient)::sendReport,
                 new SourceRegistryClient(config, httpClient, REGISTRY_TIMEOUT),
                 JobLoader.loadJob(config.job()).pipeline().window().isPresent()));

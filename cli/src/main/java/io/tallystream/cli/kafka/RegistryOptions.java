@@ -6,8 +6,8 @@ import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.Polling;
 import io.tallystream.cluster.admin.sources.SourceRegistryClient;
 import io.tallystream.cluster.config.ClusterConfig;
-import io.tallystream.cluster.recovery.HistoryClient;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.cluster.recovery.TimelineClient;
+import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.sources.SourceStore;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Credential;
@@ -38,11 +38,11 @@ final class RegistryOptions {
 
   /** A cluster's registry and history. */
   record Connection(
-      ClusterConfig config, SourceStore store, HistoryClient history, Duration timeout) {
+      ClusterConfig config, SourceStore store, TimelineClient history, Duration timeout) {
     /** Returns a history that has every record that was acknowledged before this call. */
-    HistoryStatus awaitHistory() {
+    TimelineStatus awaitHistory() {
       long startNanos = System.nanoTime();
-      List<HistoryStatus> results = new ArrayList<>();
+      List<TimelineStatus> results = new ArrayList<>();
       Polling.waitUntil(
           timeout,
           () -> {
@@ -77,7 +77,7 @@ final class RegistryOptions {
     return new Connection(
         config,
         new SourceRegistryClient(config, httpClient, timeout),
-        new HistoryClient(config, httpClient),
+        new TimelineClient(config, httpClient),
         timeout);
   }
 }

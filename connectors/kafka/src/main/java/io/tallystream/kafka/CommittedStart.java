@@ -1,7 +1,7 @@
 package io.tallystream.kafka;
 
 import io.tallystream.kafka.registry.TopicRefusedException;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.TimelineStatus;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /** Derives the offset at which a partition is adopted from the commit of any release. */
@@ -17,7 +17,7 @@ final class CommittedStart {
    */
   static long findStartOffset(
       TopicInspector.Progress progress,
-      HistoryStatus history,
+      TimelineStatus history,
       long receivedEnd,
       boolean groupHasOffsets) {
     OffsetAndMetadata commit = progress.commit();

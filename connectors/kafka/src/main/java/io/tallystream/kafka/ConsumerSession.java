@@ -57,7 +57,7 @@ final class ConsumerSession implements AutoCloseable {
       KafkaOptions options,
       TopicInspector inspector,
       OffsetAuditor auditor,
-      HistoryTracker history,
+      TimelineTracker history,
       SourceRegistration registration,
       SourceMetrics metrics) {}
 

@@ -1,6 +1,6 @@
 package io.tallystream.kafka;
 
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.TimelineStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -50,7 +50,7 @@ record HistoryCheckpoints(List<Entry> entries) {
   }
 
   /** Adds nothing unless the history has a batch after the newest entry's. */
-  HistoryCheckpoints addEntry(HistoryStatus history, long offset) {
+  HistoryCheckpoints addEntry(TimelineStatus history, long offset) {
     if (!entries.isEmpty() && entries.get(entries.size() - 1).batch() >= history.batch()) {
       return this;
     }
@@ -67,12 +67,12 @@ record HistoryCheckpoints(List<Entry> entries) {
     return new HistoryCheckpoints(List.copyOf(kept));
   }
 
-  boolean isContainedIn(HistoryStatus history) {
+  boolean isContainedIn(TimelineStatus history) {
     return entries.isEmpty() || isContained(entries.get(entries.size() - 1), history);
   }
 
   /** Drops the entries after the common ancestor with {@code history}. */
-  HistoryCheckpoints retainAncestors(HistoryStatus history) {
+  HistoryCheckpoints retainAncestors(TimelineStatus history) {
     return new HistoryCheckpoints(
         entries.stream().takeWhile(entry -> isContained(entry, history)).toList());
   }
@@ -87,7 +87,7 @@ record HistoryCheckpoints(List<Entry> entries) {
             .toList());
   }
 
-  private static boolean isContained(Entry entry, HistoryStatus history) {
+  private static boolean isContained(Entry entry, TimelineStatus history) {
     return history.containsBatch(entry.batch(), entry.branchId());
   }
 }

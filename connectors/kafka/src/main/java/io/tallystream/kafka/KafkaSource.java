@@ -7,8 +7,8 @@ import io.tallystream.client.ClientOptions;
 import io.tallystream.client.TallyClient;
 import io.tallystream.kafka.registry.TopicAdmission;
 import io.tallystream.kafka.registry.TopicIdentity;
-import io.tallystream.protocol.HistoryProgress;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.TimelineProgress;
 import io.tallystream.protocol.proto.KafkaTopic;
 import io.tallystream.protocol.sources.SourceStore;
 import io.tallystream.protocol.sources.kafka.AdmittedOffsets;
@@ -87,7 +87,7 @@ public final class KafkaSource implements AutoCloseable {
   public record Target(
       String clusterId,
       ClientOptions clientOptions,
-      Supplier<Optional<HistoryProgress>> historyReader,
+      Supplier<Optional<TimelineProgress>> historyReader,
       BiFunction<UUID, OptionalLong, CompletableFuture<?>> backlogSender,
       SourceStore registry,
       boolean hasWindows) {}
@@ -99,7 +99,7 @@ public final class KafkaSource implements AutoCloseable {
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
-  private final HistoryTracker history;
+  private final TimelineTracker history;
   private final OffsetAuditor auditor;
   private final BacklogReporter backlog;
   private final GroupHold hold;
@@ -122,7 +122,7 @@ public final class KafkaSource implements AutoCloseable {
             new PositionFile(options.stateDirectory().resolve(fileName)),
             inspector::readLogStart,
             metrics);
-    history = new HistoryTracker(target.clusterId(), target.historyReader());
+    history = new TimelineTracker(target.clusterId(), target.historyReader());
     history.refreshSnapshot();
     checkGroupOwner();
     hold =
@@ -318,7 +318,7 @@ public final class KafkaSource implements AutoCloseable {
   }
 
   private void measureLag() {
-    HistoryTracker.Snapshot snapshot = history.getSnapshot();
+    TimelineTracker.Snapshot snapshot = history.getSnapshot();
     Map<TopicPartition, Long> committedOffsets = new HashMap<>();
     Map<TopicPartition, Long> endOffsets = new HashMap<>();
     long lagOffsets = 0;

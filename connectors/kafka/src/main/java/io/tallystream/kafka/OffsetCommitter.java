@@ -1,6 +1,6 @@
 package io.tallystream.kafka;
 
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.TimelineStatus;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,7 +25,7 @@ final class OffsetCommitter {
   private final Map<TopicPartition, PartitionState> partitions;
   private final PendingOffsets pendingOffsets;
   private final OffsetAuditor auditor;
-  private final HistoryTracker tracker;
+  private final TimelineTracker tracker;
   private final RewindListener onRewound;
   private Map<TopicPartition, OffsetAndMetadata> lastCommits = Map.of();
   private long commitDueNanos = System.nanoTime();
@@ -33,14 +33,14 @@ final class OffsetCommitter {
   private @Nullable RuntimeException commitRefusal;
 
   /** The history that every partition has been compared with. */
-  private HistoryTracker.@Nullable Snapshot history;
+  private TimelineTracker.@Nullable Snapshot history;
 
   OffsetCommitter(
       Consumer<?, ?> consumer,
       Map<TopicPartition, PartitionState> partitions,
       PendingOffsets pendingOffsets,
       OffsetAuditor auditor,
-      HistoryTracker tracker,
+      TimelineTracker tracker,
       RewindListener onRewound) {
     this.onRewound = onRewound;
     this.consumer = consumer;
@@ -70,23 +70,23 @@ final class OffsetCommitter {
   }
 
   private boolean contradictsStaleHistory() {
-    HistoryTracker.Snapshot latest = tracker.getSnapshot();
+    TimelineTracker.Snapshot latest = tracker.getSnapshot();
     return latest != null
         && isStale(latest)
         && !partitions.values().stream().allMatch(state -> state.isContainedIn(latest.status()));
   }
 
-  private boolean isStale(HistoryTracker.Snapshot snapshot) {
+  private boolean isStale(TimelineTracker.Snapshot snapshot) {
     return snapshot.requestNanos() - assignmentNanos <= 0;
   }
 
   /** Adopts the latest history, and rewinds each partition whose acknowledged records it lacks. */
   private void updateHistory() {
-    HistoryTracker.Snapshot latest = tracker.getSnapshot();
+    TimelineTracker.Snapshot latest = tracker.getSnapshot();
     if (latest == null || latest.equals(history) || isStale(latest)) {
       return;
     }
-    HistoryStatus status = latest.status();
+    TimelineStatus status = latest.status();
     boolean forked =
         history != null
             && (status.historyNumber() != history.status().historyNumber()

@@ -1,6 +1,6 @@
 package io.tallystream.kafka;
 
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.TimelineStatus;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -94,12 +94,12 @@ final class PartitionState {
     previousOffset = Math.min(previousOffset, position.offset());
   }
 
-  boolean isContainedIn(HistoryStatus history) {
+  boolean isContainedIn(TimelineStatus history) {
     return checkpoints.isContainedIn(history);
   }
 
   /** Moves back to the last offset whose records are certain to be in {@code history}. */
-  void rewindToAncestor(HistoryStatus history) {
+  void rewindToAncestor(TimelineStatus history) {
     boolean hasCheckpoints = !checkpoints.entries().isEmpty();
     checkpoints = checkpoints.retainAncestors(history);
     long offset = hasCheckpoints ? checkpoints.getLastOffset() : previousOffset;
@@ -113,7 +113,7 @@ final class PartitionState {
   }
 
   /** Returns null until a position is committable. */
-  @Nullable OffsetAndMetadata createCommit(StoredPosition.Owner owner, HistoryStatus history) {
+  @Nullable OffsetAndMetadata createCommit(StoredPosition.Owner owner, TimelineStatus history) {
     if (committable == null) {
       return null;
     }

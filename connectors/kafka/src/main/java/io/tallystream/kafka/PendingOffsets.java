@@ -104,7 +104,7 @@ final class PendingOffsets {
   }
 
   /** Returns the positions that may now be committed with {@code history}. */
-  Map<TopicPartition, PartitionCursor> takeCommittable(HistoryTracker.Snapshot history) {
+  Map<TopicPartition, PartitionCursor> takeCommittable(TimelineTracker.Snapshot history) {
     collectAcknowledged();
     Map<TopicPartition, PartitionCursor> committable = Map.of();
     if (history.requestNanos() - awaitingSinceNanos > 0 && followsAcknowledgement(history)) {
@@ -131,7 +131,7 @@ final class PendingOffsets {
   }
 
   /** Returns whether no backup that lacks the awaiting frames can have the history's last batch. */
-  private boolean followsAcknowledgement(HistoryTracker.Snapshot history) {
+  private boolean followsAcknowledgement(TimelineTracker.Snapshot history) {
     long batch = history.status().batch();
     firstSeenBatch = firstSeenBatch == NO_BATCH ? batch : firstSeenBatch;
     return awaiting.earlierBatch == NO_BATCH

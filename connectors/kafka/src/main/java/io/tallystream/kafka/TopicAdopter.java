@@ -4,7 +4,7 @@ import io.tallystream.kafka.registry.Adoption;
 import io.tallystream.kafka.registry.ReceivedOffsets;
 import io.tallystream.kafka.registry.TopicIdentity;
 import io.tallystream.kafka.registry.TopicRefusedException;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.proto.KafkaTopic;
 import io.tallystream.protocol.sources.SourceStore;
 import java.util.List;
@@ -26,13 +26,13 @@ public final class TopicAdopter {
       KafkaOptions options,
       Adoption.Request request,
       SourceStore store,
-      Supplier<HistoryStatus> awaitHistory)
+      Supplier<TimelineStatus> awaitHistory)
       throws KafkaSourceException {
     try (TopicInspector inspector = new TopicInspector(options)) {
       TopicIdentity topic = inspector.requireTopics().get(0);
       List<TopicInspector.Progress> partitions = inspector.readProgress();
       // The planner would reject an earlier source's unplanned records as outside the intervals.
-      HistoryStatus history = awaitHistory.get();
+      TimelineStatus history = awaitHistory.get();
       ReceivedOffsets received = ReceivedOffsets.readOffsets(store, topic.createEntry());
       boolean groupHasOffsets = partitions.stream().anyMatch(progress -> progress.commit() != null);
       Map<Integer, Long> startOffsets = new TreeMap<>(request.startOffsets());

@@ -3,7 +3,7 @@ package io.tallystream.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.TimelineStatus;
 import java.util.List;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -15,9 +15,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Each commit has offset 9, and the cluster's history ends with batch 5. */
 class CommittedStartTest {
   private static final Uuid TOPIC_ID = new Uuid(12, 5);
-  private static final HistoryStatus HISTORY =
-      new HistoryStatus(
-          "cluster", 0, 5, 1, false, List.of(), "", List.of(new HistoryStatus.Branch(1, 5)));
+  private static final TimelineStatus HISTORY =
+      new TimelineStatus(
+          "cluster", 0, 5, 1, false, List.of(), "", List.of(new TimelineStatus.Branch(1, 5)));
 
   @ParameterizedTest
   @CsvSource({

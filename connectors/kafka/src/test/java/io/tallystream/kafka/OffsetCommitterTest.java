@@ -3,8 +3,8 @@ package io.tallystream.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.client.Frame;
-import io.tallystream.protocol.HistoryProgress;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.TimelineProgress;
+import io.tallystream.protocol.TimelineStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,8 +31,9 @@ class OffsetCommitterTest {
   @Test
   void rewindsOnlyOnAHistoryRequestedAfterTheAssignmentAndNotBelowTheOperatorsOffset(
       @TempDir Path directory) throws InterruptedException {
-    HistoryTracker tracker =
-        new HistoryTracker("cluster", () -> Optional.of(new HistoryProgress(createHistory(1), 0)));
+    TimelineTracker tracker =
+        new TimelineTracker(
+            "cluster", () -> Optional.of(new TimelineProgress(createHistory(1), 0)));
     tracker.refreshSnapshot();
     cursor.resetTo(100, null);
     cursor.advanceTo(new OffsetAndMetadata(110));
@@ -88,11 +89,11 @@ class OffsetCommitterTest {
       long batch, long planningDelayMillis) {
     long requestNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
     return pending.takeCommittable(
-        new HistoryTracker.Snapshot(createHistory(batch), requestNanos, planningDelayMillis));
+        new TimelineTracker.Snapshot(createHistory(batch), requestNanos, planningDelayMillis));
   }
 
-  private static HistoryStatus createHistory(long batch) {
-    return new HistoryStatus(
-        "cluster", 0, batch, 1, false, List.of(), "", List.of(new HistoryStatus.Branch(1, batch)));
+  private static TimelineStatus createHistory(long batch) {
+    return new TimelineStatus(
+        "cluster", 0, batch, 1, false, List.of(), "", List.of(new TimelineStatus.Branch(1, batch)));
   }
 }

@@ -3,7 +3,7 @@ package io.tallystream.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.kafka.PartitionCursor.Continuity;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.TimelineStatus;
 import java.util.List;
 import java.util.Optional;
 import net.jqwik.api.ForAll;
@@ -31,7 +31,7 @@ class PartitionStateTest {
     PartitionState resumed =
         createState(commit.offset(), StoredPosition.parseCommit(commit).checkpoints());
     assertThat(resumed.isContainedIn(createHistory(LAST_BATCH, LAST_BATCH + 9))).isTrue();
-    HistoryStatus fork = createHistory(ancestorBatch, LAST_BATCH + 9);
+    TimelineStatus fork = createHistory(ancestorBatch, LAST_BATCH + 9);
     assertThat(resumed.isContainedIn(fork)).isFalse();
     resumed.rewindToAncestor(fork);
     long lostBatchCount = (long) LAST_BATCH - ancestorBatch;
@@ -69,7 +69,7 @@ class PartitionStateTest {
   }
 
   private static OffsetAndMetadata commitOffset(
-      PartitionState state, long offset, HistoryStatus history) {
+      PartitionState state, long offset, TimelineStatus history) {
     state.getCursor().advanceTo(new OffsetAndMetadata(offset));
     state.setCommittable(state.getCursor().copyCursor());
     return state.createCommit(OWNER, history);
@@ -82,8 +82,8 @@ class PartitionStateTest {
   }
 
   /** Branch -1 planned the batches up to {@code ancestorBatch}, and branch 2 the others. */
-  private static HistoryStatus createHistory(long ancestorBatch, long batch) {
-    return new HistoryStatus(
+  private static TimelineStatus createHistory(long ancestorBatch, long batch) {
+    return new TimelineStatus(
         "cluster",
         0,
         batch,
@@ -91,6 +91,6 @@ class PartitionStateTest {
         false,
         List.of(),
         "",
-        List.of(new HistoryStatus.Branch(-1, ancestorBatch), new HistoryStatus.Branch(2, batch)));
+        List.of(new TimelineStatus.Branch(-1, ancestorBatch), new TimelineStatus.Branch(2, batch)));
   }
 }

@@ -4,7 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.leader.Leader;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.sources.SourceController;
-import io.tallystream.coordinator.log.LogHistory;
+import io.tallystream.coordinator.log.LogTimeline;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.coordinator.log.RaftMetadataLog;
 import io.tallystream.coordinator.logcopy.ReplicatedMetadata;
@@ -158,12 +158,12 @@ public final class Coordinator implements MetadataLog.StateMachine {
 
   @Override
   public void applyEntry(ByteSlice entry) {
-    int historyNumber = getMetadata().getHistory().getResolution().getHistoryNumber();
+    int historyNumber = getMetadata().getTimeline().getResolution().getHistoryNumber();
     state.applyEntry(entry);
     getLeader().ifPresent(Leader::handleAppliedEntry);
     // A resolution starts a new epoch in the same term.
     if (isLeading()
-        && getMetadata().getHistory().getResolution().getHistoryNumber() != historyNumber) {
+        && getMetadata().getTimeline().getResolution().getHistoryNumber() != historyNumber) {
       stopLeading();
       startLeading(leadingTerm);
     }
@@ -188,7 +188,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
   @Override
   public void startLeading(long term) {
     leadingTerm = term;
-    long epoch = term + getMetadata().getHistory().getResolution().getEpochOffset();
+    long epoch = term + getMetadata().getTimeline().getResolution().getEpochOffset();
     LOGGER.info("Leading epoch={} from plannedBatch={}", epoch, getMetadata().getPlannedBatch());
     leader =
         Leader.start(
@@ -222,8 +222,8 @@ public final class Coordinator implements MetadataLog.StateMachine {
   }
 
   @Override
-  public LogHistory createLogHistory() {
-    return timelines.createLogHistory(() -> state);
+  public LogTimeline createLogTimeline() {
+    return timelines.createLogTimeline(() -> state);
   }
 
   @Override

@@ -90,7 +90,7 @@ public final class LedgerNode {
         LinkMonitor.start(environment.getEventLoop(), cluster, Role.LEDGER, messenger));
     messenger.setHandler(Envelope.BodyCase.LEDGER, this::handlePeerMessage);
     messenger.setHandler(
-        Envelope.BodyCase.HISTORY_VERIFICATION,
+        Envelope.BodyCase.TIMELINE_VERIFICATION,
         (sender, envelope) ->
             findStoredMarks()
                 .ifPresent(
@@ -98,8 +98,8 @@ public final class LedgerNode {
                         messenger.sendMessage(
                             sender,
                             Envelope.newBuilder()
-                                .setHistoryVerification(
-                                    envelope.getHistoryVerification().toBuilder()
+                                .setTimelineVerification(
+                                    envelope.getTimelineVerification().toBuilder()
                                         .setStoredMarks(marks)))));
     messenger.setHandler(
         Envelope.BodyCase.STATE_REQUEST,

@@ -21,12 +21,12 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.SiteLookup;
 import io.tallystream.protocol.proto.StateRequest;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
@@ -172,7 +172,7 @@ final class ShardSession {
     return writes.hasUnfinishedBatchWrite();
   }
 
-  HistoryMark getStoredMark() {
+  TimelineMark getStoredMark() {
     return auditReplica.getLocalMark().toBuilder()
         .setBatch(Math.max(auditReplica.getLocalBatch(), getPublishedBatch()))
         .build();

@@ -7,9 +7,9 @@ import io.tallystream.ledger.audit.StoredAudit;
 import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.proto.AuditTruncation;
-import io.tallystream.protocol.proto.History;
-import io.tallystream.protocol.proto.HistoryBranch;
 import io.tallystream.protocol.proto.PartitionRows;
+import io.tallystream.protocol.proto.TimelineBranch;
+import io.tallystream.protocol.proto.TimelineSnapshot;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.Metrics;
 import java.io.IOException;
@@ -73,9 +73,9 @@ class AuditTruncationTest {
       store.truncateBatches(
           AuditTruncation.newBuilder()
               .setLastMark(store.getPosition().getMark())
-              .setHistory(
-                  History.newBuilder()
-                      .addBranches(HistoryBranch.newBuilder().setLastBatch(loggedBatch)))
+              .setTimeline(
+                  TimelineSnapshot.newBuilder()
+                      .addBranches(TimelineBranch.newBuilder().setLastBatch(loggedBatch)))
               .setLoggedBatch(loggedBatch)
               .build());
     }

@@ -423,7 +423,7 @@ final class LedgerFixture {
                           Envelope.newBuilder()
                               .setLedgerView(
                                   envelope.getLedgerView().toBuilder()
-                                      .setHistoryVerified(name.equals(LEADER)))));
+                                      .setTimelineVerified(name.equals(LEADER)))));
               messenger.setHandler(
                   Envelope.BodyCase.SHARD_STATUS,
                   (sender, envelope) -> recordStatus(sender, envelope.getShardStatus()));

@@ -7,19 +7,19 @@ import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.membership.MembershipTracker;
 import io.tallystream.protocol.proto.BlockInterval;
-import io.tallystream.protocol.proto.HistoryMark;
-import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageInventory;
+import io.tallystream.protocol.proto.TimelineMark;
+import io.tallystream.protocol.proto.TimelineUpdate;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.worker.TestRecords.StoredRow;
 import io.tallystream.worker.admission.InputRateLimiter;
-import io.tallystream.worker.context.HistoryWitness;
 import io.tallystream.worker.context.InputReporter;
+import io.tallystream.worker.context.TimelineStore;
 import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.ingest.HttpIngest;
 import io.tallystream.worker.ingest.Receiver;
@@ -45,7 +45,7 @@ public final class TestWorker {
   private final Simulator simulator;
   private StorageService storage;
   private HttpRoutes routes;
-  private HistoryWitness history;
+  private TimelineStore timeline;
 
   TestWorker(Simulator simulator, MessageFaults faults, ClusterSpec cluster, NodeSpec node) {
     this.simulator = simulator;
@@ -59,8 +59,8 @@ public final class TestWorker {
                   environment, cluster, node.name(), faults.wrapMessenger(host, messenger));
           inputLimiter = context.inputLimiter();
           inputReporter = context.inputReporter();
-          history = context.history();
-          history.markVerified();
+          timeline = context.timeline();
+          timeline.markVerified();
           StorageService service = StorageService.start(context);
           MembershipTracker tracker = context.membership().getTracker();
           tracker.applyMembership(Members.createInitial(cluster, Membership.getDefaultInstance()));
@@ -100,11 +100,11 @@ public final class TestWorker {
   }
 
   public void resolveFork(int historyNumber) {
-    HistoryUpdate update =
-        HistoryUpdate.newBuilder()
-            .setMark(HistoryMark.newBuilder().setHistoryNumber(historyNumber))
+    TimelineUpdate update =
+        TimelineUpdate.newBuilder()
+            .setMark(TimelineMark.newBuilder().setHistoryNumber(historyNumber))
             .build();
-    host.callOnEventLoop(() -> history.applyUpdate(update));
+    host.callOnEventLoop(() -> timeline.applyUpdate(update));
   }
 
   public void releaseAllBlocks() {

@@ -1,7 +1,7 @@
 package io.tallystream.simulation;
 
 import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.metadata.HistoryView;
+import io.tallystream.coordinator.metadata.TimelineView;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;
@@ -72,7 +72,7 @@ record ForkPhase(SimulationRun run) {
                     .allMatch(
                         role ->
                             role == null
-                                || new HistoryView(role.getMetadata())
+                                || new TimelineView(role.getMetadata())
                                         .getPosition()
                                         .getTotalEntryCount()
                                     <= copiedCount[0]));
@@ -106,7 +106,7 @@ record ForkPhase(SimulationRun run) {
   }
 
   private static int getHistoryNumber(Coordinator coordinator) {
-    return coordinator.getMetadata().getHistory().getResolution().getHistoryNumber();
+    return coordinator.getMetadata().getTimeline().getResolution().getHistoryNumber();
   }
 
   private void waitForFork() {

@@ -7,7 +7,7 @@ import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.log.MetadataLogSettings;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.status.MembershipResult;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BillingHold;
@@ -234,7 +234,7 @@ class ForkResolutionTest {
         faults.withholdMessages(
             message ->
                 message.sender().startsWith("coordinator")
-                    && message.envelope().hasHistoryReport());
+                    && message.envelope().hasTimelineReport());
     simulator.runFor(2_000);
     waitForResolution();
     simulator.runFor(100);
@@ -399,7 +399,7 @@ class ForkResolutionTest {
     MetadataEntry entry =
         MetadataEntry.newBuilder()
             .setFormatVersion(3)
-            .setLink(getLeaderMetadata().getHistory().createLink(1))
+            .setLink(getLeaderMetadata().getTimeline().createLink(1))
             .setForkResolution(
                 ForkResolution.newBuilder()
                     .setHistoryNumber(1)
@@ -453,7 +453,7 @@ class ForkResolutionTest {
                 .anyMatch(
                     role ->
                         role != null
-                            && role.getMetadata().getHistory().getResolution().getHistoryNumber()
+                            && role.getMetadata().getTimeline().getResolution().getHistoryNumber()
                                 > 0));
   }
 
@@ -461,9 +461,9 @@ class ForkResolutionTest {
     SimulatedNode leader = waitForFork();
     leader.runOnCoordinator(role -> role.getTimelines().resolveFork(0));
     simulator.runFor(2_000);
-    List<HistoryStatus> statuses = new ArrayList<>();
+    List<TimelineStatus> statuses = new ArrayList<>();
     leader.runOnCoordinator(
-        role -> role.getTimelines().readHistory(status -> status.ifPresent(statuses::add)));
+        role -> role.getTimelines().readTimeline(status -> status.ifPresent(statuses::add)));
     simulator.runFor(1_000);
     assertThat(statuses.get(0).historyNumber()).isZero();
     assertThat(statuses.get(0).obstacle())

@@ -13,10 +13,10 @@ import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.StreamKey;
-import io.tallystream.protocol.proto.HistoryMark;
-import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.RejectFilter;
+import io.tallystream.protocol.proto.TimelineMark;
+import io.tallystream.protocol.proto.TimelineUpdate;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
@@ -61,7 +61,7 @@ final class AbandonedBatches {
    * once.
    */
   StoredAudit.Visitor createVisitor(RowWriter rejectWriter) {
-    Set<HistoryMark> visitedMarks = new HashSet<>();
+    Set<TimelineMark> visitedMarks = new HashSet<>();
     return (mark, summary, runs, entries) -> {
       if (summary.isPresent()) {
         ids.addRuns(runs);
@@ -81,7 +81,7 @@ final class AbandonedBatches {
   }
 
   /** Adds what a worker last learned of the abandoned history. */
-  void addUpdate(HistoryUpdate update) {
+  void addUpdate(TimelineUpdate update) {
     // Before format 4, any batch that the worker saw may have been published.
     lastBatch =
         Math.max(

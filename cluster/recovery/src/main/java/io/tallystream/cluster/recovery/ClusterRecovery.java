@@ -5,7 +5,7 @@ import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.Polling;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Principal;
@@ -22,12 +22,12 @@ public final class ClusterRecovery {
 
   private final List<NodeSpec> coordinators;
   private final NodeHttpClient client;
-  private final HistoryClient history;
+  private final TimelineClient history;
 
   public ClusterRecovery(ClusterConfig config) {
     coordinators = config.spec().getNodes(Role.COORDINATOR);
     client = new NodeHttpClient(config, Principal.Kind.ADMIN);
-    history = new HistoryClient(config, Principal.Kind.ADMIN);
+    history = new TimelineClient(config, Principal.Kind.ADMIN);
   }
 
   /** Throws unless {@code absentNames} are coordinators that do not answer, and a minority. */
@@ -87,17 +87,17 @@ public final class ClusterRecovery {
   }
 
   /** Returns the fork, or throws if there is none or it cannot be resolved now. */
-  public HistoryStatus waitForResolvableFork() {
+  public TimelineStatus waitForResolvableFork() {
     Polling.waitUntil(
         REPORT_TIMEOUT,
         () ->
             history
-                .readHistory()
+                .readTimeline()
                 .filter(status -> status.forked() && status.obstacle().isEmpty())
                 .isPresent());
-    HistoryStatus status =
+    TimelineStatus status =
         history
-            .readHistory()
+            .readTimeline()
             .orElseThrow(() -> new ClusterException("no leader answers; start the cluster"));
     if (!status.forked()) {
       throw new ClusterException("the history has not forked, so nothing was changed");
@@ -109,14 +109,14 @@ public final class ClusterRecovery {
   }
 
   /** Returns the status of the timeline after {@code historyNumber}, or throws if it is refused. */
-  public HistoryStatus resolveFork(int historyNumber, Duration timeout) {
-    List<HistoryStatus> results = new ArrayList<>();
+  public TimelineStatus resolveFork(int historyNumber, Duration timeout) {
+    List<TimelineStatus> results = new ArrayList<>();
     if (!Polling.waitUntil(
         timeout,
         () -> {
           history.requestResolution(historyNumber);
           history
-              .readHistory()
+              .readTimeline()
               .filter(
                   status ->
                       status.historyNumber() > historyNumber
@@ -129,7 +129,7 @@ public final class ClusterRecovery {
           "the fork is not resolved after %d s; see tally cluster status, and repeat the command"
               .formatted(timeout.toSeconds()));
     }
-    HistoryStatus status = results.get(0);
+    TimelineStatus status = results.get(0);
     if (!status.obstacle().isEmpty()) {
       throw new ClusterException(status.obstacle());
     }

@@ -23,7 +23,7 @@ final class PublishedInput {
 
   PublishedInput(Metadata metadata, long publishedBatch) {
     this.metadata = metadata;
-    for (DeferredBlock deferred : metadata.getHistory().getResolution().getDeferredBlocksList()) {
+    for (DeferredBlock deferred : metadata.getTimeline().getResolution().getDeferredBlocksList()) {
       awaitedRunsByBlock.put(deferred.getBlock(), deferred.getAwaitedRuns());
     }
     for (long batch = Math.max(publishedBatch, metadata.getReleasedBatch()) + 1;

@@ -9,8 +9,8 @@ import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.coordinator.log.StoredMetadata;
 import io.tallystream.coordinator.logcopy.CommittedLog;
 import io.tallystream.coordinator.logcopy.ReplicatedMetadata;
-import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.metadata.TimelineView;
 import io.tallystream.formats.RowWriter;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.ledger.audit.AuditSchemas;
@@ -23,11 +23,11 @@ import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.membership.MembershipFile;
-import io.tallystream.protocol.proto.HistoryUpdate;
+import io.tallystream.protocol.proto.TimelineUpdate;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.runtime.process.OverlayDisk;
 import io.tallystream.runtime.security.OwnerOnlyFiles;
-import io.tallystream.worker.context.HistoryWitness;
+import io.tallystream.worker.context.TimelineStore;
 import io.tallystream.worker.storage.StoredBlocks;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -169,7 +169,7 @@ public final class RecordExporter {
         try (OverlayDisk disk = new OverlayDisk(directory);
             LogCopyStore copy = LogCopyStore.openStore(disk, 0)) {
           if (CommittedLog.POSITION_ORDER.compare(
-                  copy.getStatus().getEnd(), new HistoryView(latest).getPosition())
+                  copy.getStatus().getEnd(), new TimelineView(latest).getPosition())
               > 0) {
             latest =
                 ReplicatedMetadata.replayPages(copy.readPages(0, Long.MAX_VALUE)).getMetadata();
@@ -186,7 +186,7 @@ public final class RecordExporter {
    * @param afterBatch later batches count as abandoned even if they are published
    */
   private long readAuditTrails(Path outputDirectory, long afterBatch) throws IOException {
-    HistoryView history = new HistoryView(metadata);
+    TimelineView history = new TimelineView(metadata);
     List<Path> directories =
         listDirectories(
             config,
@@ -248,12 +248,12 @@ public final class RecordExporter {
   }
 
   /** Returns what each worker that disagrees with the log last learned of its history. */
-  private List<HistoryUpdate> readAbandonedUpdates() throws IOException {
-    HistoryView history = new HistoryView(metadata);
-    List<HistoryUpdate> updates = new ArrayList<>();
+  private List<TimelineUpdate> readAbandonedUpdates() throws IOException {
+    TimelineView history = new TimelineView(metadata);
+    List<TimelineUpdate> updates = new ArrayList<>();
     for (Path directory : listDirectories(config, workersByName.keySet().stream())) {
       try (OverlayDisk disk = new OverlayDisk(directory)) {
-        updates.add(HistoryWitness.readStoredUpdate(disk));
+        updates.add(TimelineStore.readStoredUpdate(disk));
       }
     }
     updates.removeIf(

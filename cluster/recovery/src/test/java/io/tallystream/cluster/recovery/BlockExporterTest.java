@@ -33,11 +33,11 @@ import io.tallystream.protocol.proto.BatchSummary;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.DeferredBlock;
 import io.tallystream.protocol.proto.ForkResolution;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.QuarantinedRecord;
 import io.tallystream.protocol.proto.RejectFilter;
+import io.tallystream.protocol.proto.TimelineMark;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -219,7 +219,7 @@ class BlockExporterTest {
     planBlock(1);
     assertThat(hold.findDeferredBlocks().listBlocks()).isEmpty();
     planBlock(0);
-    assertThat(metadata.getHistory().getResolution().getDeferredBlocksList()).isEmpty();
+    assertThat(metadata.getTimeline().getResolution().getDeferredBlocksList()).isEmpty();
   }
 
   @Test
@@ -288,7 +288,7 @@ class BlockExporterTest {
 
     createVisitor()
         .visitBatch(
-            HistoryMark.newBuilder().setBatch(1).build(),
+            TimelineMark.newBuilder().setBatch(1).build(),
             Optional.of(
                 BatchSummary.newBuilder()
                     .addDismissals(RejectFilter.newBuilder().setStreamId(1))
@@ -347,7 +347,7 @@ class BlockExporterTest {
     rejects.setString(rejects.getSchema().getFieldCount() - 1, 0, reason);
     createVisitor()
         .visitBatch(
-            HistoryMark.getDefaultInstance(),
+            TimelineMark.getDefaultInstance(),
             Optional.empty(),
             new Columns(AuditSchemas.RUNS, 0),
             List.of(PartitionRows.newBuilder().setRows(RowCodec.encodeRows(rejects)).build()));

@@ -10,12 +10,12 @@ import io.tallystream.cluster.monitor.DashboardAssets;
 import io.tallystream.cluster.routes.AcceptedIdsRoute;
 import io.tallystream.cluster.routes.DiskRoutes;
 import io.tallystream.cluster.routes.DismissalRoute;
-import io.tallystream.cluster.routes.HistoryRoutes;
 import io.tallystream.cluster.routes.JobRoutes;
 import io.tallystream.cluster.routes.MembershipRoutes;
 import io.tallystream.cluster.routes.PendingRoute;
 import io.tallystream.cluster.routes.SourceRoutes;
 import io.tallystream.cluster.routes.TimeRoutes;
+import io.tallystream.cluster.routes.TimelineRoutes;
 import io.tallystream.cluster.sandbox.ProcessSandbox;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.log.MetadataLog;
@@ -65,7 +65,7 @@ final class RoleAssembly {
     MembershipRoutes.addRoutes(context, coordinator);
     DiskRoutes.addRoutes(context, coordinator);
     JobRoutes.addRoutes(context, coordinator);
-    HistoryRoutes.addRoutes(context, coordinator);
+    TimelineRoutes.addRoutes(context, coordinator);
     TimeRoutes.addRoutes(context, coordinator);
     return () -> findLogRefusalReason(coordinator.getStatus().log());
   }

@@ -30,10 +30,10 @@ final class MessagePolicy {
       case LOG_COPY_REQUEST -> sender == Role.COORDINATOR;
       case LOG_COPY_RESPONSE -> sender == Role.LEDGER;
       case LEDGER, LEDGER_VIEW -> sender != Role.WORKER;
-      case HISTORY_REPORT -> sender != Role.LEDGER;
+      case TIMELINE_REPORT -> sender != Role.LEDGER;
       case CLOCK, METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;
       case METRICS_RESPONSE -> sender == Role.LEDGER;
-      case HISTORY_VERIFICATION, MEMBERSHIP_REQUEST, NODE_ALARM -> true;
+      case TIMELINE_VERIFICATION, MEMBERSHIP_REQUEST, NODE_ALARM -> true;
       case LINK_PROBE, REQUEST_PROBE -> true;
       case SILENT_COORDINATOR -> sender != Role.COORDINATOR;
       case MEMBERSHIP_RESPONSE -> sender != Role.LEDGER;

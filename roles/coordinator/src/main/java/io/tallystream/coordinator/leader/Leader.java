@@ -146,7 +146,7 @@ public final class Leader {
                 (worker, poll) -> index.addToPoll(poll),
                 (worker, poll) -> poisonSearch.addToPoll(poll),
                 (worker, poll) -> publisher.findStandbyBatch().ifPresent(poll::setStandbyBatch),
-                (worker, poll) -> poll.setHistory(forks.createUpdate(worker))));
+                (worker, poll) -> poll.setTimeline(forks.createUpdate(worker))));
     timePlanner = new TimePlanner(context, state, nodeName, steadyTime);
     ControlCommandQueue commands =
         new ControlCommandQueue(context.metadata, timePlanner::getPlanTimeMillis);

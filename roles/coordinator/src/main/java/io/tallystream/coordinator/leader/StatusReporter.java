@@ -186,7 +186,7 @@ record StatusReporter(
     return new PendingRecords(
         publishedBatch,
         // Every leader of a later release starts a branch of its own.
-        context.metadata.getHistory().getBranches().get(0).getLastBatch(),
+        context.metadata.getTimeline().getBranches().get(0).getLastBatch(),
         encodedRuns,
         List.copyOf(context.metadata.getExcludedRecords().getPending().getRanges()),
         context.alarms.listAlarms().stream()

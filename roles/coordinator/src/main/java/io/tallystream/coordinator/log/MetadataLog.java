@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.log;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.TimelineMark;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -46,8 +46,8 @@ public interface MetadataLog {
     /** A heartbeat of the leader is overdue, so an election may follow. Called once per silence. */
     default void handleLeaderSilence() {}
 
-    default LogHistory createLogHistory() {
-      return new LogHistory() {};
+    default LogTimeline createLogTimeline() {
+      return new LogTimeline() {};
     }
   }
 
@@ -98,7 +98,7 @@ public interface MetadataLog {
   Optional<String> resumeWithout(List<String> peerNames);
 
   /** Returns the last batch that the log had at this start, whether or not it is applied. */
-  HistoryMark getRecoveredAllocationMark();
+  TimelineMark getRecoveredAllocationMark();
 
   Status getStatus();
 }

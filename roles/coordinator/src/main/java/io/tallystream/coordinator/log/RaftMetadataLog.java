@@ -5,12 +5,12 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.RaftMessage;
 import io.tallystream.protocol.proto.RaftPong;
 import io.tallystream.protocol.proto.RaftPosition;
 import io.tallystream.protocol.proto.RaftProbe;
 import io.tallystream.protocol.proto.RaftProbeResponse;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
@@ -63,8 +63,8 @@ public final class RaftMetadataLog implements MetadataLog {
 
   private ReplicaView view = new ReplicaView(0, Optional.empty(), Positions.ZERO, 0, 0);
   private @Nullable StateMachineDriver driver;
-  private @Nullable LogHistory history;
-  private @Nullable HistoryGuard guard;
+  private @Nullable LogTimeline timeline;
+  private @Nullable TimelineGuard guard;
 
   /** Set from the start until the gate opens. */
   private LogStore.@Nullable Recovered recovered;
@@ -101,7 +101,7 @@ public final class RaftMetadataLog implements MetadataLog {
   @Override
   public void start(StateMachine stateMachine) {
     driver = new StateMachineDriver(stateMachine, metrics);
-    history = stateMachine.createLogHistory();
+    timeline = stateMachine.createLogTimeline();
     openLog();
     messenger.setHandler(
         Envelope.BodyCase.RAFT, (sender, envelope) -> handleMessage(sender, envelope.getRaft()));
@@ -165,7 +165,7 @@ public final class RaftMetadataLog implements MetadataLog {
   }
 
   @Override
-  public HistoryMark getRecoveredAllocationMark() {
+  public TimelineMark getRecoveredAllocationMark() {
     return getGuard().getRecoveredAllocationMark();
   }
 
@@ -192,7 +192,7 @@ public final class RaftMetadataLog implements MetadataLog {
     return Objects.requireNonNull(driver, "start was not called");
   }
 
-  private HistoryGuard getGuard() {
+  private TimelineGuard getGuard() {
     return Objects.requireNonNull(guard, "start was not called");
   }
 
@@ -211,8 +211,8 @@ public final class RaftMetadataLog implements MetadataLog {
     int term = gate.raiseTermState(stored.termState(), stored.getLastEntry()).getTerm();
     view = new ReplicaView(term, Optional.empty(), stored.getLastEntry(), 0, 0);
     guard =
-        new HistoryGuard(
-            group, Objects.requireNonNull(history), stored, environment.getRandom().nextLong());
+        new TimelineGuard(
+            group, Objects.requireNonNull(timeline), stored, environment.getRandom().nextLong());
   }
 
   private void abandonLog(int historyNumber) {
@@ -406,7 +406,7 @@ public final class RaftMetadataLog implements MetadataLog {
       }
     }
     boolean wasOpen = gate.isOpen();
-    // A log that lacks this member's committed entries is behind it or of another history.
+    // A log that lacks this member's committed entries is behind it or of another timeline.
     gate.handleResponse(
         sender,
         message.getTerm(),

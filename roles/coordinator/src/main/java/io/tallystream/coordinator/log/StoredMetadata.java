@@ -16,10 +16,10 @@ import java.util.Optional;
 public final class StoredMetadata {
   private record StoredLog(Metadata metadata, RaftPosition lastEntry) {}
 
-  /** Raft positions order only the logs of one history. */
+  /** Raft positions order only the logs of one timeline. */
   private static final Comparator<StoredLog> LOG_ORDER =
       Comparator.<StoredLog>comparingInt(
-              log -> log.metadata().getHistory().getResolution().getHistoryNumber())
+              log -> log.metadata().getTimeline().getResolution().getHistoryNumber())
           .thenComparingLong(log -> log.metadata().getIntentBatch())
           .thenComparingInt(log -> log.lastEntry().getTerm())
           .thenComparingLong(log -> log.lastEntry().getIndex());

@@ -3,10 +3,10 @@ package io.tallystream.coordinator.logcopy;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.HistoryMarks;
-import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.LogPage;
 import io.tallystream.protocol.proto.LogPosition;
+import io.tallystream.protocol.proto.TimelineMark;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,7 +27,7 @@ public final class CommittedLog {
 
   private static final int PAGE_BYTES = 1 << 20;
 
-  private record Entry(ByteString encoded, HistoryMark previousMark, LogPosition end) {}
+  private record Entry(ByteString encoded, TimelineMark previousMark, LogPosition end) {}
 
   /** {@code nextEntryNumber} counts the entries that were added before the snapshot. */
   private record Snapshot(List<ByteSlice> chunks, long nextEntryNumber) {}
@@ -70,7 +70,7 @@ public final class CommittedLog {
   }
 
   /** Returns a page of the entries after {@code mark}, unless the next one is not retained. */
-  public Optional<LogPage> findNextPage(HistoryMark mark) {
+  public Optional<LogPage> findNextPage(TimelineMark mark) {
     int index = findNextIndex(mark);
     if (index < 0 || index == entries.size()) {
       return Optional.empty();
@@ -85,7 +85,7 @@ public final class CommittedLog {
   }
 
   /** Returns whether {@link #findNextPage} can bring a copy from {@code mark} to the end. */
-  public boolean canContinue(HistoryMark mark) {
+  public boolean canContinue(TimelineMark mark) {
     return findNextIndex(mark) >= 0;
   }
 
@@ -137,15 +137,15 @@ public final class CommittedLog {
   }
 
   /** Returns -1 for an unknown mark. Entries of release 0.1 have no link, and so no mark. */
-  private int findNextIndex(HistoryMark mark) {
+  private int findNextIndex(TimelineMark mark) {
     if (mark.getEntryCount() == 0) {
       return -1;
     }
-    if (HistoryMarks.isSameEntry(mark, end.getMark())) {
+    if (TimelineMarks.isSameEntry(mark, end.getMark())) {
       return entries.size();
     }
     int index = entries.size() - 1;
-    while (index >= 0 && !HistoryMarks.isSameEntry(mark, entries.get(index).previousMark())) {
+    while (index >= 0 && !TimelineMarks.isSameEntry(mark, entries.get(index).previousMark())) {
       index--;
     }
     return index;

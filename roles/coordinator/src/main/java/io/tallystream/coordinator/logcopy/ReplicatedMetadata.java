@@ -2,16 +2,16 @@ package io.tallystream.coordinator.logcopy;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.Metadata;
-import io.tallystream.coordinator.metadata.timelines.StoredHistory;
+import io.tallystream.coordinator.metadata.TimelineView;
+import io.tallystream.coordinator.metadata.timelines.StoredTimeline;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.proto.HistoryBranch;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LogAdoptions;
 import io.tallystream.protocol.proto.LogPage;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
+import io.tallystream.protocol.proto.TimelineBranch;
+import io.tallystream.protocol.proto.TimelineMark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -43,7 +43,7 @@ public final class ReplicatedMetadata {
 
   private ReplicatedMetadata(List<ByteSlice> snapshotChunks) {
     metadata = snapshotChunks.isEmpty() ? new Metadata() : Metadata.readSnapshot(snapshotChunks);
-    committedLog = new CommittedLog(snapshotChunks, new HistoryView(metadata).getPosition());
+    committedLog = new CommittedLog(snapshotChunks, new TimelineView(metadata).getPosition());
   }
 
   public static ReplicatedMetadata readSnapshot(List<ByteSlice> chunks) {
@@ -82,9 +82,9 @@ public final class ReplicatedMetadata {
    * Returns whether the entry of {@code mark} was applied from this Raft log. An adopted entry was
    * not, and the terms and indexes of the log that has it are not comparable with this one's.
    */
-  public boolean hasApplied(HistoryMark mark) {
+  public boolean hasApplied(TimelineMark mark) {
     return adoptions.getFirstBranchId() == 0
-        ? new HistoryView(metadata).containsEntry(mark)
+        ? new TimelineView(metadata).containsEntry(mark)
         : listRaftBranches().stream()
             .anyMatch(
                 branch ->
@@ -118,7 +118,7 @@ public final class ReplicatedMetadata {
       // If the adoption is interrupted and this log continues, its copies need only the link.
       copied = Metadata.encodeEntry(entry.toBuilder().setStagedPage(LogPage.getDefaultInstance()));
     }
-    committedLog.addEntry(copied, new HistoryView(metadata).getPosition());
+    committedLog.addEntry(copied, new TimelineView(metadata).getPosition());
   }
 
   /** See {@link Metadata#captureSnapshot}. */
@@ -141,10 +141,10 @@ public final class ReplicatedMetadata {
   }
 
   private boolean isAdoption(MetadataEntry entry) {
-    return entry.hasLogAdoption() && metadata.getHistory().isNextEntry(entry);
+    return entry.hasLogAdoption() && metadata.getTimeline().isNextEntry(entry);
   }
 
-  private void adoptLog(HistoryMark end) {
+  private void adoptLog(TimelineMark end) {
     ReplicatedMetadata adopted = preparedAdoption == null ? replayStagedPages() : preparedAdoption;
     adoptions =
         LogAdoptions.newBuilder()
@@ -162,8 +162,8 @@ public final class ReplicatedMetadata {
         stagedEntries.stream().map(encoded -> parseEntry(encoded).getStagedPage()).toList());
   }
 
-  private List<HistoryBranch> listRaftBranches() {
-    return StoredHistory.listRaftBranches(adoptions, metadata.getHistory().getBranches());
+  private List<TimelineBranch> listRaftBranches() {
+    return StoredTimeline.listRaftBranches(adoptions, metadata.getTimeline().getBranches());
   }
 
   /** The id index may keep a chunk for ever, which must not retain the rest of its page. */

@@ -11,18 +11,19 @@ import java.util.stream.IntStream;
 public record HoldView(Metadata metadata) {
   /** Returns whether no input may be planned. */
   public boolean isBillingHeld() {
-    return isEventTimeHeld() && !metadata.getHistory().getResolution().getHold().getPlansAllInput();
+    return isEventTimeHeld()
+        && !metadata.getTimeline().getResolution().getHold().getPlansAllInput();
   }
 
   /** Returns whether the watermark and the expiry time must not advance. */
   public boolean isEventTimeHeld() {
-    return metadata.getHistory().getResolution().hasHold();
+    return metadata.getTimeline().getResolution().hasHold();
   }
 
   /** Returns the blocks whose conflicts await their originals. The end of the hold frees none. */
   public SegmentBlocks findDeferredBlocks() {
     SegmentBlocks blocks = new SegmentBlocks();
-    for (DeferredBlock deferred : metadata.getHistory().getResolution().getDeferredBlocksList()) {
+    for (DeferredBlock deferred : metadata.getTimeline().getResolution().getDeferredBlocksList()) {
       RunList runs = RunList.decodeRuns(deferred.getAwaitedRuns());
       if (IntStream.range(0, runs.getRunCount())
           .anyMatch(

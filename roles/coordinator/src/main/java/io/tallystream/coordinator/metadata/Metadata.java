@@ -14,7 +14,7 @@ import io.tallystream.coordinator.metadata.plans.Replanner;
 import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
 import io.tallystream.coordinator.metadata.sources.SourceRegistry;
 import io.tallystream.coordinator.metadata.time.TimeState;
-import io.tallystream.coordinator.metadata.timelines.HistoryChain;
+import io.tallystream.coordinator.metadata.timelines.TimelineState;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.JobCommands;
@@ -63,7 +63,7 @@ public final class Metadata {
   private final MembershipState members = new MembershipState();
   private final WorkerDiskState disks = new WorkerDiskState();
   private final PlacementState placement = new PlacementState();
-  private final HistoryChain history = new HistoryChain();
+  private final TimelineState timeline = new TimelineState();
   private final SourceRegistry sources = new SourceRegistry(ids::findLastSequences);
 
   /** Set from {@link #prepareEntry} until the allocation is applied. */
@@ -80,12 +80,12 @@ public final class Metadata {
     MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), encoded);
     checkVersion(entry.getFormatVersion());
     if (!entry.hasAllocation()
-        || !history.isNextEntry(entry)
+        || !timeline.isNextEntry(entry)
         || !isNextAllocation(entry.getAllocation())) {
       return Optional.empty();
     }
     PlanBuilder builder =
-        new PlanBuilder(ids.getSequenceIndex(), history, sources, entry.getFormatVersion());
+        new PlanBuilder(ids.getSequenceIndex(), timeline, sources, entry.getFormatVersion());
     preparedPlan = builder;
     return Optional.of(
         () -> indexAllocation(entry.getAllocation(), entry.getFormatVersion(), builder));
@@ -104,7 +104,7 @@ public final class Metadata {
       prepareEntry(encoded).ifPresent(Runnable::run);
     }
     MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), encoded);
-    if (!history.applyLink(entry)) {
+    if (!timeline.applyLink(entry)) {
       return;
     }
     sources.applyFormatVersion(entry.getFormatVersion());
@@ -124,10 +124,10 @@ public final class Metadata {
       case LEDGER_PROCESS -> placement.applyProcess(entry.getLedgerProcess());
       case SHARD_PRIMARY -> placement.applyPrimary(entry.getShardPrimary());
       case WORKER_FENCE -> {}
-      case FORK_EVIDENCE -> history.applyEvidence(entry.getForkEvidence());
+      case FORK_EVIDENCE -> timeline.applyEvidence(entry.getForkEvidence());
       case FORK_RESOLUTION -> applyResolution(entry.getForkResolution());
-      case HOLD_END -> history.endHold(entry.getHoldEnd());
-      case BILLING_RESUMPTION -> history.resumeBilling(entry.getBillingResumption());
+      case HOLD_END -> timeline.endHold(entry.getHoldEnd());
+      case BILLING_RESUMPTION -> timeline.resumeBilling(entry.getBillingResumption());
       // ReplicatedMetadata applies the last two.
       case MISSING_IDS_SKIP, STAGED_PAGE, LOG_ADOPTION -> {}
 
@@ -189,8 +189,8 @@ public final class Metadata {
     return plans.getPlan(batch);
   }
 
-  public HistoryChain getHistory() {
-    return history;
+  public TimelineState getTimeline() {
+    return timeline;
   }
 
   public SourceRegistry getSourceRegistry() {
@@ -247,7 +247,7 @@ public final class Metadata {
     members.writeSnapshot(snapshot);
     disks.writeSnapshot(snapshot);
     placement.writeSnapshot(snapshot);
-    history.writeSnapshot(snapshot);
+    timeline.writeSnapshot(snapshot);
     List<FrameRange> pending = new ArrayList<>(excludedRecords.getPending().getRanges());
     return () -> {
       time.writeStreamTimes(snapshot);
@@ -285,7 +285,7 @@ public final class Metadata {
     members.readSnapshot(snapshot);
     disks.readSnapshot(snapshot);
     placement.readSnapshot(snapshot);
-    history.readSnapshot(snapshot, getPlannedBatch());
+    timeline.readSnapshot(snapshot, getPlannedBatch());
   }
 
   private boolean isNextAllocation(BatchAllocation allocation) {
@@ -328,14 +328,14 @@ public final class Metadata {
     if (formatVersion > 1) {
       header.setPlanVersion(formatVersion);
     }
-    history.addBatch(header, previous.getPlanHash());
+    timeline.addBatch(header, previous.getPlanHash());
     time.addBatch(allocation, header);
     sources.applyPublication(getIntentBatch() - 1);
     allocation.getCommandsList().forEach(command -> planCommand(command, header));
     jobRegistry.completeHeader(header);
 
     plans.addPlan(allocation, builder.buildPlan(allocation, header.build(), excludedRecords));
-    history.removeDeferredBlocks(plans.getPlannedBlocks());
+    timeline.removeDeferredBlocks(plans.getPlannedBlocks());
 
     ids.updateIndexSize();
     time.finishBatch(allocation, header.getCutTimeMillis(), builder.getMaxAcceptedEventTime());
@@ -390,7 +390,7 @@ public final class Metadata {
   }
 
   private void applyResolution(ForkResolution resolution) {
-    history.applyResolution(resolution);
+    timeline.applyResolution(resolution);
 
     resolution
         .getSupersededBlocksList()

@@ -6,8 +6,8 @@ import io.tallystream.coordinator.metadata.ids.SequenceIndex;
 import io.tallystream.coordinator.metadata.resends.ComparisonResultPlanner;
 import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
 import io.tallystream.coordinator.metadata.sources.SourceRegistry;
-import io.tallystream.coordinator.metadata.timelines.HistoryChain;
 import io.tallystream.coordinator.metadata.timelines.LateIds;
+import io.tallystream.coordinator.metadata.timelines.TimelineState;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.HashedSites;
@@ -62,10 +62,10 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   private long maxAcceptedEventTime = Long.MIN_VALUE;
 
   PlanBuilder(
-      SequenceIndex index, HistoryChain history, SourceRegistry sources, int formatVersion) {
+      SequenceIndex index, TimelineState timeline, SourceRegistry sources, int formatVersion) {
     this.index = index;
-    correctedIds = history.getCorrectedIds();
-    lateIds = history.getLateIds();
+    correctedIds = timeline.getCorrectedIds();
+    lateIds = timeline.getLateIds();
     this.sources = sources;
     this.formatVersion = formatVersion;
   }

@@ -40,7 +40,7 @@ public final class LedgerViewServer {
   private final Messenger messenger;
   private final MetadataLog log;
   private final Supplier<LedgerView> appliedView;
-  private final BooleanSupplier isHistoryVerified;
+  private final BooleanSupplier isTimelineVerified;
   private Map<String, Long> requestIdsBySender = new TreeMap<>();
   private @Nullable LedgerView storedView;
   private boolean checking;
@@ -48,16 +48,16 @@ public final class LedgerViewServer {
   /** The id of the first request since this start, which is random. */
   private long startNonce;
 
-  public static void start(ServiceContext context, BooleanSupplier isHistoryVerified) {
+  public static void start(ServiceContext context, BooleanSupplier isTimelineVerified) {
     context
         .messenger()
         .setHandler(
             Envelope.BodyCase.LEDGER_VIEW,
-            new LedgerViewServer(context, isHistoryVerified)::handleRequest);
+            new LedgerViewServer(context, isTimelineVerified)::handleRequest);
   }
 
-  private LedgerViewServer(ServiceContext context, BooleanSupplier isHistoryVerified) {
-    this.isHistoryVerified = isHistoryVerified;
+  private LedgerViewServer(ServiceContext context, BooleanSupplier isTimelineVerified) {
+    this.isTimelineVerified = isTimelineVerified;
     messenger = context.messenger();
     log = context.log();
     appliedView = () -> context.getMetadata().getLedgerView();
@@ -138,7 +138,7 @@ public final class LedgerViewServer {
                             .setRequestId(requestId)
                             .setView(view)
                             .setStartNonce(startNonce)
-                            .setHistoryVerified(isHistoryVerified.getAsBoolean())
+                            .setTimelineVerified(isTimelineVerified.getAsBoolean())
                             .setProvisional(provisional))));
   }
 }

@@ -2,15 +2,15 @@ package io.tallystream.coordinator.service;
 
 import io.tallystream.coordinator.leader.Leader;
 import io.tallystream.coordinator.leader.timelines.TimelineController;
-import io.tallystream.coordinator.log.LogHistory;
+import io.tallystream.coordinator.log.LogTimeline;
 import io.tallystream.coordinator.logcopy.ReplicatedMetadata;
-import io.tallystream.coordinator.metadata.HistoryView;
-import io.tallystream.protocol.HistoryMarks;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.coordinator.metadata.TimelineView;
+import io.tallystream.protocol.TimelineMarks;
+import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.StoredMarks;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -27,23 +27,23 @@ public final class TimelineService {
   /** Call after the metadata log has started. */
   public void start() {
     context.setLeaderHandler(
-        Envelope.BodyCase.HISTORY_REPORT,
+        Envelope.BodyCase.TIMELINE_REPORT,
         (leader, sender, envelope) ->
-            leader.getTimelines().handleHistoryReport(sender, envelope.getHistoryReport()));
-    context.messenger().setHandler(Envelope.BodyCase.HISTORY_VERIFICATION, this::sendLogMark);
+            leader.getTimelines().handleTimelineReport(sender, envelope.getTimelineReport()));
+    context.messenger().setHandler(Envelope.BodyCase.TIMELINE_VERIFICATION, this::sendLogMark);
     context
         .environment()
         .getEventLoop()
-        .scheduleRepeating(Timeouts.REPORT_MILLIS, this::reportHistory);
+        .scheduleRepeating(Timeouts.REPORT_MILLIS, this::reportTimeline);
   }
 
   /** Returns whether this node leads, and enough workers agree with its log to rule out a fork. */
   public boolean isVerified() {
-    return findController().filter(TimelineController::hasVerifiedHistory).isPresent();
+    return findController().filter(TimelineController::hasVerifiedTimeline).isPresent();
   }
 
-  public LogHistory createLogHistory(Supplier<ReplicatedMetadata> state) {
-    return new MetadataHistory(
+  public LogTimeline createLogTimeline(Supplier<ReplicatedMetadata> state) {
+    return new MetadataTimeline(
         state,
         (name, mark) ->
             findController().ifPresent(current -> current.handleCommittedMark(name, mark)));
@@ -54,8 +54,8 @@ public final class TimelineService {
     return findController().filter(TimelineController::isForked).isPresent();
   }
 
-  /** Passes the history once a quorum has confirmed this leader; otherwise nothing. */
-  public void readHistory(Consumer<Optional<HistoryStatus>> onResult) {
+  /** Passes the timeline once a quorum has confirmed this leader; otherwise nothing. */
+  public void readTimeline(Consumer<Optional<TimelineStatus>> onResult) {
     context
         .log()
         .confirmLeadership(
@@ -63,10 +63,10 @@ public final class TimelineService {
                 onResult.accept(
                     findController()
                         .filter(current -> leading)
-                        .flatMap(TimelineController::findHistoryStatus)));
+                        .flatMap(TimelineController::findTimelineStatus)));
   }
 
-  /** Starts to roll the forked history {@code historyNumber} forward, if this node leads it. */
+  /** Starts to roll the forked timeline {@code historyNumber} forward, if this node leads it. */
   public void resolveFork(int historyNumber) {
     findController().ifPresent(current -> current.resolveFork(historyNumber));
   }
@@ -89,7 +89,7 @@ public final class TimelineService {
   }
 
   /** Lets the leader find out if this node has applied entries that the log has lost. */
-  private void reportHistory() {
+  private void reportTimeline() {
     context
         .log()
         .getStatus()
@@ -102,16 +102,16 @@ public final class TimelineService {
                     .sendMessage(
                         name,
                         Envelope.newBuilder()
-                            .setHistoryReport(
+                            .setTimelineReport(
                                 WorkerReport.newBuilder()
-                                    .setHistoryMark(
-                                        new HistoryView(context.getMetadata()).getMark()))));
+                                    .setTimelineMark(
+                                        new TimelineView(context.getMetadata()).getMark()))));
   }
 
   /** Lets a started worker find out, without a leader, that its data directory is restored. */
   private void sendLogMark(String worker, Envelope request) {
-    HistoryMark applied = HistoryMarks.createMark(context.getMetadata().getLastHeader());
-    HistoryMark recovered = context.log().getRecoveredAllocationMark();
+    TimelineMark applied = TimelineMarks.createMark(context.getMetadata().getLastHeader());
+    TimelineMark recovered = context.log().getRecoveredAllocationMark();
     StoredMarks.Builder marks =
         StoredMarks.newBuilder()
             .setLogMark(applied.getBatch() >= recovered.getBatch() ? applied : recovered);
@@ -120,8 +120,8 @@ public final class TimelineService {
         .sendMessage(
             worker,
             Envelope.newBuilder()
-                .setHistoryVerification(
-                    request.getHistoryVerification().toBuilder().setStoredMarks(marks)));
+                .setTimelineVerification(
+                    request.getTimelineVerification().toBuilder().setStoredMarks(marks)));
   }
 
   private Optional<TimelineController> findController() {

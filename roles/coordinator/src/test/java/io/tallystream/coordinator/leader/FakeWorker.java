@@ -1,10 +1,10 @@
 package io.tallystream.coordinator.leader;
 
 import io.tallystream.protocol.FrameRange;
-import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.Assignment;
 import io.tallystream.protocol.proto.AttemptProgress;
@@ -193,8 +193,8 @@ final class FakeWorker {
             .setReportNumber(++reportCount)
             .setAssignmentVersion(assignmentVersion)
             .setMembershipVersion(membershipVersion)
-            .setHistoryMark(poll.getHistory().getMark())
-            .setPublishedMark(poll.getHistory().getPublishedMark())
+            .setTimelineMark(poll.getTimeline().getMark())
+            .setPublishedMark(poll.getTimeline().getPublishedMark())
             .setMaxHeapBytes(1 << 30)
             .setStorage(applyStorageCommands(poll.getStorage()))
             .setHealth(
@@ -250,7 +250,7 @@ final class FakeWorker {
           CheckpointRef.newBuilder()
               .setPartition(partition)
               .setBatch(header.getBatch())
-              .setImageId(HistoryMarks.createImageId(header.getBranchId(), 1))
+              .setImageId(TimelineMarks.createImageId(header.getBranchId(), 1))
               .build();
       cluster.workers.stream()
           .filter(worker -> replicas.contains(worker.name))

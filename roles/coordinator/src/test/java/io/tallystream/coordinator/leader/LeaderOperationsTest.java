@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.status.ClusterStatus.WorkerStatus;
 import io.tallystream.coordinator.status.MembershipResult;
-import io.tallystream.protocol.HistoryStatus;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -195,17 +195,17 @@ class LeaderOperationsTest {
   @Test
   void stopsWhileWorkerHasSeenEntriesThatLogLacks() {
     cluster.getWorker(1).reportChange =
-        report -> report.setHistoryMark(report.getHistoryMark().toBuilder().setBatch(50));
+        report -> report.setTimelineMark(report.getTimelineMark().toBuilder().setBatch(50));
     assertThat(cluster.waitForAlarm("history_forked").cause())
         .contains("w1 has seen entries that the log lacks, up to batch=50");
     cluster.writeBlock(10);
     cluster.simulator.runFor(5_000);
     assertThat(cluster.getMetadata().getPlannedBatch()).isEqualTo(2);
-    assertThat(cluster.getWorker(0).lastPoll.getHistory().getForked()).isTrue();
+    assertThat(cluster.getWorker(0).lastPoll.getTimeline().getForked()).isTrue();
     assertThat(cluster.ledger.fences.get(cluster.ledger.fences.size() - 1).getForked()).isTrue();
     cluster.getWorker(1).reportChange = report -> {};
     cluster.simulator.runFor(5_000);
-    assertThat(readHistory().forked()).as("after the worker has forgotten batch 50").isTrue();
+    assertThat(readTimeline().forked()).as("after the worker has forgotten batch 50").isTrue();
     resolveFork();
     cluster.waitUntil("publication", () -> cluster.ledger.getPublishedBatch() == 3);
   }
@@ -213,7 +213,7 @@ class LeaderOperationsTest {
   @Test
   void continuesOnceWorkerAgreesIfNoBatchWasLost() {
     cluster.getWorker(1).reportChange =
-        report -> report.setHistoryMark(report.getHistoryMark().toBuilder().setEntryCount(500));
+        report -> report.setTimelineMark(report.getTimelineMark().toBuilder().setEntryCount(500));
     cluster.waitForAlarm("history_forked");
     cluster.writeBlock(10);
     cluster.simulator.runFor(5_000);
@@ -228,11 +228,11 @@ class LeaderOperationsTest {
     cluster.ledger.statuses.get(0).setPublishedBatch(50);
     assertThat(cluster.waitForAlarm("history_forked").cause())
         .contains("l0 is ahead of the metadata log");
-    assertThat(readHistory().obstacle()).isEmpty();
+    assertThat(readTimeline().obstacle()).isEmpty();
     resolveFork();
 
-    assertThat(readHistory().historyNumber()).isZero();
-    assertThat(readHistory().obstacle()).contains("batch=50, which l0 saw published");
+    assertThat(readTimeline().historyNumber()).isZero();
+    assertThat(readTimeline().obstacle()).contains("batch=50, which l0 saw published");
     assertThat(cluster.ledger.fences).noneMatch(Fence::getRebuild);
   }
 
@@ -245,10 +245,10 @@ class LeaderOperationsTest {
     cluster.simulator.runFor(1_000);
   }
 
-  private HistoryStatus readHistory() {
+  private TimelineStatus readTimeline() {
     return cluster
-        .<Optional<HistoryStatus>>requestResult(
-            (role, onResult) -> role.getTimelines().readHistory(onResult))
+        .<Optional<TimelineStatus>>requestResult(
+            (role, onResult) -> role.getTimelines().readTimeline(onResult))
         .orElseThrow();
   }
 

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.metadata.Metadata;
-import io.tallystream.coordinator.metadata.timelines.StoredHistory;
+import io.tallystream.coordinator.metadata.timelines.StoredTimeline;
 import io.tallystream.protocol.proto.ForkEvidence;
 import io.tallystream.protocol.proto.ForkResolution;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LogPage;
 import io.tallystream.protocol.proto.LogPosition;
 import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.TimelineMark;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +26,7 @@ class ReplicatedMetadataTest {
     addLargeEntries(3);
     assertThat(original.captureSnapshot().get()).isNotEmpty();
     addLargeEntries(5);
-    HistoryMark adoptedMark = getMark(original);
+    TimelineMark adoptedMark = getMark(original);
     applyEntry(
         original,
         RESOLUTION_BRANCH,
@@ -41,7 +41,7 @@ class ReplicatedMetadataTest {
       applyEntry(restored, RESTORED_BRANCH, MetadataEntry.newBuilder().setStagedPage(page));
       restored = ReplicatedMetadata.readSnapshot(restored.captureSnapshot().get());
     }
-    HistoryMark stagingMark = getMark(restored);
+    TimelineMark stagingMark = getMark(restored);
     applyEntry(
         restored, RESTORED_BRANCH, MetadataEntry.newBuilder().setLogAdoption(getMark(original)));
     List<ByteSlice> snapshot = restored.captureSnapshot().get();
@@ -50,7 +50,7 @@ class ReplicatedMetadataTest {
     assertThat(restored.getCommittedLog().getEnd()).isEqualTo(original.getCommittedLog().getEnd());
     assertThat(restored.hasApplied(stagingMark)).isTrue();
     assertThat(restored.hasApplied(adoptedMark)).isFalse();
-    assertThat(StoredHistory.readHistory(snapshot, List.of()).entryCountsByBranch())
+    assertThat(StoredTimeline.readTimeline(snapshot, List.of()).entryCountsByBranch())
         .containsOnlyKeys(0, RESTORED_BRANCH, RESOLUTION_BRANCH);
   }
 
@@ -85,12 +85,12 @@ class ReplicatedMetadataTest {
   private static void applyEntry(
       ReplicatedMetadata state, int branchId, MetadataEntry.Builder entry) {
     ByteSlice encoded =
-        Metadata.encodeEntry(entry.setLink(state.getMetadata().getHistory().createLink(branchId)));
+        Metadata.encodeEntry(entry.setLink(state.getMetadata().getTimeline().createLink(branchId)));
     state.prepareEntry(encoded).ifPresent(Runnable::run);
     state.applyEntry(encoded);
   }
 
-  private static HistoryMark getMark(ReplicatedMetadata state) {
+  private static TimelineMark getMark(ReplicatedMetadata state) {
     return state.getCommittedLog().getEnd().getMark();
   }
 }

@@ -8,7 +8,7 @@ import io.tallystream.coordinator.metadata.ids.SequenceIndex;
 import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.coordinator.metadata.resends.ExcludedRecords;
 import io.tallystream.coordinator.metadata.sources.SourceRegistry;
-import io.tallystream.coordinator.metadata.timelines.HistoryChain;
+import io.tallystream.coordinator.metadata.timelines.TimelineState;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.PackedIdSet;
 import io.tallystream.protocol.RunList;
@@ -37,7 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PlanBuilderTest {
-  private final HistoryChain history = new HistoryChain();
+  private final TimelineState timeline = new TimelineState();
   private final SequenceIndex index = new SequenceIndex(new PackedIdSet(4), 1);
   private final SourceRegistry sources = new SourceRegistry(siteId -> new TreeMap<>());
 
@@ -131,12 +131,12 @@ class PlanBuilderTest {
     RunList lateRuns = new RunList();
     lateRuns.addRun(1, 1, 6, 2, 0);
     MissedWindows windows = MissedWindows.newBuilder().setWindowCount(3).build();
-    history.applyResolution(
+    timeline.applyResolution(
         ForkResolution.newBuilder()
             .addLateRuns(
                 LateRuns.newBuilder().setRuns(lateRuns.encodeRuns()).setMissedWindows(windows))
             .build());
-    history.applyResolution(ForkResolution.getDefaultInstance());
+    timeline.applyResolution(ForkResolution.getDefaultInstance());
     RunList runs = new RunList();
     runs.addRun(1, 2, 0, 10, 0);
     runs.addRun(1, 1, 5, 10, 0);
@@ -197,7 +197,7 @@ class PlanBuilderTest {
   }
 
   private PlanBuilder planRuns(RunList runs) {
-    PlanBuilder builder = new PlanBuilder(index, history, sources, /* formatVersion= */ 3);
+    PlanBuilder builder = new PlanBuilder(index, timeline, sources, /* formatVersion= */ 3);
     builder.planRanges(
         BatchAllocation.newBuilder()
             .addRanges(AllocatedRange.newBuilder().addBlockRuns(runs.encodeRuns()))

@@ -12,8 +12,8 @@ import io.tallystream.protocol.proto.AuditReplicaRequest;
 import io.tallystream.protocol.proto.AuditReplicaResponse;
 import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LedgerMessage;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
@@ -168,7 +168,7 @@ public final class AuditReplicator {
     hosts.forEach(host -> host.rolledBack = false);
   }
 
-  public HistoryMark getLocalMark() {
+  public TimelineMark getLocalMark() {
     return localPosition.getMark();
   }
 
@@ -198,7 +198,7 @@ public final class AuditReplicator {
     if (truncations.isEmpty()) {
       return;
     }
-    List<HistoryMark> marks = truncations.stream().map(AuditTruncation::getLastMark).toList();
+    List<TimelineMark> marks = truncations.stream().map(AuditTruncation::getLastMark).toList();
     List<Host> affectedHosts =
         hosts.stream().filter(host -> marks.contains(host.position.getMark())).toList();
     for (Host host : affectedHosts) {

@@ -7,7 +7,7 @@ import io.tallystream.ledger.store.IndexLog;
 import io.tallystream.ledger.store.Resources;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.AuditBatchRange;
 import io.tallystream.protocol.proto.AuditIndexUpdate;
 import io.tallystream.protocol.proto.AuditItem;
@@ -15,10 +15,10 @@ import io.tallystream.protocol.proto.AuditPage;
 import io.tallystream.protocol.proto.AuditPosition;
 import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.BatchSummary;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.PartitionRowsPage;
 import io.tallystream.protocol.proto.StoredAuditItem;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.runtime.Checksums;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.log.CorruptDataException;
@@ -216,7 +216,7 @@ public final class AuditStore implements Closeable {
 
   /** Returns whether this store holds {@code batch} with another hash than {@code planHash}. */
   public synchronized boolean hasOtherPlan(long batch, long planHash) {
-    return HistoryMarks.isOtherPlan(findMark(batch).getPlanHash(), planHash);
+    return TimelineMarks.isOtherPlan(findMark(batch).getPlanHash(), planHash);
   }
 
   /**
@@ -229,8 +229,8 @@ public final class AuditStore implements Closeable {
     }
     long batch = Math.min(index.getLastBatch(), truncation.getLoggedBatch());
     while (batch > index.getFirstBatch()
-        && !HistoryMarks.containsBatch(
-            truncation.getHistory().getBranchesList(), batch, findMark(batch).getBranchId())) {
+        && !TimelineMarks.containsBatch(
+            truncation.getTimeline().getBranchesList(), batch, findMark(batch).getBranchId())) {
       batch--;
     }
     long lastBatch = batch > index.getFirstBatch() ? batch : 0;
@@ -257,12 +257,12 @@ public final class AuditStore implements Closeable {
   }
 
   /** Returns the mark of {@code batch}, or that of batch 0 if its summary is not stored. */
-  synchronized HistoryMark findMark(long batch) {
+  synchronized TimelineMark findMark(long batch) {
     return index.itemsByBatch.getOrDefault(batch, List.of()).stream()
         .filter(item -> item.getKind() == AuditItem.Kind.SUMMARY_VALUE)
         .findFirst()
         .map(item -> item.getMark().toBuilder().setBatch(batch).build())
-        .orElse(HistoryMark.getDefaultInstance());
+        .orElse(TimelineMark.getDefaultInstance());
   }
 
   /** Receives the payload of one item. */

@@ -12,10 +12,10 @@ import io.tallystream.protocol.proto.AuditPosition;
 import io.tallystream.protocol.proto.BatchSummary;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.EncodedRows;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.SiteLookup;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.IOException;
 import java.util.List;
@@ -53,7 +53,7 @@ public final class AuditTrail {
   private AuditState writerState;
   private AuditState readerState;
   private volatile int siteCount;
-  private volatile HistoryMark publishedMark = HistoryMark.getDefaultInstance();
+  private volatile TimelineMark publishedMark = TimelineMark.getDefaultInstance();
 
   public AuditTrail(SinkSpec spec, Sink sink, AuditStore store, Options options) {
     this.spec = spec;
@@ -149,7 +149,7 @@ public final class AuditTrail {
 
   /** Names the sink's published plan, which answers must agree with. Any thread may call this. */
   public void setPublishedPlan(long batch, long planHash) {
-    publishedMark = HistoryMark.newBuilder().setBatch(batch).setPlanHash(planHash).build();
+    publishedMark = TimelineMark.newBuilder().setBatch(batch).setPlanHash(planHash).build();
   }
 
   /** Answers a query about a published batch that is not one for totals or changed rows. */
@@ -169,7 +169,7 @@ public final class AuditTrail {
   private ShardResult answerQuery(ShardQuery query) throws IOException {
     long batch = query.getBatch();
     ShardResult.Builder result = ShardResult.newBuilder();
-    HistoryMark published = publishedMark;
+    TimelineMark published = publishedMark;
     if (recordBatches(batch).getBatch() < batch
         || store.hasOtherPlan(published.getBatch(), published.getPlanHash())
         || store.lacksItems()) {

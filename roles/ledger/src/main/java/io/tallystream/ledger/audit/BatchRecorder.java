@@ -12,11 +12,11 @@ import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.CorrectionIds;
-import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SplitRecords;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.AuditItem;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchSummary;
@@ -142,7 +142,7 @@ final class BatchRecorder {
             appendValues(siteCounts, siteId, counts[0], counts[1], counts[2], counts[3]));
     return Optional.of(
         BatchSummary.newBuilder()
-            .setMark(HistoryMarks.createMark(manifest.getHeader()))
+            .setMark(TimelineMarks.createMark(manifest.getHeader()))
             .setCutTimeMillis(manifest.getHeader().getCutTimeMillis())
             .setRecordCount(manifest.getRecordCount())
             .setExcludedCount(manifest.getDuplicateCount())

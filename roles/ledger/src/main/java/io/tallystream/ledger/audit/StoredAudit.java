@@ -3,8 +3,8 @@ package io.tallystream.ledger.audit;
 import io.tallystream.api.data.Columns;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.proto.BatchSummary;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.PartitionRows;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.Metrics;
 import java.io.IOException;
@@ -21,7 +21,10 @@ public final class StoredAudit {
      * An expired batch has neither a summary nor runs.
      */
     void visitBatch(
-        HistoryMark mark, Optional<BatchSummary> summary, Columns runs, List<PartitionRows> rejects)
+        TimelineMark mark,
+        Optional<BatchSummary> summary,
+        Columns runs,
+        List<PartitionRows> rejects)
         throws IOException;
   }
 
@@ -33,7 +36,7 @@ public final class StoredAudit {
    * @return that last batch, or 0
    */
   public static long visitAbandonedBatches(
-      Disk disk, int shardIndex, Predicate<HistoryMark> isPublished, Visitor visitor)
+      Disk disk, int shardIndex, Predicate<TimelineMark> isPublished, Visitor visitor)
       throws IOException {
     try (AuditStore store =
         AuditStore.openStore(
@@ -54,7 +57,7 @@ public final class StoredAudit {
             batch != 0 && batch <= commonBatch;
             batch = store.findRejectBatch(batch + 1)) {
           visitor.visitBatch(
-              HistoryMark.newBuilder().setBatch(batch).build(),
+              TimelineMark.newBuilder().setBatch(batch).build(),
               Optional.empty(),
               new Columns(AuditSchemas.RUNS, 0),
               store.readRejects(batch, true, true));

@@ -1,9 +1,9 @@
 package io.tallystream.ledger.contract;
 
 import io.tallystream.protocol.PublishedConflicts;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.PendingConflict;
 import io.tallystream.protocol.proto.PublishedConflict;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.runtime.Disk;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ final class ConflictFile {
     }
   }
 
-  void storeIfLater(long batch, String description, @Nullable HistoryMark publishedMark) {
+  void storeIfLater(long batch, String description, @Nullable TimelineMark publishedMark) {
     PublishedConflict.Builder candidate =
         PublishedConflict.newBuilder().setBatch(batch).setDescription(description);
     if (publishedMark != null) {
@@ -50,7 +50,7 @@ final class ConflictFile {
   }
 
   /** Call it when the plan {@code planHash} of {@code batch} has been published. */
-  void publishPending(long batch, long planHash, @Nullable HistoryMark publishedMark) {
+  void publishPending(long batch, long planHash, @Nullable TimelineMark publishedMark) {
     if (pendingFile
         .findMessage()
         .filter(pending -> pending.getBatch() == batch && pending.getPlanHash() == planHash)

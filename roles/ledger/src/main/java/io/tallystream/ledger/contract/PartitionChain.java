@@ -5,7 +5,7 @@ import io.tallystream.api.sink.CommitSummary;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CommitDetails;
 import io.tallystream.protocol.proto.CommitStatus;
@@ -77,7 +77,7 @@ final class PartitionChain {
   /** Returns whether the chain has no commit of another plan for the batch of {@code header}. */
   boolean matchesPlan(BatchHeader header) {
     return header.getBatch() == baseBatch
-        || HistoryMarks.isCommitOfPlan(getPlanHash(header.getBatch()), header);
+        || TimelineMarks.isCommitOfPlan(getPlanHash(header.getBatch()), header);
   }
 
   /** Returns COMMITTED if {@code output} extends the chain, and otherwise why it does not. */
@@ -128,8 +128,8 @@ final class PartitionChain {
   private boolean followsOtherPlan(PartitionOutput output) {
     long batch = output.getBatch();
     return batch > getLastBatch()
-        ? HistoryMarks.isOtherPlan(getPlanHash(batch - 1), output.getPreviousPlanHash())
-        : batch >= baseBatch && HistoryMarks.isOtherPlan(getPlanHash(batch), output.getPlanHash());
+        ? TimelineMarks.isOtherPlan(getPlanHash(batch - 1), output.getPreviousPlanHash())
+        : batch >= baseBatch && TimelineMarks.isOtherPlan(getPlanHash(batch), output.getPlanHash());
   }
 
   private long getHash(long batch) {

@@ -239,7 +239,7 @@ public final class FileSink implements StateSink {
 
   @Override
   public Optional<PublishedBatch> readBatch(long batch) throws IOException {
-    return readHistory(
+    return readTimeline(
         batch,
         entry ->
             new PublishedBatch(
@@ -255,7 +255,7 @@ public final class FileSink implements StateSink {
         followedBatch = index.getPublishedBatch();
       }
     }
-    return readHistory(
+    return readTimeline(
         batch,
         entry -> {
           List<StoredCommit> commits = readCommits(entry);
@@ -293,7 +293,7 @@ public final class FileSink implements StateSink {
   @Override
   public Optional<List<StateCommit>> readCommits(long batch, int firstIndex, long maxBytes)
       throws IOException {
-    return readHistory(
+    return readTimeline(
         batch,
         entry -> {
           List<StoredCommit> stored = readCommits(entry);
@@ -432,7 +432,7 @@ public final class FileSink implements StateSink {
         .build();
   }
 
-  private <T> Optional<T> readHistory(long batch, HistoryReader<T> reader) throws IOException {
+  private <T> Optional<T> readTimeline(long batch, HistoryReader<T> reader) throws IOException {
     HistoryEntry entry = findHistoryEntry(batch);
     try {
       return entry == null ? Optional.empty() : Optional.of(reader.readEntry(entry));

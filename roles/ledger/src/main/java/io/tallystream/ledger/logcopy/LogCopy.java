@@ -3,10 +3,10 @@ package io.tallystream.ledger.logcopy;
 import io.tallystream.protocol.OutageTracker;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LogCopyRequest;
 import io.tallystream.protocol.proto.LogCopyResponse;
 import io.tallystream.protocol.proto.Publish;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
@@ -105,7 +105,7 @@ public final class LogCopy {
 
   private void runCopiedPublishes() {
     for (DelayedPublish delayed : List.copyOf(delayedByShard.values())) {
-      HistoryMark mark = delayed.publish().getLogMark();
+      TimelineMark mark = delayed.publish().getLogMark();
       if (mark.getEntryCount() <= entryCountsByBranch.getOrDefault(mark.getBranchId(), 0L)) {
         delayedByShard.remove(delayed.publish().getShardIndex());
         delayed.action().run();
@@ -130,7 +130,7 @@ public final class LogCopy {
           if (request.hasPage() && response.getAccepted()) {
             outages.endOutage();
           }
-          HistoryMark mark = response.getStatus().getEnd().getMark();
+          TimelineMark mark = response.getStatus().getEnd().getMark();
           entryCountsByBranch.put(mark.getBranchId(), mark.getEntryCount());
           runCopiedPublishes();
           onResponse.accept(response);

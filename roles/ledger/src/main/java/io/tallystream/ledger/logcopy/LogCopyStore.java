@@ -3,7 +3,7 @@ package io.tallystream.ledger.logcopy;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.ledger.store.Resources;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.LogCopyRequest;
 import io.tallystream.protocol.proto.LogCopyResponse;
 import io.tallystream.protocol.proto.LogCopyStatus;
@@ -151,7 +151,7 @@ public final class LogCopyStore implements Closeable {
   }
 
   private boolean continuesCopy(LogPage page) {
-    return HistoryMarks.isSameEntry(page.getPreviousMark(), getEnd().getMark());
+    return TimelineMarks.isSameEntry(page.getPreviousMark(), getEnd().getMark());
   }
 
   private boolean appendEntries(LogPage page) throws IOException {
@@ -180,7 +180,7 @@ public final class LogCopyStore implements Closeable {
         IntStream.rangeClosed(1, appendedPages.size())
             .filter(
                 count ->
-                    HistoryMarks.isSameEntry(
+                    TimelineMarks.isSameEntry(
                         appendedPages.get(count - 1).end().getMark(), page.getEnd().getMark()))
             .findFirst()
             .orElse(continuesCopy(page) ? appendedPages.size() : -1);

@@ -55,7 +55,7 @@ final class ViewConfirmer {
   /** The values of {@link #noncesByCoordinator} at the last successful round. */
   private Set<Long> verifiedNonces = Set.of();
 
-  /** Whether a leader has answered with {@code history_verified} since this process started. */
+  /** Whether a leader has answered with {@code timeline_verified} since this process started. */
   private boolean hasSeenVerifiedLeader;
 
   private boolean hasVerifiedResponder;
@@ -199,7 +199,7 @@ final class ViewConfirmer {
         heardMillisByPeer.replace(sender, environment.getEventLoop().getMonotonicMillis()) != null;
     if (coordinatorNames.contains(sender)) {
       noncesByCoordinator.put(sender, message.getStartNonce());
-      hasSeenVerifiedLeader |= message.getHistoryVerified();
+      hasSeenVerifiedLeader |= message.getTimelineVerified();
     }
     if (fromPeer && !message.hasView()) {
       if (message.getRequestId() != 0 && confirmedMillis != NEVER_MILLIS) {
@@ -211,7 +211,8 @@ final class ViewConfirmer {
       roundView = LedgerViews.mergeViews(roundView, message.getView());
       hasVerifiedResponder |=
           !fromPeer
-              && (message.getHistoryVerified() || verifiedNonces.contains(message.getStartNonce()));
+              && (message.getTimelineVerified()
+                  || verifiedNonces.contains(message.getStartNonce()));
       if (fromPeer) {
         respondingPeers.add(sender);
       } else if (!message.getProvisional()) {

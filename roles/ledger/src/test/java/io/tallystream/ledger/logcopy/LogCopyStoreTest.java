@@ -3,11 +3,11 @@ package io.tallystream.ledger.logcopy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LogCopyRequest;
 import io.tallystream.protocol.proto.LogPage;
 import io.tallystream.protocol.proto.LogPosition;
 import io.tallystream.protocol.proto.TimelineFence;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import java.io.IOException;
@@ -136,8 +136,8 @@ class LogCopyStoreTest {
     return page;
   }
 
-  private static HistoryMark createMark(int entryCount) {
-    return HistoryMark.newBuilder()
+  private static TimelineMark createMark(int entryCount) {
+    return TimelineMark.newBuilder()
         .setBranchId(Integer.signum(entryCount))
         .setEntryCount(entryCount)
         .build();

@@ -10,15 +10,15 @@ import java.util.function.Consumer;
  */
 public final class InputReporter {
   private Consumer<WorkerReport.Builder> refusalReporter = report -> {};
-  private final HistoryWitness history;
+  private final TimelineStore timeline;
 
   /** Always odd, because 0 stands for a reconciled inventory in a report. */
   private long inventoryId;
 
   private boolean reconciled;
 
-  InputReporter(long randomId, HistoryWitness history) {
-    this.history = history;
+  InputReporter(long randomId, TimelineStore timeline) {
+    this.timeline = timeline;
     inventoryId = randomId | 1;
   }
 
@@ -35,13 +35,13 @@ public final class InputReporter {
   /** As {@link #recordLostBlock}, for a block that cannot become readable again. */
   public void recordDamagedBlock() {
     recordLostBlock();
-    history.resetDirectoryVersion();
+    timeline.resetDirectoryVersion();
   }
 
   public void handlePoll(WorkerPoll poll) {
     reconciled |= poll.getReconciledInventoryId() == inventoryId;
     if (reconciled) {
-      history.advanceDirectoryVersion(poll.getExpectedDirectoryVersion());
+      timeline.advanceDirectoryVersion(poll.getExpectedDirectoryVersion());
     }
   }
 
@@ -49,6 +49,6 @@ public final class InputReporter {
     refusalReporter.accept(report);
     report
         .setUnreconciledInventoryId(reconciled ? 0 : inventoryId)
-        .setDirectoryVersion(history.getDirectoryVersion());
+        .setDirectoryVersion(timeline.getDirectoryVersion());
   }
 }

@@ -27,7 +27,7 @@ public record WorkerContext(
     NodeSpec node,
     Messenger messenger,
     WorkerMembership membership,
-    HistoryWitness history,
+    TimelineStore timeline,
     RefusedSiteSet refusedSites,
     InputRateLimiter inputLimiter,
     AdmissionState admission,
@@ -56,8 +56,8 @@ public record WorkerContext(
         cluster.getNodes(Role.WORKER).stream()
             .filter(worker -> isSameMachine(worker.host(), node.host()))
             .count();
-    HistoryWitness history =
-        new HistoryWitness(environment, (int) hostWorkerCount, cluster.batchIntervalMillis());
+    TimelineStore timeline =
+        new TimelineStore(environment, (int) hostWorkerCount, cluster.batchIntervalMillis());
     WorkerMembership membership =
         new WorkerMembership(
             cluster, node, new MembershipTracker(environment, cluster, nodeName, messenger));
@@ -67,12 +67,12 @@ public record WorkerContext(
         node,
         messenger,
         membership,
-        history,
+        timeline,
         new RefusedSiteSet(
             environment.getEventLoop()::getMonotonicMillis, cluster.batchIntervalMillis()),
         new InputRateLimiter(environment.getEventLoop()::getMonotonicMillis),
         new AdmissionState(),
-        new InputReporter(environment.getRandom().nextLong(), history),
+        new InputReporter(environment.getRandom().nextLong(), timeline),
         (int) hostWorkerCount);
   }
 

@@ -1,7 +1,7 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.engine.PartitionState;
-import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.worker.storage.CheckpointImage;
 import java.util.List;
@@ -42,7 +42,7 @@ final class AttemptCheckpoints {
     long batch = state.getBatch();
     CheckpointChain stored = chain;
     if (stored != null
-        && HistoryMarks.getBranchId(stored.latest()) == attempt.getBranchId()
+        && TimelineMarks.getBranchId(stored.latest()) == attempt.getBranchId()
         && state.canWriteIncrement()
         && stored.acceptsIncrement(
             batch,
@@ -58,7 +58,7 @@ final class AttemptCheckpoints {
             .setPartition(attempt.partition)
             .setBatch(batch)
             .setImageId(
-                HistoryMarks.createImageId(
+                TimelineMarks.createImageId(
                     attempt.getBranchId(), context.environment().getRandom().nextInt()))
             .build();
     return () -> new CheckpointImage(checkpoint, 0, state.writeCheckpoint());

@@ -1,7 +1,7 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.engine.PartitionState;
-import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.AttemptProgress;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -96,7 +96,7 @@ final class PartitionAttempt {
     branchId =
         spec.hasStateSource()
             ? spec.getStateSource().getBranchId()
-            : HistoryMarks.getBranchId(spec.getCheckpoint());
+            : TimelineMarks.getBranchId(spec.getCheckpoint());
     committedBatch = spec.getBootstrap() ? -1 : Math.max(appliedBatch, spec.getCommitAfterBatch());
   }
 
@@ -127,7 +127,7 @@ final class PartitionAttempt {
     return appliedBatch;
   }
 
-  /** Returns the branch of the history that planned the applied batch. */
+  /** Returns the branch of the timeline that planned the applied batch. */
   int getBranchId() {
     return branchId;
   }

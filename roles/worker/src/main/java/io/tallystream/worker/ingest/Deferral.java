@@ -1,7 +1,7 @@
 package io.tallystream.worker.ingest;
 
 import io.tallystream.worker.admission.InputRateLimiter;
-import io.tallystream.worker.context.HistoryWitness;
+import io.tallystream.worker.context.TimelineStore;
 
 /**
  * Why a sender has to send again later.
@@ -23,7 +23,7 @@ record Deferral(int delayMillis, boolean switchReceiver, boolean limitsOneSite, 
           "the cluster gets more input than it can publish");
   static final Deferral FORKED =
       new Deferral(1_000, false, "the cluster's history has forked; see tally cluster status");
-  static final Deferral UNVERIFIED = new Deferral(100, true, HistoryWitness.UNVERIFIED);
+  static final Deferral UNVERIFIED = new Deferral(100, true, TimelineStore.UNVERIFIED);
   static final Deferral STATE_MEMORY_FULL =
       new Deferral(
           1_000, false, "the job's state fills the workers' heaps; see tally cluster status");

@@ -119,10 +119,10 @@ public final class Receiver {
       int delayMillis = membershipRefusalReason.equals(WorkerMembership.UNCONFIRMED) ? 100 : 1_000;
       return new Deferral(delayMillis, true, membershipRefusalReason);
     }
-    if (context.history().isForked()) {
+    if (context.timeline().isForked()) {
       return Deferral.FORKED;
     }
-    if (!context.history().allowsInput()) {
+    if (!context.timeline().allowsInput()) {
       return Deferral.UNVERIFIED;
     }
     if (includesStateMemory && context.admission().isStateMemoryFull()) {

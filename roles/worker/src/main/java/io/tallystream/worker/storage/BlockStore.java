@@ -69,10 +69,10 @@ final class BlockStore implements BlobStore.Owner {
     store = new BlobStore(context, "block", BlockKey.BYTES, syncDelayMillis, this);
     retainedBlocks = new RetainedBlocks(context, store);
     store.replayRecords();
-    context.history().trackBlockLogEnd(store::getSyncedEnd);
+    context.timeline().trackBlockLogEnd(store::getSyncedEnd);
     // In a new data directory, the directory version that this resets is already 0.
     if (store.hasRecoveredDamagedFile()
-        || store.isTruncated(context.history().getPreviousBlockLogEnd())) {
+        || store.isTruncated(context.timeline().getPreviousBlockLogEnd())) {
       context.inputReporter().recordDamagedBlock();
     }
     RetainedBlockList list = retainedBlocks.readList(context.environment().getDisk());

@@ -21,7 +21,7 @@ final class RetainedBlockTransfer implements Transfer {
   private final BlockStore blocks;
   private final RetainedBlocks retained;
 
-  /** The history that released the blocks. A later one may plan them again. */
+  /** The timeline that released the blocks. A later one may plan them again. */
   private final int historyNumber;
 
   /** Precedes the source's measurement of the ages, so that copying makes no block younger. */

@@ -14,8 +14,8 @@ import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.log.AtomicFiles;
 import io.tallystream.worker.blob.BlobStore;
 import io.tallystream.worker.blob.StoredBlob;
-import io.tallystream.worker.context.HistoryWitness;
 import io.tallystream.worker.context.StorageSettings;
+import io.tallystream.worker.context.TimelineStore;
 import io.tallystream.worker.context.WorkerContext;
 import java.io.IOException;
 import java.util.Comparator;
@@ -72,7 +72,7 @@ final class RetainedBlocks {
 
   private final WorkerContext context;
   private final BlobStore store;
-  private final HistoryWitness history;
+  private final TimelineStore timeline;
   private final long maxBytes;
   private final long maxBlockCount;
   private final long maxUnlistedBytes;
@@ -82,7 +82,7 @@ final class RetainedBlocks {
   /** The end of the blocks that a limit has deleted. The least recently changed is first. */
   private final Map<SegmentId, Expiry> expiries = new LinkedHashMap<>();
 
-  /** The blocks that history {@link #historyNumber} released. A later one may plan them again. */
+  /** The blocks that timeline {@link #historyNumber} released. A later one may plan them again. */
   private final Map<SegmentId, IntervalSet> indexesBySegment = new TreeMap<>();
 
   private int historyNumber;
@@ -95,7 +95,7 @@ final class RetainedBlocks {
   RetainedBlocks(WorkerContext context, BlobStore store) {
     this.context = context;
     this.store = store;
-    history = context.history();
+    timeline = context.timeline();
     maxBytes = context.getScaledSetting(StorageSettings.RETAINED_BLOCK_BYTES);
     capacityBytes = maxBytes;
     maxBlockCount = StorageSettings.getFrameIndexBytes(context) / 2 / HEAP_BYTES_PER_BLOCK;
@@ -104,7 +104,7 @@ final class RetainedBlocks {
         context.getMetric("retained_block_bytes", "Released blocks kept to compare resends with.");
   }
 
-  /** Returns the blocks that an earlier start listed in the current history. Blocks. */
+  /** Returns the blocks that an earlier start listed in the current timeline. Blocks. */
   RetainedBlockList readList(Disk disk) {
     try {
       ByteSlice encoded = AtomicFiles.readFile(disk, FILE_NAME).orElse(ByteSlice.EMPTY);
@@ -194,7 +194,7 @@ final class RetainedBlocks {
   }
 
   int getHistoryNumber() {
-    return history.getMark().getHistoryNumber();
+    return timeline.getMark().getHistoryNumber();
   }
 
   void addToInventory(StorageInventory.Builder inventory) {

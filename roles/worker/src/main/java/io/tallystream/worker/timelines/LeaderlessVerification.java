@@ -3,9 +3,9 @@ package io.tallystream.worker.timelines;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.StoredMarks;
-import io.tallystream.worker.context.HistoryWitness;
+import io.tallystream.protocol.proto.TimelineMark;
+import io.tallystream.worker.context.TimelineStore;
 import io.tallystream.worker.context.WorkerContext;
 import java.util.HashSet;
 import java.util.List;
@@ -20,14 +20,14 @@ import java.util.stream.Stream;
  */
 final class LeaderlessVerification {
   private final WorkerContext context;
-  private final HistoryWitness history;
+  private final TimelineStore timeline;
   private final Set<String> comparedNodes = new HashSet<>();
   private final Set<Integer> comparedShards = new HashSet<>();
   private long lastRequestMillis;
 
   LeaderlessVerification(WorkerContext context) {
     this.context = context;
-    history = context.history();
+    timeline = context.timeline();
     lastRequestMillis = context.getEventLoop().getMonotonicMillis();
     comparedNodes.add(context.node().name());
   }
@@ -38,8 +38,8 @@ final class LeaderlessVerification {
    */
   List<String> startRoundIfDue() {
     long nowMillis = context.getEventLoop().getMonotonicMillis();
-    if (history.isOutdated()
-        || nowMillis - history.getLastPollMillis() < Timeouts.RESTART_MILLIS
+    if (timeline.isOutdated()
+        || nowMillis - timeline.getLastPollMillis() < Timeouts.RESTART_MILLIS
         || nowMillis - lastRequestMillis < Timeouts.REPORT_MILLIS) {
       return List.of();
     }
@@ -49,7 +49,7 @@ final class LeaderlessVerification {
             < context.cluster().getNodes(Role.COORDINATOR).size()
         && countDomains(streamAwaitedNodes(Role.LEDGER)) <= 1
         && countDomains(streamAwaitedWorkers()) <= 1) {
-      history.markCurrent();
+      timeline.markCurrent();
     }
     return Stream.of(
             streamAwaitedNodes(Role.COORDINATOR),
@@ -61,19 +61,19 @@ final class LeaderlessVerification {
   }
 
   void handleMarks(String sender, StoredMarks marks) {
-    if (history.isBehind(marks.getWorkerMark())
+    if (timeline.isBehind(marks.getWorkerMark())
         || isBehindLog(marks.getLogMark())
-        || marks.getMarksByShardMap().values().stream().anyMatch(history::isBehind)) {
-      history.markOutdated();
+        || marks.getMarksByShardMap().values().stream().anyMatch(timeline::isBehind)) {
+      timeline.markOutdated();
     }
     comparedNodes.add(sender);
     comparedShards.addAll(marks.getMarksByShardMap().keySet());
   }
 
-  /** A coordinator may have started on the log of an abandoned history. */
-  private boolean isBehindLog(HistoryMark logMark) {
-    return logMark.getHistoryNumber() >= history.getMark().getHistoryNumber()
-        && history.isBehind(logMark);
+  /** A coordinator may have started on the log of an abandoned timeline. */
+  private boolean isBehindLog(TimelineMark logMark) {
+    return logMark.getHistoryNumber() >= timeline.getMark().getHistoryNumber()
+        && timeline.isBehind(logMark);
   }
 
   private static long countDomains(Stream<NodeSpec> nodes) {

@@ -4,9 +4,9 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.HistoryVerification;
 import io.tallystream.protocol.proto.StoredMarks;
-import io.tallystream.worker.context.HistoryWitness;
+import io.tallystream.protocol.proto.TimelineVerification;
+import io.tallystream.worker.context.TimelineStore;
 import io.tallystream.worker.context.WorkerContext;
 import java.util.List;
 
@@ -16,14 +16,14 @@ import java.util.List;
  */
 public final class PeerVerification {
   private final WorkerContext context;
-  private final HistoryWitness history;
+  private final TimelineStore timeline;
   private final LeaderlessVerification leaderless;
   private final long nonce;
   private int nextPeerIndex;
 
   private PeerVerification(WorkerContext context) {
     this.context = context;
-    history = context.history();
+    timeline = context.timeline();
     leaderless = new LeaderlessVerification(context);
     nonce = context.environment().getRandom().nextLong();
     nextPeerIndex = context.cluster().getNodes(Role.WORKER).indexOf(context.node());
@@ -34,48 +34,48 @@ public final class PeerVerification {
     context
         .messenger()
         .setHandler(
-            Envelope.BodyCase.HISTORY_VERIFICATION,
+            Envelope.BodyCase.TIMELINE_VERIFICATION,
             (sender, envelope) ->
-                verification.handleMessage(sender, envelope.getHistoryVerification()));
+                verification.handleMessage(sender, envelope.getTimelineVerification()));
     verification.requestUntilVerified();
   }
 
   private void requestUntilVerified() {
-    if (history.isVerified()) {
+    if (timeline.isVerified()) {
       return;
     }
     List<NodeSpec> peers = context.membership().getActiveWorkers();
     sendMessage(
         peers.get(Math.floorMod(++nextPeerIndex, peers.size())).name(),
-        HistoryVerification.newBuilder().setNonce(nonce).setRequestMark(history.getMark()));
+        TimelineVerification.newBuilder().setNonce(nonce).setRequestMark(timeline.getMark()));
     for (String name : leaderless.startRoundIfDue()) {
-      sendMessage(name, HistoryVerification.newBuilder().setNonce(nonce).setMarksRequest(true));
+      sendMessage(name, TimelineVerification.newBuilder().setNonce(nonce).setMarksRequest(true));
     }
     context.getEventLoop().schedule(Timeouts.POLL_MILLIS, this::requestUntilVerified);
   }
 
-  private void handleMessage(String sender, HistoryVerification message) {
+  private void handleMessage(String sender, TimelineVerification message) {
     if (message.getVerified() && message.getNonce() == nonce) {
-      history.markVerified();
+      timeline.markVerified();
     } else if (message.hasStoredMarks() && message.getNonce() == nonce) {
       leaderless.handleMarks(sender, message.getStoredMarks());
     } else if (message.getMarksRequest()) {
       sendMessage(
           sender,
           message.toBuilder()
-              .setStoredMarks(StoredMarks.newBuilder().setWorkerMark(history.getMark())));
+              .setStoredMarks(StoredMarks.newBuilder().setWorkerMark(timeline.getMark())));
     } else if (message.hasRequestMark()
-        && history.isVerified()
-        && !history.isForked()
-        && message.getRequestMark().getHistoryNumber() == history.getMark().getHistoryNumber()
-        && message.getRequestMark().getBatch() >= history.getSettledBatch()) {
+        && timeline.isVerified()
+        && !timeline.isForked()
+        && message.getRequestMark().getHistoryNumber() == timeline.getMark().getHistoryNumber()
+        && message.getRequestMark().getBatch() >= timeline.getSettledBatch()) {
       sendMessage(sender, message.toBuilder().setVerified(true));
     }
   }
 
-  private void sendMessage(String peerName, HistoryVerification.Builder message) {
+  private void sendMessage(String peerName, TimelineVerification.Builder message) {
     context
         .messenger()
-        .sendMessage(peerName, Envelope.newBuilder().setHistoryVerification(message));
+        .sendMessage(peerName, Envelope.newBuilder().setTimelineVerification(message));
   }
 }

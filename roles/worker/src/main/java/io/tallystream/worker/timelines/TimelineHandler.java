@@ -24,11 +24,11 @@ public final class TimelineHandler {
 
   /** Returns true if the poll resolves a fork, so that all state in memory must be discarded. */
   public boolean handlePoll(WorkerPoll poll) {
-    if (worker.history().applyUpdate(poll.getHistory())) {
+    if (worker.timeline().applyUpdate(poll.getTimeline())) {
       return true;
     }
     acceptedPollMillis = worker.getMonotonicMillis();
-    sharesLeaderTimeline = worker.history().getMark().equals(poll.getHistory().getMark());
+    sharesLeaderTimeline = worker.timeline().getMark().equals(poll.getTimeline().getMark());
     return false;
   }
 
@@ -37,14 +37,14 @@ public final class TimelineHandler {
    * a deposed leader, but its sender may also lead a restored log, and must then learn of the fork.
    */
   public void answerIgnoredPoll(String sender, WorkerPoll poll, long epoch) {
-    worker.history().applyIgnoredUpdate(poll.getHistory());
+    worker.timeline().applyIgnoredUpdate(poll.getTimeline());
     if (!poll.getHeartbeat()) {
       WorkerReport.Builder report = WorkerReport.newBuilder().setEpoch(epoch);
-      worker.history().addMarks(report);
-      if (poll.getHistory().getForked()) {
+      worker.timeline().addMarks(report);
+      if (poll.getTimeline().getForked()) {
         report.setStorage(storage.applyCommands(StorageCommands.getDefaultInstance()));
       }
-      worker.messenger().sendMessage(sender, Envelope.newBuilder().setHistoryReport(report));
+      worker.messenger().sendMessage(sender, Envelope.newBuilder().setTimelineReport(report));
     }
   }
 
@@ -55,18 +55,18 @@ public final class TimelineHandler {
    * forget them.
    */
   public boolean followsStoppedForkLeader() {
-    return worker.history().isForked()
+    return worker.timeline().isForked()
         && !sharesLeaderTimeline
         && worker.getMonotonicMillis() - acceptedPollMillis > Timeouts.RESTART_MILLIS;
   }
 
   /** Returns the storage commands of {@code poll} that are safe on this worker's timeline. */
   public StorageCommands filterCommands(WorkerPoll poll) {
-    return worker.history().filterCommands(poll.getStorage(), poll.getHistory());
+    return worker.timeline().filterCommands(poll.getStorage(), poll.getTimeline());
   }
 
   public void addToReport(WorkerReport.Builder report) {
-    report.setHistoryVerified(worker.history().isVerified());
-    worker.history().addMarks(report);
+    report.setTimelineVerified(worker.timeline().isVerified());
+    worker.timeline().addMarks(report);
   }
 }

@@ -273,7 +273,7 @@ final class ExecutorCluster {
                     leaderMessages.add(envelope);
                     reportsByWorker.put(sender, envelope.getWorkerReport());
                   });
-              List.of(BodyCase.HISTORY_REPORT, BodyCase.JAR_REQUEST)
+              List.of(BodyCase.TIMELINE_REPORT, BodyCase.JAR_REQUEST)
                   .forEach(
                       type ->
                           messenger.setHandler(

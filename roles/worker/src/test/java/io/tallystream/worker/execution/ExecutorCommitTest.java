@@ -13,10 +13,10 @@ import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.CheckpointCommand;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.CommitStatus;
-import io.tallystream.protocol.proto.HistoryMark;
-import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.LookupTablePage;
 import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.protocol.proto.TimelineMark;
+import io.tallystream.protocol.proto.TimelineUpdate;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.runtime.Principal;
 import io.tallystream.worker.execution.ExecutorCluster.LedgerRequest;
@@ -172,8 +172,8 @@ class ExecutorCommitTest {
 
   @Test
   void servesLookupTablesAfterForkResolution() {
-    cluster.commonPoll.setHistory(
-        HistoryUpdate.newBuilder().setMark(HistoryMark.newBuilder().setHistoryNumber(1)));
+    cluster.commonPoll.setTimeline(
+        TimelineUpdate.newBuilder().setMark(TimelineMark.newBuilder().setHistoryNumber(1)));
     cluster.pollWorker(0);
     cluster.assignBothPartitions();
     assertThat(readPage(Map.of("name", List.of("rates"))).getPartitionsList()).hasSize(1);

@@ -8,13 +8,13 @@ import io.tallystream.protocol.proto.Assignment;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Envelope;
-import io.tallystream.protocol.proto.HistoryMark;
-import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.RecordLookup;
 import io.tallystream.protocol.proto.RelayAssignment;
 import io.tallystream.protocol.proto.Routes;
 import io.tallystream.protocol.proto.StageTimes;
+import io.tallystream.protocol.proto.TimelineMark;
+import io.tallystream.protocol.proto.TimelineUpdate;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,7 +153,7 @@ class ExecutorShuffleTest {
             cluster
                 .leaderMessages
                 .get(cluster.leaderMessages.size() - 1)
-                .getHistoryReport()
+                .getTimelineReport()
                 .getEpoch())
         .isEqualTo(2);
   }
@@ -174,8 +174,8 @@ class ExecutorShuffleTest {
   @Test
   void abandonsAttemptsWhenForkIsResolved() {
     long incarnation = cluster.pollWorker(0).getIncarnation();
-    cluster.commonPoll.setHistory(
-        HistoryUpdate.newBuilder().setMark(HistoryMark.newBuilder().setHistoryNumber(1)));
+    cluster.commonPoll.setTimeline(
+        TimelineUpdate.newBuilder().setMark(TimelineMark.newBuilder().setHistoryNumber(1)));
     cluster.pollWorker(0);
     WorkerReport report = cluster.pollWorker(0);
     assertThat(report.getIncarnation()).isNotEqualTo(incarnation);

@@ -340,7 +340,7 @@ class BlockStorageTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void ignoresReleasesOfAbandonedHistoryAtRestart(boolean rewritesList) {
+  void ignoresReleasesOfAbandonedTimelineAtRestart(boolean rewritesList) {
     TestWorkers cluster = new TestWorkers(1, "a", Map.of(StorageSettings.MAX_LOG_BYTES, 50_000));
     TestWorker worker = cluster.getWorker(0);
     TestSite site = cluster.connectSite(0);

@@ -17,9 +17,9 @@ import io.tallystream.cluster.routes.TimeRoutes;
 import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.metering.BuiltInJobs;
-import io.tallystream.protocol.HistoryProgress;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RejectFilters;
+import io.tallystream.protocol.TimelineProgress;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ControlCommand;
@@ -123,8 +123,8 @@ public final class JobClient {
 
   /** Unlike the delay of the {@link TimeStatus}, this one covers unreported input. */
   private Optional<Long> readPlanningDelayMillis() {
-    return tryCallLeader("/v1/history?" + HistoryProgress.DELAY_NAME + "=true", null)
-        .map(history -> history.path(HistoryProgress.DELAY_NAME).asLong(Long.MAX_VALUE));
+    return tryCallLeader("/v1/history?" + TimelineProgress.DELAY_NAME + "=true", null)
+        .map(history -> history.path(TimelineProgress.DELAY_NAME).asLong(Long.MAX_VALUE));
   }
 
   public TimeStatus getTimeStatus() {

@@ -18,7 +18,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.OwnerOnlyFiles;
-import io.tallystream.worker.context.HistoryWitness;
+import io.tallystream.worker.context.TimelineStore;
 import io.tallystream.worker.context.WorkerMembership;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -320,7 +320,7 @@ public final class LocalCluster {
                     || (node.role() == Role.WORKER
                         && answer.statusCode() == HttpURLConnection.HTTP_UNAVAILABLE
                         && !answer.body().contains(WorkerMembership.UNCONFIRMED)
-                        && !answer.body().contains(HistoryWitness.UNVERIFIED)))
+                        && !answer.body().contains(TimelineStore.UNVERIFIED)))
         .isPresent();
   }
 

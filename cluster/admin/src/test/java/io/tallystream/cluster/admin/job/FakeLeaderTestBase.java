@@ -11,7 +11,7 @@ import io.tallystream.cluster.routes.JobRoutes;
 import io.tallystream.cluster.routes.TimeRoutes;
 import io.tallystream.metering.CycleDayChanges;
 import io.tallystream.metering.PeriodTotalsJob;
-import io.tallystream.protocol.HistoryProgress;
+import io.tallystream.protocol.TimelineProgress;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.ControlCommand;
 import java.io.IOException;
@@ -107,7 +107,7 @@ public abstract class FakeLeaderTestBase {
                   List.of(),
                   true);
           case TimeRoutes.TIME_PATH -> Map.of("plan_time_millis", 0, "planning_delay_millis", 0);
-          case "/v1/history" -> Map.of(HistoryProgress.DELAY_NAME, historyDelayMillis);
+          case "/v1/history" -> Map.of(TimelineProgress.DELAY_NAME, historyDelayMillis);
           case JobRoutes.COMMANDS_PATH, DismissalRoute.PATH -> {
             commands.add(ControlCommand.parseFrom(exchange.getRequestBody()));
             yield Map.of("batch", 2);

@@ -13,8 +13,8 @@ import io.tallystream.coordinator.leader.state.Policy;
 import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
-import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.ManifestCheck;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.Manifest;
@@ -129,7 +129,7 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
         .anyMatch(
             commit ->
                 metadata.hasPlan(commit.getBatch())
-                    && !HistoryMarks.isCommitOfPlan(
+                    && !TimelineMarks.isCommitOfPlan(
                         commit.getPlanHash(), metadata.getHeader(commit.getBatch())));
   }
 

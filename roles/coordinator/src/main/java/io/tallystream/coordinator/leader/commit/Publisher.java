@@ -80,7 +80,7 @@ public final class Publisher {
                         state.publication.getPublishedBatch() + 1, stallMillis / 1000, alarm));
   }
 
-  /** Follows the shards' statuses, and returns whether they are all fenced in one history. */
+  /** Follows the shards' statuses, and returns whether they are all fenced in one timeline. */
   public boolean updateProgress(boolean forked) {
     long nowMillis = context.getMonotonicMillis();
     PublicationProgress publication = state.publication;

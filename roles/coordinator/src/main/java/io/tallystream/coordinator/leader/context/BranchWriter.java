@@ -1,18 +1,18 @@
 package io.tallystream.coordinator.leader.context;
 
-import io.tallystream.protocol.proto.HistoryBranch;
-import io.tallystream.protocol.proto.HistoryLink;
 import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.TimelineBranch;
+import io.tallystream.protocol.proto.TimelineLink;
 import java.util.random.RandomGenerator;
 
 /**
  * Links each entry of one leader to the one before it. Entries commit in the order of the calls.
  */
 public final class BranchWriter {
-  private final HistoryLink.Builder nextLink = HistoryLink.newBuilder();
+  private final TimelineLink.Builder nextLink = TimelineLink.newBuilder();
 
   /** {@code parent} is the last branch after every entry of the earlier leaders. */
-  public BranchWriter(HistoryBranch parent, RandomGenerator random) {
+  public BranchWriter(TimelineBranch parent, RandomGenerator random) {
     while (nextLink.getBranchId() == 0) {
       nextLink.setBranchId(random.nextInt());
     }
@@ -20,7 +20,7 @@ public final class BranchWriter {
   }
 
   public MetadataEntry.Builder linkEntry(MetadataEntry.Builder entry) {
-    HistoryLink link = nextLink.build();
+    TimelineLink link = nextLink.build();
     boolean first = link.getPreviousBranchId() != link.getBranchId();
     nextLink
         .setPreviousBranchId(link.getBranchId())

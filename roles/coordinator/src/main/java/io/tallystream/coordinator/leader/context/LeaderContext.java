@@ -52,7 +52,7 @@ public final class LeaderContext {
     this.committedLog = committedLog;
     this.epoch = epoch;
     alarms = new Alarms(environment.getEventLoop());
-    branch = new BranchWriter(metadata.getHistory().getLastBranch(), environment.getRandom());
+    branch = new BranchWriter(metadata.getTimeline().getLastBranch(), environment.getRandom());
   }
 
   /** Makes {@link #appendEntry} refuse entries while {@code condition} holds. */

@@ -181,7 +181,7 @@ public final class MembershipManager {
     }
   }
 
-  /** A worker with the membership of an abandoned history ignores every lower version. */
+  /** A worker with the membership of an abandoned timeline ignores every lower version. */
   private void raiseVersionIfBehind(Membership logged) {
     long maxVersion =
         state.workers.getWorkers().stream()

@@ -3,7 +3,7 @@ package io.tallystream.coordinator.leader.placement;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.JobAlarms;
 import io.tallystream.coordinator.leader.state.ShardView;
-import io.tallystream.coordinator.metadata.HistoryView;
+import io.tallystream.coordinator.metadata.TimelineView;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.PublishedConflicts;
 import io.tallystream.protocol.config.Timeouts;
@@ -36,7 +36,7 @@ final class ShardAlarms {
     }
   }
 
-  /** Returns the shard's conflict in a published batch of the current history and job version. */
+  /** Returns the shard's conflict in a published batch of the current timeline and job version. */
   Optional<PublishedConflict> findConflict(int shardIndex) {
     return Optional.ofNullable(conflictsByShard.get(shardIndex))
         .filter(
@@ -44,7 +44,7 @@ final class ShardAlarms {
         .filter(conflict -> conflict.getBatch() <= context.metadata.getIntentBatch())
         .filter(
             conflict ->
-                new HistoryView(context.metadata)
+                new TimelineView(context.metadata)
                     .containsPublishedBatch(conflict.getPublishedMark()));
   }
 

@@ -7,7 +7,7 @@ import io.tallystream.coordinator.leader.state.ShardTable;
 import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.timelines.ForkDetector;
-import io.tallystream.coordinator.leader.timelines.HistoryComparison;
+import io.tallystream.coordinator.leader.timelines.TimelineComparison;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.config.NodeSpec;
@@ -293,7 +293,7 @@ public final class ShardRegistry {
             .setLoggedBatch(context.metadata.getIntentBatch())
             .setRequestNumber(shards.takeRequestNumber());
     shardAlarms.findConflict(shard.index).ifPresent(fence::setPublishedConflict);
-    HistoryComparison comparison = forks.getComparison();
+    TimelineComparison comparison = forks.getComparison();
     // Without the nonce, a fence only asks for a status.
     if (forks.isForked()) {
       fence.setStartNonce(shard.getConfirmedNonce()).setForked(true);

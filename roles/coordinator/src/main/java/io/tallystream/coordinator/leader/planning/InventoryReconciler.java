@@ -89,7 +89,7 @@ public final class InventoryReconciler {
       if (isLogVerified && !diskLosses.hasUnloggedLoss()) {
         advanceRound(nowMillis);
       }
-    } else if (context.metadata.getHistory().isForked()) {
+    } else if (context.metadata.getTimeline().isForked()) {
       context.alarms.clearAlarm(InputAlarms.INPUT_UNREPORTED, "");
     } else if (nowMillis - completeMillis > Timeouts.LOSS_MILLIS) {
       context.alarms.raiseAlarm(InputAlarms.INPUT_UNREPORTED, "", describeHolders(holders));

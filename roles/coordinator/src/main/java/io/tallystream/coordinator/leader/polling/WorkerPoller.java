@@ -7,9 +7,9 @@ import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.leader.state.WorkerView;
-import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.SegmentId;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Assignment;
@@ -269,7 +269,7 @@ public final class WorkerPoller {
   private static boolean hasSameState(CheckpointRef first, CheckpointRef second) {
     return first.getPartition() == second.getPartition()
         && first.getBatch() == second.getBatch()
-        && HistoryMarks.getBranchId(first) == HistoryMarks.getBranchId(second);
+        && TimelineMarks.getBranchId(first) == TimelineMarks.getBranchId(second);
   }
 
   private boolean isSuperseded(CheckpointRef checkpoint) {

@@ -32,7 +32,7 @@ public record ReleasePolicy(ClusterState state, Metadata metadata, long nowMilli
                 state.workers.getCheckpointCopyCount(), state.cluster.getDurableDomainCount()));
     List<Command> commands = new ArrayList<>();
     commands.add(
-        isReleaseOverdue() && !metadata.getHistory().isForked()
+        isReleaseOverdue() && !metadata.getTimeline().isForked()
             ? new RaiseAlarm(
                 RELEASE_STALLED,
                 "",

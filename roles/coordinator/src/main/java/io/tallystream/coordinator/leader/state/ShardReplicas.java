@@ -132,7 +132,7 @@ public final class ShardReplicas {
     primary = getView(next.getNode());
     primary.viewNumber = next.getViewNumber();
     primary.requestedBatch = -1;
-    // Only a rebuild during its own term makes a primary hand over for the row history.
+    // Only a rebuild during its own term makes a primary hand over for the row timeline.
     primary.bootstrapped = false;
     missedStatusCount = 0;
     missedHeartbeatCount = 0;
@@ -236,7 +236,7 @@ public final class ShardReplicas {
             () ->
                 best.filter(
                     standby ->
-                        (primary.slow || hasLongerHistory(standby))
+                        (primary.slow || hasLongerTimeline(standby))
                             && isHandoverDue(standby, intentBatch)));
   }
 
@@ -246,7 +246,7 @@ public final class ShardReplicas {
         && view.status.getBootstrapViewNumber() >= primary.viewNumber - (view == primary ? 0 : 1);
   }
 
-  private boolean hasLongerHistory(ShardView standby) {
+  private boolean hasLongerTimeline(ShardView standby) {
     return primary.bootstrapped && !standby.bootstrapped && !standby.sharesSink;
   }
 
@@ -273,7 +273,7 @@ public final class ShardReplicas {
 
   /**
    * Returns whether a standby will replace a primary that has lost its data, or may once it has
-   * started. A rebuild of the primary would discard the standby's row history.
+   * started. A rebuild of the primary would discard the standby's row timeline.
    */
   public boolean isAwaitingStandby() {
     return !isHot(primary)

@@ -340,7 +340,7 @@ public final class TimePlanner {
   }
 
   private String describeWatermarkDelay() {
-    if (context.metadata.getHistory().isForked()) {
+    if (context.metadata.getTimeline().isForked()) {
       return "a fork";
     }
     if (context.metadata.getWorkerDisks().hasOpenLoss()) {

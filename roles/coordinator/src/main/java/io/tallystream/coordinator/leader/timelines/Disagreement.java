@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.leader.timelines;
 
 /**
- * How one copy of history differs from the metadata log.
+ * How one timeline differs from the metadata log.
  *
  * @param hasLostBatches whether the copy proves that the log lacks a batch, which replacing the
  *     copy does not undo

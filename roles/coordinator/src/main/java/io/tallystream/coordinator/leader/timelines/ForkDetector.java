@@ -4,17 +4,17 @@ import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.PublicationProgress;
 import io.tallystream.coordinator.leader.state.WorkerView;
-import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.HoldView;
+import io.tallystream.coordinator.metadata.TimelineView;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.ForkEvidence;
-import io.tallystream.protocol.proto.HistoryMark;
-import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.LogCopyStatus;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.StorageInventory;
+import io.tallystream.protocol.proto.TimelineMark;
+import io.tallystream.protocol.proto.TimelineUpdate;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,10 +32,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares every node's copy of history with the metadata log, and stops the cluster while one
- * disagrees. The disagreeing nodes are logged, so that a later leader stays stopped while they are
- * down. A resolution ends the fork. So does the agreement of each of them, unless one has shown
- * that the log lost a batch: an emptied node agrees with every log.
+ * Compares every node's timeline with the metadata log, and stops the cluster while one disagrees.
+ * The disagreeing nodes are logged, so that a later leader stays stopped while they are down. A
+ * resolution ends the fork. So does the agreement of each of them, unless one has shown that the
+ * log lost a batch: an emptied node agrees with every log.
  */
 public final class ForkDetector {
   private static final AlarmType HISTORY_FORKED =
@@ -50,8 +50,8 @@ public final class ForkDetector {
 
   private final LeaderContext context;
   private final PublicationProgress publication;
-  private final HistoryView history;
-  private final HistoryComparison comparison;
+  private final TimelineView logTimeline;
+  private final TimelineComparison comparison;
   private final Map<String, Disagreement> disagreementsByNode = new TreeMap<>();
 
   /** The nodes whose disagreement awaits the confirmation of this leader's quorum. */
@@ -60,7 +60,7 @@ public final class ForkDetector {
   private final Map<String, WorkerReport> reportsByWorker = new TreeMap<>();
 
   /** The latest batch that each node saw published. One that the log lacks is never forgotten. */
-  private final Map<String, HistoryMark> publishedMarksByNode = new TreeMap<>();
+  private final Map<String, TimelineMark> publishedMarksByNode = new TreeMap<>();
 
   private final StartVerifier verifier;
   private final Set<String> divergedFollowers = new TreeSet<>();
@@ -72,11 +72,11 @@ public final class ForkDetector {
   public ForkDetector(LeaderContext context, ClusterState state) {
     this.context = context;
     publication = state.publication;
-    history = new HistoryView(context.metadata);
+    logTimeline = new TimelineView(context.metadata);
     verifier = new StartVerifier(context, state);
-    comparison = new HistoryComparison(history, context.epoch);
+    comparison = new TimelineComparison(logTimeline, context.epoch);
     needsEntryAfterResolution =
-        history.getResolution().getHistoryNumber()
+        logTimeline.getResolution().getHistoryNumber()
             > context.metadata.getLastHeader().getHistoryNumber();
     ForkEvidence logged = getLoggedEvidence();
     publishedMarksByNode.putAll(logged.getPublishedMarksByNodeMap());
@@ -92,7 +92,7 @@ public final class ForkDetector {
     context.getLogStatus().leader().ifPresent(this::forgetStandby);
   }
 
-  public HistoryComparison getComparison() {
+  public TimelineComparison getComparison() {
     return comparison;
   }
 
@@ -100,7 +100,7 @@ public final class ForkDetector {
     return resolving
         || !disagreementsByNode.isEmpty()
         || loggingEvidence
-        || context.metadata.getHistory().isForked();
+        || context.metadata.getTimeline().isForked();
   }
 
   /** Returns whether the log must not grow, because a fork is known or suspected. */
@@ -131,7 +131,7 @@ public final class ForkDetector {
     return descriptions;
   }
 
-  Map<String, HistoryMark> getPublishedMarks() {
+  Map<String, TimelineMark> getPublishedMarks() {
     return new TreeMap<>(publishedMarksByNode);
   }
 
@@ -174,25 +174,26 @@ public final class ForkDetector {
   }
 
   /**
-   * Returns a full report without the checkpoints of an abandoned history, whose deletion it
-   * requests; or null if the report describes another history.
+   * Returns a full report without the checkpoints of an abandoned timeline, whose deletion it
+   * requests; or null if the report describes another timeline.
    */
   public @Nullable WorkerReport filterReport(WorkerView worker, WorkerReport report) {
     if (report.getEpoch() != context.epoch) {
       return null;
     }
 
-    if (!checkWorker(worker.name, report) || history.precedesResolution(report.getHistoryMark())) {
+    if (!checkWorker(worker.name, report)
+        || logTimeline.precedesResolution(report.getTimelineMark())) {
       return null;
     }
     verifier.recordAgreement(worker, report);
     List<CheckpointRef> checkpoints = report.getStorage().getCheckpointsList();
-    if (checkpoints.stream().allMatch(history::containsCheckpoint)) {
+    if (checkpoints.stream().allMatch(logTimeline::containsCheckpoint)) {
       return report;
     }
     StorageInventory.Builder inventory = report.getStorage().toBuilder().clearCheckpoints();
     for (CheckpointRef checkpoint : checkpoints) {
-      if (history.containsCheckpoint(checkpoint)) {
+      if (logTimeline.containsCheckpoint(checkpoint)) {
         inventory.addCheckpoints(checkpoint);
       } else {
         context.outbox.getStorageCommands(worker.name).addObsoleteCheckpoints(checkpoint);
@@ -209,9 +210,9 @@ public final class ForkDetector {
   }
 
   /** Receives the last entry that a follower has applied. */
-  public void checkCoordinator(String name, HistoryMark mark) {
+  public void checkCoordinator(String name, TimelineMark mark) {
     // An adoption replaces the branches, and a follower may apply it before or after this leader.
-    if (resolving || history.precedesResolution(mark)) {
+    if (resolving || logTimeline.precedesResolution(mark)) {
       return;
     }
     if (checkCopy(name, () -> comparison.compareCoordinator(name, mark))) {
@@ -225,15 +226,15 @@ public final class ForkDetector {
    * Receives the mark of a coordinator that follows no leader who lacks it. After a resolution,
    * that coordinator discards its log.
    */
-  public void checkCommittedMark(String name, HistoryMark mark) {
-    if (!history.containsEntry(mark) && !history.precedesResolution(mark)) {
+  public void checkCommittedMark(String name, TimelineMark mark) {
+    if (!logTimeline.containsEntry(mark) && !logTimeline.precedesResolution(mark)) {
       divergedFollowers.remove(name);
       maxCoordinatorHistoryNumber = Math.max(maxCoordinatorHistoryNumber, mark.getHistoryNumber());
       checkCopy(name, () -> comparison.compareCoordinator(name, mark));
     }
   }
 
-  /** Returns a follower that has applied entries of another history, and so applies no more. */
+  /** Returns a follower that has applied entries of another timeline, and so applies no more. */
   Optional<String> findDivergedFollower() {
     return divergedFollowers.stream().filter(disagreementsByNode::containsKey).findFirst();
   }
@@ -242,7 +243,7 @@ public final class ForkDetector {
     return maxCoordinatorHistoryNumber;
   }
 
-  /** Returns whether the shard agrees with the log, and holds nothing of an abandoned history. */
+  /** Returns whether the shard agrees with the log, and holds nothing of an abandoned timeline. */
   public boolean checkShard(String name, ShardStatus status) {
     comparison.streamPublishedMarks(status).forEach(mark -> recordPublishedMark(name, mark));
     return checkCopy(name, () -> comparison.compareShard(name, status))
@@ -266,25 +267,25 @@ public final class ForkDetector {
         name, (node, known) -> known.hasLostBatches() ? known : null);
   }
 
-  public HistoryUpdate.Builder createUpdate(WorkerView worker) {
+  public TimelineUpdate.Builder createUpdate(WorkerView worker) {
     boolean lineageMissing = verifier.isLineageMissing();
-    HistoryUpdate.Builder update =
-        HistoryUpdate.newBuilder()
-            .setMark(history.getMark())
-            .setPublishedMark(history.getBatchMark(publication.getPublishedBatch()))
+    TimelineUpdate.Builder update =
+        TimelineUpdate.newBuilder()
+            .setMark(logTimeline.getMark())
+            .setPublishedMark(logTimeline.getBatchMark(publication.getPublishedBatch()))
             .setForked(isForked())
             .setVerified(isVerified() && !lineageMissing)
             .setLineageMissing(lineageMissing)
             .setReleasedBatch(context.metadata.getPlans().getLatestReleasedCheckpointBatch());
     WorkerReport report = reportsByWorker.get(worker.name);
     if (report != null && !suspectedNodes.contains(worker.name)) {
-      update.setComparedMark(report.getHistoryMark());
+      update.setComparedMark(report.getTimelineMark());
     }
     return update;
   }
 
   private ForkEvidence getLoggedEvidence() {
-    return context.metadata.getHistory().getEvidence();
+    return context.metadata.getTimeline().getEvidence();
   }
 
   /** A diverged leader logs nothing, because no other replica could apply its entry. */
@@ -294,11 +295,14 @@ public final class ForkDetector {
             .filter(entry -> entry.getValue().hasLostBatches())
             .map(Map.Entry::getKey)
             .toList();
-    if (resolving || loggingEvidence || context.metadata.getHistory().isDiverged() || !isForked()) {
+    if (resolving
+        || loggingEvidence
+        || context.metadata.getTimeline().isDiverged()
+        || !isForked()) {
       return;
     }
-    Map<String, HistoryMark> missingMarks = getPublishedMarks();
-    missingMarks.values().removeIf(history::coversBatch);
+    Map<String, TimelineMark> missingMarks = getPublishedMarks();
+    missingMarks.values().removeIf(logTimeline::coversBatch);
     ForkEvidence logged = getLoggedEvidence();
     if (!disagreementsByNode.keySet().equals(logged.getDisagreementsByNodeMap().keySet())
         || !nodesWithLostBatches.equals(logged.getNodesWithLostBatchesList())
@@ -321,13 +325,13 @@ public final class ForkDetector {
     return checkCopy(name, () -> comparison.compareWorker(name, report));
   }
 
-  private void recordPublishedMark(String node, HistoryMark mark) {
+  private void recordPublishedMark(String node, TimelineMark mark) {
     publishedMarksByNode.merge(
         node,
         mark,
         BinaryOperator.maxBy(
-            Comparator.comparing((HistoryMark candidate) -> !history.coversBatch(candidate))
-                .thenComparingLong(HistoryMark::getBatch)));
+            Comparator.comparing((TimelineMark candidate) -> !logTimeline.coversBatch(candidate))
+                .thenComparingLong(TimelineMark::getBatch)));
   }
 
   /** Returns whether {@code compare} finds no disagreement now. */
@@ -371,7 +375,7 @@ public final class ForkDetector {
                       .limit(MAX_LISTED_DISAGREEMENTS)
                       .collect(Collectors.joining(", "))));
     }
-    if (context.metadata.getHistory().isDiverged()) {
+    if (context.metadata.getTimeline().isDiverged()) {
       listed.add("the leader has applied entries that the log lost");
     }
     return ("The history has forked, so the cluster publishes nothing and refuses input and reads."

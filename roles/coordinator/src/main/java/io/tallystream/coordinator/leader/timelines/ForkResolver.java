@@ -4,19 +4,19 @@ import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ShardTable;
 import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.logcopy.CommittedLog;
-import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.Metadata;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.coordinator.metadata.TimelineView;
+import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LogCopyRequest;
 import io.tallystream.protocol.proto.LogCopyResponse;
 import io.tallystream.protocol.proto.LogCopyStatus;
 import io.tallystream.protocol.proto.LogPosition;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.TimelineFence;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
@@ -49,7 +49,7 @@ public final class ForkResolver {
   private final ShardTable shards;
   private final ForkDetector forks;
   private final LogCopier copier;
-  private final HistoryView ownHistory;
+  private final TimelineView ownTimeline;
   private final List<String> nodeNames;
   private boolean running;
   private @Nullable Refusal refusal;
@@ -63,23 +63,23 @@ public final class ForkResolver {
     this.shards = shards;
     this.forks = forks;
     this.copier = copier;
-    ownHistory = new HistoryView(context.metadata);
+    ownTimeline = new TimelineView(context.metadata);
     nodeNames = context.cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
   }
 
-  public HistoryStatus getStatus() {
+  public TimelineStatus getStatus() {
     Metadata metadata = context.metadata;
     boolean forked = forks.isForked();
-    return new HistoryStatus(
+    return new TimelineStatus(
         context.cluster.clusterId(),
-        metadata.getHistory().getResolution().getHistoryNumber(),
+        metadata.getTimeline().getResolution().getHistoryNumber(),
         metadata.getPlannedBatch(),
         metadata.getLastHeader().getBranchId(),
         forked,
         List.copyOf(forks.getDisagreements().values()),
         forked ? findUnresolvableReason().orElse("") : "",
-        metadata.getHistory().getBranches().stream()
-            .map(branch -> new HistoryStatus.Branch(branch.getId(), branch.getLastBatch()))
+        metadata.getTimeline().getBranches().stream()
+            .map(branch -> new TimelineStatus.Branch(branch.getId(), branch.getLastBatch()))
             .toList());
   }
 
@@ -93,7 +93,7 @@ public final class ForkResolver {
     if (!(keepsWindowsOpen ? hold.isBillingHeld() : hold.isEventTimeHeld())) {
       return true;
     }
-    int historyNumber = context.metadata.getHistory().getResolution().getHistoryNumber();
+    int historyNumber = context.metadata.getTimeline().getResolution().getHistoryNumber();
     MetadataEntry.Builder entry = MetadataEntry.newBuilder();
     context.appendEntry(
         keepsWindowsOpen
@@ -104,14 +104,14 @@ public final class ForkResolver {
   }
 
   /**
-   * Starts a resolution if history {@code historyNumber} has forked. One that is interrupted ends
+   * Starts a resolution if timeline {@code historyNumber} has forked. One that is interrupted ends
    * without a result, so the caller repeats this until the status has a later number or an
    * obstacle.
    */
   public void resolveFork(int historyNumber) {
     if (running
         || !forks.isForked()
-        || historyNumber != ownHistory.getResolution().getHistoryNumber()
+        || historyNumber != ownTimeline.getResolution().getHistoryNumber()
         || findUnresolvableReason().isPresent()) {
       return;
     }
@@ -123,7 +123,7 @@ public final class ForkResolver {
   /** Runs {@code onSelected} if the latest log has every published batch. */
   private void selectLog(Map<String, LogCopyStatus> statuses, Runnable onSelected) {
     statuses.forEach(forks::checkLogCopy);
-    Map<String, HistoryMark> publishedMarks = forks.getPublishedMarks();
+    Map<String, TimelineMark> publishedMarks = forks.getPublishedMarks();
     Runnable onFetched = () -> checkCoverage(statuses, publishedMarks, onSelected);
     Optional<Map.Entry<String, LogCopyStatus>> latest =
         statuses.entrySet().stream()
@@ -137,7 +137,7 @@ public final class ForkResolver {
       fetchedLog = null;
       onFetched.run();
     } else if (fetchedLog != null
-        && fetchedLog.history().containsEntry(latest.get().getValue().getEnd().getMark())) {
+        && fetchedLog.timeline().containsEntry(latest.get().getValue().getEnd().getMark())) {
       onFetched.run();
     } else {
       fetchedLog = null;
@@ -160,15 +160,15 @@ public final class ForkResolver {
   }
 
   private boolean extendsOwnLog(LogPosition end) {
-    return !ownHistory.containsEntry(end.getMark())
-        && CommittedLog.POSITION_ORDER.compare(end, ownHistory.getPosition()) >= 0;
+    return !ownTimeline.containsEntry(end.getMark())
+        && CommittedLog.POSITION_ORDER.compare(end, ownTimeline.getPosition()) >= 0;
   }
 
   private void checkCoverage(
       Map<String, LogCopyStatus> statuses,
-      Map<String, HistoryMark> publishedMarks,
+      Map<String, TimelineMark> publishedMarks,
       Runnable onCovered) {
-    HistoryView selected = fetchedLog == null ? ownHistory : fetchedLog.history();
+    TimelineView selected = fetchedLog == null ? ownTimeline : fetchedLog.timeline();
     refusal =
         publishedMarks.entrySet().stream()
             .filter(seen -> !selected.coversBatch(seen.getValue()))
@@ -194,7 +194,7 @@ public final class ForkResolver {
   private TimelineFence createFence() {
     int timeline =
         Math.max(
-            ownHistory.getResolution().getHistoryNumber(), forks.getMaxCoordinatorHistoryNumber());
+            ownTimeline.getResolution().getHistoryNumber(), forks.getMaxCoordinatorHistoryNumber());
     for (LogCopyStatus status : copier.getStatuses().values()) {
       timeline =
           Math.max(
@@ -206,13 +206,14 @@ public final class ForkResolver {
       timeline =
           Math.max(
               timeline,
-              Math.max(report.getHistoryMark().getHistoryNumber(), getTimeline(report.getEpoch())));
+              Math.max(
+                  report.getTimelineMark().getHistoryNumber(), getTimeline(report.getEpoch())));
     }
     for (ShardView shard : shards.listReplicas()) {
       timeline = Math.max(timeline, getTimeline(shard.getStatus().getEpoch()));
     }
     if (fetchedLog != null) {
-      timeline = Math.max(timeline, fetchedLog.history().getResolution().getHistoryNumber());
+      timeline = Math.max(timeline, fetchedLog.timeline().getResolution().getHistoryNumber());
     }
     return TimelineFence.newBuilder()
         .setTimeline(timeline + 1)
@@ -250,12 +251,12 @@ public final class ForkResolver {
     ResolutionWriter writer = new ResolutionWriter(context::appendEntryAtFork, timeline);
     if (fetchedLog == null) {
       LOGGER.warn("Resolving the fork: timeline={} continues this log", timeline);
-      writer.continueOwnLog(ownHistory);
+      writer.continueOwnLog(ownTimeline);
     } else {
       LOGGER.warn(
           "Resolving the fork: timeline={} adopts a log copy with plannedBatch={}",
           timeline,
-          fetchedLog.history().metadata().getPlannedBatch());
+          fetchedLog.timeline().metadata().getPlannedBatch());
       writer.adoptLog(fetchedLog, context.environment.getRandom());
       fetchedLog = null;
     }
@@ -275,7 +276,7 @@ public final class ForkResolver {
                     context
                         .getLogStatus()
                         .leader()
-                        .filter(leader -> context.metadata.getHistory().isDiverged()));
+                        .filter(leader -> context.metadata.getTimeline().isDiverged()));
     if (coordinator.isPresent()) {
       return Optional.of(
           "%s has applied entries that the other coordinators lost. Stop it, move its data directory away, and start it again."

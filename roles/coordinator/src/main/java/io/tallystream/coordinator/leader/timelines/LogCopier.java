@@ -5,11 +5,11 @@ import io.tallystream.coordinator.log.MetadataLogSettings;
 import io.tallystream.coordinator.logcopy.CommittedLog;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LogCopyRequest;
 import io.tallystream.protocol.proto.LogCopyResponse;
 import io.tallystream.protocol.proto.LogCopyStatus;
 import io.tallystream.protocol.proto.LogPage;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
 import java.util.ArrayDeque;
@@ -69,7 +69,7 @@ public final class LogCopier {
     private @Nullable LogCopyStatus status;
 
     /** The end of the last page that was sent, while any request is pending. */
-    private @Nullable HistoryMark sentMark;
+    private @Nullable TimelineMark sentMark;
 
     private int pendingRequestCount;
     private long nextPollMillis = Long.MIN_VALUE;

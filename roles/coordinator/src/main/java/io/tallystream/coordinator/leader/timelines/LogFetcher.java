@@ -1,7 +1,7 @@
 package io.tallystream.coordinator.leader.timelines;
 
 import io.tallystream.coordinator.logcopy.ReplicatedMetadata;
-import io.tallystream.coordinator.metadata.HistoryView;
+import io.tallystream.coordinator.metadata.TimelineView;
 import io.tallystream.protocol.proto.LogCopyRequest;
 import io.tallystream.protocol.proto.LogCopyResponse;
 import io.tallystream.protocol.proto.LogCursor;
@@ -19,7 +19,7 @@ record LogFetcher(
     TaskExecutor executor,
     long baseId) {
   /** The pages of a copy, and the metadata after them. */
-  record FetchedLog(List<LogPage> pages, HistoryView history) {}
+  record FetchedLog(List<LogPage> pages, TimelineView timeline) {}
 
   /** {@code onResult} receives nothing if a request fails, or the node has replaced its base. */
   void fetchLog(Consumer<Optional<FetchedLog>> onResult) {
@@ -40,7 +40,7 @@ record LogFetcher(
                 () ->
                     new FetchedLog(
                         pages,
-                        new HistoryView(ReplicatedMetadata.replayPages(pages).getMetadata())),
+                        new TimelineView(ReplicatedMetadata.replayPages(pages).getMetadata())),
                 fetched -> onResult.accept(Optional.of(fetched)));
           }
         });

@@ -3,8 +3,8 @@ package io.tallystream.coordinator.leader.timelines;
 import com.google.protobuf.ByteString;
 import io.tallystream.coordinator.leader.context.BranchWriter;
 import io.tallystream.coordinator.logcopy.CommittedLog;
-import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.metadata.TimelineView;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.LogPage;
 import io.tallystream.protocol.proto.MetadataEntry;
@@ -17,17 +17,17 @@ import java.util.random.RandomGenerator;
 
 /** Appends the entries that start {@code timeline}. Applying the last one ends this epoch. */
 record ResolutionWriter(BiConsumer<MetadataEntry.Builder, Runnable> appender, int timeline) {
-  void continueOwnLog(HistoryView history) {
-    appender.accept(createResolution(history), () -> {});
+  void continueOwnLog(TimelineView logTimeline) {
+    appender.accept(createResolution(logTimeline), () -> {});
   }
 
   /**
    * The resolution becomes the last entry of {@code log}, so its copies continue without a base.
    */
   void adoptLog(LogFetcher.FetchedLog log, RandomGenerator random) {
-    HistoryView adopted = log.history();
+    TimelineView adopted = log.timeline();
     MetadataEntry.Builder resolution =
-        new BranchWriter(adopted.metadata().getHistory().getLastBranch(), random)
+        new BranchWriter(adopted.metadata().getTimeline().getLastBranch(), random)
             .linkEntry(createResolution(adopted));
     List<ByteString> chunks = new ArrayList<>();
     List<ByteString> entries = new ArrayList<>();
@@ -55,16 +55,16 @@ record ResolutionWriter(BiConsumer<MetadataEntry.Builder, Runnable> appender, in
     }
   }
 
-  private MetadataEntry.Builder createResolution(HistoryView history) {
+  private MetadataEntry.Builder createResolution(TimelineView logTimeline) {
     // A hold and deferred blocks stay. Applying the entry adds the earlier runs.
     return MetadataEntry.newBuilder()
         .setForkResolution(
-            history.getResolution().toBuilder()
+            logTimeline.getResolution().toBuilder()
                 .clearCorrectedRuns()
                 .clearLateRuns()
                 .setHistoryNumber(timeline)
                 // A term has 31 bits, so no leader of an earlier timeline reaches this epoch.
                 .setEpochOffset((long) timeline << Integer.SIZE)
-                .setLastAbandonment(history.getLastAbandonment()));
+                .setLastAbandonment(logTimeline.getLastAbandonment()));
   }
 }

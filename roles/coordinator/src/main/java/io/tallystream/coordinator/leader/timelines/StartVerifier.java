@@ -53,7 +53,7 @@ final class StartVerifier {
 
   void recordAgreement(WorkerView worker, WorkerReport report) {
     agreeingWorkers.add(worker.name);
-    hasVerifiedWorker |= report.getHistoryVerified();
+    hasVerifiedWorker |= report.getTimelineVerified();
   }
 
   /** Returns whether both the workers and the ledger have been compared. */

@@ -2,10 +2,10 @@ package io.tallystream.coordinator.leader.timelines;
 
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerView;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.Optional;
 
@@ -24,8 +24,8 @@ public final class TimelineController {
     this.resolver = resolver;
   }
 
-  /** Returns the history, once it has been compared with the ledger or is known to have forked. */
-  public Optional<HistoryStatus> findHistoryStatus() {
+  /** Returns the timeline, once it has been compared with the ledger or is known to have forked. */
+  public Optional<TimelineStatus> findTimelineStatus() {
     return state.publication.hasFencedAll() || forks.isForked()
         ? Optional.of(resolver.getStatus())
         : Optional.empty();
@@ -39,7 +39,7 @@ public final class TimelineController {
     return resolver.endHold(keepsWindowsOpen);
   }
 
-  public boolean hasVerifiedHistory() {
+  public boolean hasVerifiedTimeline() {
     return forks.isVerifiedByWorkers();
   }
 
@@ -47,11 +47,11 @@ public final class TimelineController {
     resolver.resolveFork(historyNumber);
   }
 
-  public void handleCommittedMark(String coordinatorName, HistoryMark mark) {
+  public void handleCommittedMark(String coordinatorName, TimelineMark mark) {
     forks.checkCommittedMark(coordinatorName, mark);
   }
 
-  public void handleHistoryReport(String sender, WorkerReport report) {
+  public void handleTimelineReport(String sender, WorkerReport report) {
     WorkerView worker = state.workers.findWorker(sender);
     if (worker != null) {
       forks.checkIgnoredPoll(worker, report);
@@ -59,7 +59,7 @@ public final class TimelineController {
         .findNode(sender)
         .filter(node -> node.role() == Role.COORDINATOR)
         .isPresent()) {
-      forks.checkCoordinator(sender, report.getHistoryMark());
+      forks.checkCoordinator(sender, report.getTimelineMark());
     }
   }
 }

@@ -2,8 +2,8 @@ package io.tallystream.coordinator.metadata.plans;
 
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.protocol.CorrectionIds;
-import io.tallystream.protocol.HistoryMarks;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.BatchTimes;
@@ -141,7 +141,7 @@ public final class Replanner {
           KeyHash.combineHash(KeyHash.combineHash(entryHash, previousHash), header.getPlanHash());
       BatchHeader.Builder next =
           header.toBuilder()
-              .setFirstPlanHash(HistoryMarks.getFirstPlanHash(header))
+              .setFirstPlanHash(TimelineMarks.getFirstPlanHash(header))
               .setPreviousPlanHash(previousHash)
               .setPlanHash(planHash);
       chained.add(replaceHeader(plan, next).build());

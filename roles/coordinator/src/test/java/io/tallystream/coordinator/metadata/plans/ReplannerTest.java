@@ -2,18 +2,17 @@ package io.tallystream.coordinator.metadata.plans;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.coordinator.metadata.HistoryView;
 import io.tallystream.coordinator.metadata.Metadata;
-import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.coordinator.metadata.TimelineView;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.ControlCommand;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
@@ -22,6 +21,7 @@ import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.QuarantinedRecord;
 import io.tallystream.protocol.proto.RangeQuarantine;
 import io.tallystream.protocol.proto.Replan;
+import io.tallystream.protocol.proto.TimelineMark;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -155,18 +155,18 @@ class ReplannerTest {
 
   @Test
   void containsTheMarksOfBothPlansButPublishesOnlyTheNewOne() {
-    HistoryMark markBefore = new HistoryView(metadata).getMark();
+    TimelineMark markBefore = new TimelineView(metadata).getMark();
     long replacedHash = metadata.getHeader(2).getPlanHash();
 
     applyEntry(createQuarantine(2, 7));
     applyEntry(createIntent(2));
 
-    HistoryView history = new HistoryView(metadata);
-    assertThat(history.containsEntry(markBefore)).isTrue();
-    assertThat(history.containsEntry(history.getMark())).isTrue();
-    assertThat(history.containsPublishedBatch(HistoryMarks.createMark(metadata.getHeader(2))))
+    TimelineView timeline = new TimelineView(metadata);
+    assertThat(timeline.containsEntry(markBefore)).isTrue();
+    assertThat(timeline.containsEntry(timeline.getMark())).isTrue();
+    assertThat(timeline.containsPublishedBatch(TimelineMarks.createMark(metadata.getHeader(2))))
         .isTrue();
-    assertThat(history.containsPublishedPlan(2, replacedHash)).isFalse();
+    assertThat(timeline.containsPublishedPlan(2, replacedHash)).isFalse();
   }
 
   private void allocateBatch(long firstSequence, ControlCommand... commands) {

@@ -8,18 +8,18 @@ import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponse;
-import io.tallystream.protocol.HistoryProgress;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.TimelineProgress;
+import io.tallystream.protocol.TimelineStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
- * A coordinator's routes for comparing histories, resolving a fork, scrubbing and resuming without
+ * A coordinator's routes for comparing timelines, resolving a fork, scrubbing and resuming without
  * a member.
  */
-public final class HistoryRoutes {
-  private HistoryRoutes() {}
+public final class TimelineRoutes {
+  private TimelineRoutes() {}
 
   public static void addRoutes(NodeContext context, Coordinator coordinator) {
     addRoute(
@@ -30,12 +30,13 @@ public final class HistoryRoutes {
         (request, responder) ->
             coordinator
                 .getTimelines()
-                .readHistory(
+                .readTimeline(
                     status ->
                         responder.sendResponse(
                             status
                                 .map(
-                                    history -> createHistoryResponse(request, history, coordinator))
+                                    timeline ->
+                                        createTimelineResponse(request, timeline, coordinator))
                                 .orElseGet(
                                     () ->
                                         HttpResponse.createUnavailable(
@@ -89,11 +90,11 @@ public final class HistoryRoutes {
   }
 
   /** Released clients refuse unknown members, so only a request for the delay gets it. */
-  private static HttpResponse createHistoryResponse(
-      HttpRequest request, HistoryStatus history, Coordinator coordinator) {
-    ObjectNode body = Json.convertToTree(history);
-    if (request.findQueryParameter(HistoryProgress.DELAY_NAME).isPresent()) {
-      body.put(HistoryProgress.DELAY_NAME, coordinator.getTime().getPlanningDelayMillis());
+  private static HttpResponse createTimelineResponse(
+      HttpRequest request, TimelineStatus timeline, Coordinator coordinator) {
+    ObjectNode body = Json.convertToTree(timeline);
+    if (request.findQueryParameter(TimelineProgress.DELAY_NAME).isPresent()) {
+      body.put(TimelineProgress.DELAY_NAME, coordinator.getTime().getPlanningDelayMillis());
     }
     return createResponse(body);
   }

@@ -1,25 +1,25 @@
 package io.tallystream.coordinator.metadata;
 
-import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.ForkResolution;
-import io.tallystream.protocol.proto.HistoryBranch;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LogPosition;
+import io.tallystream.protocol.proto.TimelineBranch;
+import io.tallystream.protocol.proto.TimelineMark;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** Decides whether what another node has seen or stored is part of {@code metadata}. */
-public record HistoryView(Metadata metadata) {
+public record TimelineView(Metadata metadata) {
   /** Returns the mark of the last applied entry. Its hash is one that no later replan changes. */
-  public HistoryMark getMark() {
-    HistoryBranch branch = metadata.getHistory().getLastBranch();
-    return HistoryMarks.createMark(metadata.getLastHeader()).toBuilder()
+  public TimelineMark getMark() {
+    TimelineBranch branch = metadata.getTimeline().getLastBranch();
+    return TimelineMarks.createMark(metadata.getLastHeader()).toBuilder()
         .setHistoryNumber(getResolution().getHistoryNumber())
         .setBranchId(branch.getId())
         .setEntryCount(branch.getEntryCount())
-        .setPlanHash(HistoryMarks.getFirstPlanHash(metadata.getLastHeader()))
+        .setPlanHash(TimelineMarks.getFirstPlanHash(metadata.getLastHeader()))
         .build();
   }
 
@@ -28,25 +28,25 @@ public record HistoryView(Metadata metadata) {
         .setMark(getMark())
         .setIntentMark(getBatchMark(metadata.getIntentBatch()))
         .setTotalEntryCount(
-            metadata.getHistory().getBranches().stream()
-                .mapToLong(HistoryBranch::getEntryCount)
+            metadata.getTimeline().getBranches().stream()
+                .mapToLong(TimelineBranch::getEntryCount)
                 .sum())
         .build();
   }
 
   /** Returns the mark of a retained plan, and otherwise that of batch 0. */
-  public HistoryMark getBatchMark(long batch) {
+  public TimelineMark getBatchMark(long batch) {
     return metadata.hasPlan(batch)
-        ? HistoryMarks.createMark(metadata.getHeader(batch))
-        : HistoryMark.getDefaultInstance();
+        ? TimelineMarks.createMark(metadata.getHeader(batch))
+        : TimelineMark.getDefaultInstance();
   }
 
   public ForkResolution getResolution() {
-    return metadata.getHistory().getResolution();
+    return metadata.getTimeline().getResolution();
   }
 
   /** Returns whether {@code mark} was taken before the latest fork was resolved. */
-  public boolean precedesResolution(HistoryMark mark) {
+  public boolean precedesResolution(TimelineMark mark) {
     return mark.getHistoryNumber() < getResolution().getHistoryNumber();
   }
 
@@ -62,35 +62,35 @@ public record HistoryView(Metadata metadata) {
   }
 
   /** Returns whether {@link #getLastAbandonment} may have abandoned the batch of {@code mark}. */
-  public boolean precedesAbandonment(HistoryMark mark) {
+  public boolean precedesAbandonment(TimelineMark mark) {
     return mark.getHistoryNumber() < getLastAbandonment().getHistoryNumber();
   }
 
   /** Returns whether the log has the entry of a mark from {@link #getMark}. */
-  public boolean containsEntry(HistoryMark mark) {
-    List<HistoryBranch> branches = metadata.getHistory().getBranches();
+  public boolean containsEntry(TimelineMark mark) {
+    List<TimelineBranch> branches = metadata.getTimeline().getBranches();
     for (int index = branches.size() - 1; index >= 0; index--) {
-      HistoryBranch branch = branches.get(index);
+      TimelineBranch branch = branches.get(index);
       if (branch.getId() == mark.getBranchId()) {
         return mark.getEntryCount() <= branch.getEntryCount()
             && mark.getBatch() <= branch.getLastBatch()
-            && !hasOtherPlan(mark.getBatch(), mark.getPlanHash(), HistoryMarks::getFirstPlanHash);
+            && !hasOtherPlan(mark.getBatch(), mark.getPlanHash(), TimelineMarks::getFirstPlanHash);
       }
     }
     return false;
   }
 
   /** Returns whether a mark from {@link #getMark} proves that the log has lost a batch. */
-  public boolean lacksBatch(HistoryMark mark) {
+  public boolean lacksBatch(TimelineMark mark) {
     return mark.getBatch() > metadata.getPlannedBatch()
-        || hasOtherPlan(mark.getBatch(), mark.getPlanHash(), HistoryMarks::getFirstPlanHash);
+        || hasOtherPlan(mark.getBatch(), mark.getPlanHash(), TimelineMarks::getFirstPlanHash);
   }
 
   /** Returns whether the log has the publish intent of the batch of an audit trail's mark. */
-  public boolean containsPublishedBatch(HistoryMark mark) {
+  public boolean containsPublishedBatch(TimelineMark mark) {
     return containsPublishedPlan(mark.getBatch(), mark.getPlanHash())
-        && HistoryMarks.containsBatch(
-            metadata.getHistory().getBranches(), mark.getBatch(), mark.getBranchId());
+        && TimelineMarks.containsBatch(
+            metadata.getTimeline().getBranches(), mark.getBatch(), mark.getBranchId());
   }
 
   /**
@@ -103,24 +103,24 @@ public record HistoryView(Metadata metadata) {
   }
 
   /** Like {@link #containsPublishedBatch}, but a branch id of 0 on either side is unknown. */
-  public boolean coversBatch(HistoryMark mark) {
+  public boolean coversBatch(TimelineMark mark) {
     return containsPublishedPlan(mark.getBatch(), mark.getPlanHash())
         && (mark.getBranchId() == 0 || matchesBranch(mark.getBatch(), mark.getBranchId()));
   }
 
-  /** Returns whether {@code checkpoint} is the state after a published batch of this history. */
+  /** Returns whether {@code checkpoint} is the state after a published batch of this timeline. */
   public boolean containsCheckpoint(CheckpointRef checkpoint) {
     return checkpoint.getBatch() <= metadata.getIntentBatch()
-        && matchesBranch(checkpoint.getBatch(), HistoryMarks.getBranchId(checkpoint));
+        && matchesBranch(checkpoint.getBatch(), TimelineMarks.getBranchId(checkpoint));
   }
 
   private boolean matchesBranch(long batch, int branchId) {
-    return HistoryMarks.findBranchId(metadata.getHistory().getBranches(), batch).stream()
+    return TimelineMarks.findBranchId(metadata.getTimeline().getBranches(), batch).stream()
         .anyMatch(loggedId -> loggedId == 0 || loggedId == branchId);
   }
 
   private boolean hasOtherPlan(long batch, long planHash, ToLongFunction<BatchHeader> hashField) {
     return metadata.hasPlan(batch)
-        && HistoryMarks.isOtherPlan(hashField.applyAsLong(metadata.getHeader(batch)), planHash);
+        && TimelineMarks.isOtherPlan(hashField.applyAsLong(metadata.getHeader(batch)), planHash);
   }
 }

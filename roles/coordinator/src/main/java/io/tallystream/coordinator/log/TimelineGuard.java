@@ -1,13 +1,13 @@
 package io.tallystream.coordinator.log;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.coordinator.metadata.timelines.StoredHistory;
+import io.tallystream.coordinator.metadata.timelines.StoredTimeline;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.proto.HistoryLink;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.RaftEntry;
 import io.tallystream.protocol.proto.RaftMessage;
 import io.tallystream.protocol.proto.RaftProbeResponse;
+import io.tallystream.protocol.proto.TimelineLink;
+import io.tallystream.protocol.proto.TimelineMark;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,30 +17,31 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Keeps Raft from joining two histories, whose terms and indexes are not comparable. A member
+ * Keeps Raft from joining two timelines, whose terms and indexes are not comparable. A member
  * follows or elects only a peer that has shown, since that peer's start, that it has the member's
- * committed entries. Within one history, every peer that can lead has them.
+ * committed entries. Within one timeline, every peer that can lead has them.
  */
-final class HistoryGuard {
+final class TimelineGuard {
   private final RaftGroup group;
-  private final LogHistory history;
+  private final LogTimeline timeline;
   private final long startNonce;
-  private final StoredHistory stored;
+  private final StoredTimeline stored;
 
   /** The entries that this start has recovered or received, whether or not they are applied yet. */
   private final Map<Integer, Long> entryCountsByBranch;
 
   private final Map<String, Long> confirmedNoncesByPeer = new HashMap<>();
   private final Set<String> probeTargets = new TreeSet<>();
-  private final Set<String> peersWithLaterHistory = new HashSet<>();
+  private final Set<String> peersWithLaterTimeline = new HashSet<>();
   private int comparedBranchId;
 
-  HistoryGuard(RaftGroup group, LogHistory history, LogStore.Recovered recovered, long startNonce) {
+  TimelineGuard(
+      RaftGroup group, LogTimeline timeline, LogStore.Recovered recovered, long startNonce) {
     this.group = group;
-    this.history = history;
+    this.timeline = timeline;
     this.startNonce = startNonce;
     stored =
-        history.readStoredHistory(
+        timeline.readStoredTimeline(
             recovered.snapshot().chunks().stream().map(ByteStrings::toSlice).toList(),
             recovered.entries().stream()
                 .filter(RaftEntry::hasPayload)
@@ -53,13 +54,13 @@ final class HistoryGuard {
     return startNonce;
   }
 
-  HistoryMark getRecoveredAllocationMark() {
+  TimelineMark getRecoveredAllocationMark() {
     return stored.allocationMark();
   }
 
-  HistoryMark getCommittedMark() {
-    return history.hasApplied(stored.committedMark())
-        ? history.getAppliedMark()
+  TimelineMark getCommittedMark() {
+    return timeline.hasApplied(stored.committedMark())
+        ? timeline.getAppliedMark()
         : stored.committedMark();
   }
 
@@ -73,7 +74,7 @@ final class HistoryGuard {
     return List.copyOf(probeTargets);
   }
 
-  /** Returns false for a message of a leader or candidate that may have another history. */
+  /** Returns false for a message of a leader or candidate that may have another timeline. */
   boolean admitMessage(String sender, RaftMessage message) {
     if (Objects.equals(confirmedNoncesByPeer.get(sender), message.getStartNonce())) {
       return true;
@@ -90,7 +91,7 @@ final class HistoryGuard {
   }
 
   void recordEntry(ByteSlice entry) {
-    HistoryLink link = history.readLink(entry);
+    TimelineLink link = timeline.readLink(entry);
     entryCountsByBranch.merge(
         link.getBranchId(),
         link.getPreviousBranchId() == link.getBranchId() ? link.getPreviousEntryCount() + 1 : 1,
@@ -99,14 +100,14 @@ final class HistoryGuard {
 
   /** Compares the mark of a probe with this member's log. */
   RaftProbeResponse.Builder answerProbe(String sender, RaftMessage probe) {
-    HistoryMark mark = probe.getProbe().getMark();
-    history.handlePeerMark(sender, mark);
+    TimelineMark mark = probe.getProbe().getMark();
+    timeline.handlePeerMark(sender, mark);
     return RaftProbeResponse.newBuilder()
         .setProbeStartNonce(probe.getStartNonce())
         .setHistoryNumber(getCommittedMark().getHistoryNumber())
         .setContainsMark(
             mark.getEntryCount() <= entryCountsByBranch.getOrDefault(mark.getBranchId(), 0L)
-                || history.hasApplied(mark));
+                || timeline.hasApplied(mark));
   }
 
   /**
@@ -125,15 +126,15 @@ final class HistoryGuard {
       probeTargets.add(sender);
     }
     // The tail after the committed mark may be abandoned too, with terms that were used again.
-    boolean hasLaterHistory =
+    boolean hasLaterTimeline =
         response.getContainsMark()
             ? !joined && response.getHistoryNumber() > stored.historyNumber()
             : response.getHistoryNumber() > getCommittedMark().getHistoryNumber();
-    if (!hasLaterHistory) {
-      peersWithLaterHistory.remove(sender);
+    if (!hasLaterTimeline) {
+      peersWithLaterTimeline.remove(sender);
       return false;
     }
-    peersWithLaterHistory.add(sender);
-    return response.getLeading() || 2 * peersWithLaterHistory.size() > group.memberNames().size();
+    peersWithLaterTimeline.add(sender);
+    return response.getLeading() || 2 * peersWithLaterTimeline.size() > group.memberNames().size();
   }
 }

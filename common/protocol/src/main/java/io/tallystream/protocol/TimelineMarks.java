@@ -2,17 +2,17 @@ package io.tallystream.protocol;
 
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CheckpointRef;
-import io.tallystream.protocol.proto.HistoryBranch;
-import io.tallystream.protocol.proto.HistoryMark;
+import io.tallystream.protocol.proto.TimelineBranch;
+import io.tallystream.protocol.proto.TimelineMark;
 import java.util.List;
 import java.util.OptionalInt;
 
-/** Creates and compares the marks by which copies of history are identified. */
-public final class HistoryMarks {
-  private HistoryMarks() {}
+/** Creates and compares the marks by which timelines are identified. */
+public final class TimelineMarks {
+  private TimelineMarks() {}
 
-  public static HistoryMark createMark(BatchHeader header) {
-    return HistoryMark.newBuilder()
+  public static TimelineMark createMark(BatchHeader header) {
+    return TimelineMark.newBuilder()
         .setHistoryNumber(header.getHistoryNumber())
         .setBranchId(header.getBranchId())
         .setBatch(header.getBatch())
@@ -21,13 +21,13 @@ public final class HistoryMarks {
   }
 
   /** Returns whether two marks name the same metadata entry. */
-  public static boolean isSameEntry(HistoryMark mark, HistoryMark other) {
+  public static boolean isSameEntry(TimelineMark mark, TimelineMark other) {
     return mark.getBranchId() == other.getBranchId()
         && mark.getEntryCount() == other.getEntryCount();
   }
 
   /** Returns the branch that planned {@code batch}, or empty if none of {@code branches} has. */
-  public static OptionalInt findBranchId(List<HistoryBranch> branches, long batch) {
+  public static OptionalInt findBranchId(List<TimelineBranch> branches, long batch) {
     OptionalInt branchId = OptionalInt.empty();
     for (int index = branches.size() - 1;
         index >= 0 && branches.get(index).getLastBatch() >= batch;
@@ -38,7 +38,7 @@ public final class HistoryMarks {
   }
 
   /** Returns whether the branch {@code branchId} of {@code branches} planned {@code batch}. */
-  public static boolean containsBatch(List<HistoryBranch> branches, long batch, int branchId) {
+  public static boolean containsBatch(List<TimelineBranch> branches, long batch, int branchId) {
     return batch == 0 || findBranchId(branches, batch).equals(OptionalInt.of(branchId));
   }
 

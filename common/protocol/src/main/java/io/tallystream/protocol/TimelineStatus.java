@@ -1,6 +1,6 @@
 package io.tallystream.protocol;
 
-import io.tallystream.protocol.proto.HistoryBranch;
+import io.tallystream.protocol.proto.TimelineBranch;
 import java.util.List;
 
 /**
@@ -13,7 +13,7 @@ import java.util.List;
  * @param obstacle why the fork cannot be resolved now; otherwise empty
  * @param branches oldest first
  */
-public record HistoryStatus(
+public record TimelineStatus(
     String clusterId,
     int historyNumber,
     long batch,
@@ -25,13 +25,13 @@ public record HistoryStatus(
   /** The batches that one leader planned, which end at {@code lastBatch}. */
   public record Branch(int id, long lastBatch) {}
 
-  /** Returns whether the batch of an earlier status is still in the history. */
+  /** Returns whether the batch of an earlier status is still in the timeline. */
   public boolean containsBatch(long earlierBatch, int earlierBranchId) {
-    return HistoryMarks.containsBatch(
+    return TimelineMarks.containsBatch(
         branches.stream()
             .map(
                 branch ->
-                    HistoryBranch.newBuilder()
+                    TimelineBranch.newBuilder()
                         .setId(branch.id())
                         .setLastBatch(branch.lastBatch())
                         .build())

@@ -6,25 +6,25 @@ import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.process.Json;
-import io.tallystream.protocol.HistoryProgress;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.TimelineProgress;
+import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Principal;
 import java.util.List;
 import java.util.Optional;
 
-/** Asks the coordinators about the cluster's history. */
-public final class HistoryClient {
+/** Asks the coordinators about the cluster's timeline. */
+public final class TimelineClient {
   private final List<NodeSpec> coordinators;
   private final NodeHttpClient client;
 
   /** Any kind of credential may read; {@link #requestResolution} needs the administrator's. */
-  public HistoryClient(ClusterConfig config, Principal.Kind credentialKind) {
+  public TimelineClient(ClusterConfig config, Principal.Kind credentialKind) {
     this(config, new NodeHttpClient(config, credentialKind));
   }
 
-  public HistoryClient(ClusterConfig config, NodeHttpClient client) {
+  public TimelineClient(ClusterConfig config, NodeHttpClient client) {
     coordinators = config.spec().getNodes(Role.COORDINATOR);
     this.client = client;
   }
@@ -38,26 +38,26 @@ public final class HistoryClient {
   }
 
   /** Returns the leader's answer, or empty if no leader can confirm its quorum now. */
-  public Optional<HistoryStatus> readHistory() {
-    return readProgress().map(HistoryProgress::status);
+  public Optional<TimelineStatus> readTimeline() {
+    return readProgress().map(TimelineProgress::status);
   }
 
   /**
-   * Like {@link #readHistory}. A leader of an older release reports no delay, which counts as 0.
+   * Like {@link #readTimeline}. A leader of an older release reports no delay, which counts as 0.
    */
-  public Optional<HistoryProgress> readProgress() {
+  public Optional<TimelineProgress> readProgress() {
     return client
-        .startQueries(coordinators, "/v1/history?" + HistoryProgress.DELAY_NAME + "=true")
+        .startQueries(coordinators, "/v1/history?" + TimelineProgress.DELAY_NAME + "=true")
         .stream()
         .flatMap(query -> query.join().stream())
         .filter(JsonNode::isObject)
         .findFirst()
         .map(
             answer -> {
-              long delayMillis = answer.path(HistoryProgress.DELAY_NAME).asLong();
-              JsonNode status = ((ObjectNode) answer).without(HistoryProgress.DELAY_NAME);
-              return new HistoryProgress(
-                  Json.convertJson(status, HistoryStatus.class), delayMillis);
+              long delayMillis = answer.path(TimelineProgress.DELAY_NAME).asLong();
+              JsonNode status = ((ObjectNode) answer).without(TimelineProgress.DELAY_NAME);
+              return new TimelineProgress(
+                  Json.convertJson(status, TimelineStatus.class), delayMillis);
             });
   }
 

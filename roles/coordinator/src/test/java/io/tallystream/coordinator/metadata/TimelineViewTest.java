@@ -2,24 +2,24 @@ package io.tallystream.coordinator.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.CheckpointRef;
-import io.tallystream.protocol.proto.HistoryLink;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.Release;
+import io.tallystream.protocol.proto.TimelineLink;
+import io.tallystream.protocol.proto.TimelineMark;
 import org.junit.jupiter.api.Test;
 
-class HistoryViewTest {
+class TimelineViewTest {
   private final Metadata metadata = new Metadata();
-  private final HistoryView view = new HistoryView(metadata);
+  private final TimelineView view = new TimelineView(metadata);
 
   @Test
   void tellsReleasedBatchesOfTwoBranchesApartAfterSnapshot() {
     appendAllocation(metadata, 1, 0, 0);
     Metadata other = Metadata.readSnapshot(metadata.captureSnapshot().get());
-    HistoryMark common = view.getMark();
+    TimelineMark common = view.getMark();
     appendAllocation(other, 1, 1, 1);
     appendAllocation(metadata, 2, 1, 1);
     appendAllocation(metadata, 2, 2, 1);
@@ -28,10 +28,11 @@ class HistoryViewTest {
         Metadata.encodeEntry(
             MetadataEntry.newBuilder().setRelease(Release.newBuilder().addCheckpointBatches(3))));
 
-    HistoryView restored = new HistoryView(Metadata.readSnapshot(metadata.captureSnapshot().get()));
+    TimelineView restored =
+        new TimelineView(Metadata.readSnapshot(metadata.captureSnapshot().get()));
     assertThat(restored.containsEntry(common)).isTrue();
-    assertThat(restored.containsEntry(new HistoryView(other).getMark())).isFalse();
-    assertThat(restored.containsPublishedBatch(HistoryMarks.createMark(other.getLastHeader())))
+    assertThat(restored.containsEntry(new TimelineView(other).getMark())).isFalse();
+    assertThat(restored.containsPublishedBatch(TimelineMarks.createMark(other.getLastHeader())))
         .isFalse();
     assertThat(restored.containsCheckpoint(createCheckpoint(2, 2))).isTrue();
     assertThat(restored.containsCheckpoint(createCheckpoint(2, 1))).isFalse();
@@ -41,16 +42,16 @@ class HistoryViewTest {
   void replicaThatAppliedLostEntryKeepsItsMark() {
     appendAllocation(metadata, 1, 0, 0);
     appendAllocation(metadata, 1, 1, 1);
-    HistoryMark lost = view.getMark();
+    TimelineMark lost = view.getMark();
     appendAllocation(metadata, 2, 1, 1);
-    assertThat(metadata.getHistory().isDiverged()).isTrue();
+    assertThat(metadata.getTimeline().isDiverged()).isTrue();
     assertThat(view.getMark()).isEqualTo(lost);
   }
 
   private static CheckpointRef createCheckpoint(long batch, int branchId) {
     return CheckpointRef.newBuilder()
         .setBatch(batch)
-        .setImageId(HistoryMarks.createImageId(branchId, -1))
+        .setImageId(TimelineMarks.createImageId(branchId, -1))
         .build();
   }
 
@@ -60,7 +61,7 @@ class HistoryViewTest {
         Metadata.encodeEntry(
             MetadataEntry.newBuilder()
                 .setLink(
-                    HistoryLink.newBuilder()
+                    TimelineLink.newBuilder()
                         .setBranchId(branchId)
                         .setPreviousBranchId(previousBranchId)
                         .setPreviousEntryCount(previousEntryCount))

@@ -7,18 +7,18 @@ import io.tallystream.protocol.proto.BillingHold;
 import io.tallystream.protocol.proto.DeferredBlock;
 import io.tallystream.protocol.proto.ForkEvidence;
 import io.tallystream.protocol.proto.ForkResolution;
-import io.tallystream.protocol.proto.History;
-import io.tallystream.protocol.proto.HistoryBranch;
-import io.tallystream.protocol.proto.HistoryLink;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
+import io.tallystream.protocol.proto.TimelineBranch;
+import io.tallystream.protocol.proto.TimelineLink;
+import io.tallystream.protocol.proto.TimelineSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The branches of the metadata log, and its latest fork resolution. See journal/forks.md. */
-public final class HistoryChain {
-  private final List<HistoryBranch> branches =
-      new ArrayList<>(List.of(HistoryBranch.getDefaultInstance()));
+public final class TimelineState {
+  private final List<TimelineBranch> branches =
+      new ArrayList<>(List.of(TimelineBranch.getDefaultInstance()));
   private ForkResolution resolution = ForkResolution.getDefaultInstance();
   private ForkEvidence evidence = ForkEvidence.getDefaultInstance();
   private RecordIdSet correctedIds = RecordIdSet.decodeRunLists(List.of());
@@ -26,26 +26,26 @@ public final class HistoryChain {
   private boolean diverged;
 
   /** Returns the branches, oldest first. The caller must not modify them. */
-  public List<HistoryBranch> getBranches() {
+  public List<TimelineBranch> getBranches() {
     return branches;
   }
 
-  public HistoryBranch getLastBranch() {
+  public TimelineBranch getLastBranch() {
     return branches.get(branches.size() - 1);
   }
 
   /**
    * Returns the link of an entry that follows the last one and starts the branch {@code branchId}.
    */
-  public HistoryLink createLink(int branchId) {
-    return HistoryLink.newBuilder()
+  public TimelineLink createLink(int branchId) {
+    return TimelineLink.newBuilder()
         .setBranchId(branchId)
         .setPreviousBranchId(getLastBranch().getId())
         .setPreviousEntryCount(getLastBranch().getEntryCount())
         .build();
   }
 
-  void replaceBranches(List<HistoryBranch> next) {
+  void replaceBranches(List<TimelineBranch> next) {
     branches.clear();
     branches.addAll(next);
   }
@@ -70,8 +70,8 @@ public final class HistoryChain {
     return diverged || evidence.getDisagreementsByNodeCount() > 0;
   }
 
-  public History toProto() {
-    return History.newBuilder()
+  public TimelineSnapshot toProto() {
+    return TimelineSnapshot.newBuilder()
         .addAllBranches(branches)
         .setResolution(resolution)
         .setEvidence(evidence)
@@ -81,7 +81,7 @@ public final class HistoryChain {
 
   /** Returns what {@link #applyLink} would return, and changes nothing. */
   public boolean isNextEntry(MetadataEntry entry) {
-    HistoryBranch last = getLastBranch();
+    TimelineBranch last = getLastBranch();
     return !diverged
         && (!entry.hasLink()
             || (entry.getLink().getPreviousBranchId() == last.getId()
@@ -92,8 +92,8 @@ public final class HistoryChain {
   public boolean applyLink(MetadataEntry entry) {
     diverged = !isNextEntry(entry);
     if (!diverged && entry.hasLink()) {
-      HistoryLink link = entry.getLink();
-      HistoryBranch last = getLastBranch();
+      TimelineLink link = entry.getLink();
+      TimelineBranch last = getLastBranch();
       if (link.getBranchId() == last.getId()) {
         replaceLastBranch(last.toBuilder().setEntryCount(last.getEntryCount() + 1));
       } else {
@@ -161,14 +161,14 @@ public final class HistoryChain {
   }
 
   public void writeSnapshot(MetadataSnapshot.Builder snapshot) {
-    snapshot.setHistory(toProto());
+    snapshot.setTimeline(toProto());
   }
 
   /** A snapshot of release 0.1 has no branches; its batches are those of branch 0. */
   public void readSnapshot(MetadataSnapshot metadataSnapshot, long plannedBatch) {
-    History snapshot = metadataSnapshot.getHistory();
+    TimelineSnapshot snapshot = metadataSnapshot.getTimeline();
     if (snapshot.getBranchesCount() == 0) {
-      replaceLastBranch(HistoryBranch.newBuilder().setLastBatch(plannedBatch));
+      replaceLastBranch(TimelineBranch.newBuilder().setLastBatch(plannedBatch));
     } else {
       replaceBranches(snapshot.getBranchesList());
     }
@@ -183,7 +183,7 @@ public final class HistoryChain {
     lateIds = new LateIds(next.getLateRunsList());
   }
 
-  private void replaceLastBranch(HistoryBranch.Builder branch) {
+  private void replaceLastBranch(TimelineBranch.Builder branch) {
     branches.set(branches.size() - 1, branch.build());
   }
 }

@@ -1,16 +1,16 @@
 package io.tallystream.coordinator.leader.timelines;
 
-import io.tallystream.coordinator.metadata.HistoryView;
-import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.coordinator.metadata.TimelineView;
 import io.tallystream.protocol.LedgerViews;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.AuditCopy;
 import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.ForkResolution;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LogCopyStatus;
 import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,17 +18,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/**
- * Describes how one node's copy of history disagrees with the log of the leader of {@code epoch}.
- */
-public record HistoryComparison(HistoryView history, long epoch) {
+/** Describes how one node's timeline disagrees with the log of the leader of {@code epoch}. */
+public record TimelineComparison(TimelineView logTimeline, long epoch) {
 
   /**
    * Compares a worker's marks and checkpoints. Of an earlier timeline, only published batches
    * count.
    */
   Optional<Disagreement> compareWorker(String name, WorkerReport report) {
-    return compareMarks(name, report.getHistoryMark(), getPublishedMark(report))
+    return compareMarks(name, report.getTimelineMark(), getPublishedMark(report))
         .or(
             () ->
                 report.getEpoch() > epoch
@@ -39,49 +37,51 @@ public record HistoryComparison(HistoryView history, long epoch) {
   }
 
   /** Returns the latest batch that a worker saw published, preferring one that the log lacks. */
-  HistoryMark getPublishedMark(WorkerReport report) {
-    List<HistoryMark> marks = new ArrayList<>(List.of(report.getPublishedMark()));
-    HistoryMark planned = report.getHistoryMark();
+  TimelineMark getPublishedMark(WorkerReport report) {
+    List<TimelineMark> marks = new ArrayList<>(List.of(report.getPublishedMark()));
+    TimelineMark planned = report.getTimelineMark();
     if (!report.hasPublishedMark()
-        && !history.precedesResolution(planned)
-        && history.lacksBatch(planned)) {
+        && !logTimeline.precedesResolution(planned)
+        && logTimeline.lacksBatch(planned)) {
       // A file from before format 4 does not say which of the planned batches were published.
       marks.add(planned.toBuilder().clearBranchId().build());
     }
     // An abandoned checkpoint can reappear at any restart after its deletion.
-    if (history.getLastAbandonment().getHistoryNumber() == 0) {
+    if (logTimeline.getLastAbandonment().getHistoryNumber() == 0) {
       for (CheckpointRef checkpoint : report.getStorage().getCheckpointsList()) {
-        if (!history.containsCheckpoint(checkpoint)) {
+        if (!logTimeline.containsCheckpoint(checkpoint)) {
           marks.add(
-              HistoryMark.newBuilder()
+              TimelineMark.newBuilder()
                   .setBatch(checkpoint.getBatch())
-                  .setBranchId(HistoryMarks.getBranchId(checkpoint))
+                  .setBranchId(TimelineMarks.getBranchId(checkpoint))
                   .build());
         }
       }
     }
     return marks.stream()
-        .filter(mark -> !history.coversBatch(mark))
-        .max(Comparator.comparingLong(HistoryMark::getBatch))
+        .filter(mark -> !logTimeline.coversBatch(mark))
+        .max(Comparator.comparingLong(TimelineMark::getBatch))
         .orElse(report.getPublishedMark());
   }
 
   /** Returns the last batches of a shard's totals and of the copies of its audit trail. */
-  Stream<HistoryMark> streamPublishedMarks(ShardStatus status) {
-    HistoryMark totals =
-        HistoryMark.newBuilder()
+  Stream<TimelineMark> streamPublishedMarks(ShardStatus status) {
+    TimelineMark totals =
+        TimelineMark.newBuilder()
             .setBatch(status.getPublishedBatch())
             .setPlanHash(status.getPublishedPlanHash())
             .build();
     return Stream.concat(
-        isFencedBefore(status, history.getLastAbandonment()) ? Stream.empty() : Stream.of(totals),
+        isFencedBefore(status, logTimeline.getLastAbandonment())
+            ? Stream.empty()
+            : Stream.of(totals),
         status.getAuditCopiesList().stream()
             .map(AuditCopy::getLastMark)
-            .filter(mark -> !history.precedesAbandonment(mark)));
+            .filter(mark -> !logTimeline.precedesAbandonment(mark)));
   }
 
-  Optional<Disagreement> compareCoordinator(String name, HistoryMark mark) {
-    return history.containsEntry(mark)
+  Optional<Disagreement> compareCoordinator(String name, TimelineMark mark) {
+    return logTimeline.containsEntry(mark)
         ? Optional.empty()
         : Optional.of(describeLostEntries(name, mark, /* lacksIntent= */ false));
   }
@@ -92,7 +92,7 @@ public record HistoryComparison(HistoryView history, long epoch) {
             name + " is ahead, and", status.getEnd().getMark(), status.getEnd().getIntentMark())
         .or(
             () ->
-                timeline > history.getResolution().getHistoryNumber()
+                timeline > logTimeline.getResolution().getHistoryNumber()
                     ? Optional.of(
                         new Disagreement(
                             "%s is fenced for timeline=%d".formatted(name, timeline), false))
@@ -107,18 +107,18 @@ public record HistoryComparison(HistoryView history, long epoch) {
         status.getEpoch()
                 > epoch
                     + LedgerViews.getViewNumber(
-                        history.metadata().getLedgerView(), status.getShardIndex())
-            || committedBatch > history.metadata().getPlannedBatch();
+                        logTimeline.metadata().getLedgerView(), status.getShardIndex())
+            || committedBatch > logTimeline.metadata().getPlannedBatch();
     if ((isAhead && !precedesResolution(status))
-        || (!containsTotals(status) && !isFencedBefore(status, history.getLastAbandonment()))) {
+        || (!containsTotals(status) && !isFencedBefore(status, logTimeline.getLastAbandonment()))) {
       return Optional.of(
           new Disagreement(
               "%s is ahead of the metadata log or has other plans, with epoch=%d, published batch=%d and committed batch=%d"
                   .formatted(name, status.getEpoch(), status.getPublishedBatch(), committedBatch),
-              !streamPublishedMarks(status).allMatch(history::coversBatch)));
+              !streamPublishedMarks(status).allMatch(logTimeline::coversBatch)));
     }
     return streamForeignCopies(status)
-        .filter(copy -> !history.precedesAbandonment(copy.getLastMark()))
+        .filter(copy -> !logTimeline.precedesAbandonment(copy.getLastMark()))
         .findFirst()
         .map(
             copy ->
@@ -129,12 +129,13 @@ public record HistoryComparison(HistoryView history, long epoch) {
   }
 
   private boolean containsTotals(ShardStatus status) {
-    return history.containsPublishedPlan(status.getPublishedBatch(), status.getPublishedPlanHash());
+    return logTimeline.containsPublishedPlan(
+        status.getPublishedBatch(), status.getPublishedPlanHash());
   }
 
   /** Returns whether a fork was resolved since the shard was last fenced. */
   boolean precedesResolution(ShardStatus status) {
-    return isFencedBefore(status, history.getResolution());
+    return isFencedBefore(status, logTimeline.getResolution());
   }
 
   private static boolean isFencedBefore(ShardStatus status, ForkResolution resolution) {
@@ -148,34 +149,34 @@ public record HistoryComparison(HistoryView history, long epoch) {
   public Fence.Builder addAbandonCommands(Fence.Builder fence, ShardStatus status) {
     if (precedesResolution(status)) {
       fence
-          .setDiscardBeforeEpoch(history.getResolution().getEpochOffset() + 1)
+          .setDiscardBeforeEpoch(logTimeline.getResolution().getEpochOffset() + 1)
           .setRebuild(
-              !containsTotals(status) && isFencedBefore(status, history.getLastAbandonment()));
+              !containsTotals(status) && isFencedBefore(status, logTimeline.getLastAbandonment()));
     }
     streamForeignCopies(status)
         .map(AuditCopy::getLastMark)
-        .filter(history::precedesAbandonment)
+        .filter(logTimeline::precedesAbandonment)
         .distinct()
         .forEach(
             mark ->
                 fence.addAuditTruncations(
                     AuditTruncation.newBuilder()
                         .setLastMark(mark)
-                        .setHistory(history.metadata().getHistory().toProto())
-                        .setLoggedBatch(history.metadata().getIntentBatch())));
+                        .setTimeline(logTimeline.metadata().getTimeline().toProto())
+                        .setLoggedBatch(logTimeline.metadata().getIntentBatch())));
     return fence;
   }
 
-  /** Returns the copies of the shard's audit trail that end outside this history. */
+  /** Returns the copies of the shard's audit trail that end outside this timeline. */
   Stream<AuditCopy> streamForeignCopies(ShardStatus status) {
     return status.getAuditCopiesList().stream()
-        .filter(copy -> !history.containsPublishedBatch(copy.getLastMark()));
+        .filter(copy -> !logTimeline.containsPublishedBatch(copy.getLastMark()));
   }
 
   private Optional<Disagreement> compareMarks(
-      String name, HistoryMark mark, HistoryMark published) {
-    boolean covered = history.coversBatch(published);
-    if (!history.precedesResolution(mark) && !history.containsEntry(mark)) {
+      String name, TimelineMark mark, TimelineMark published) {
+    boolean covered = logTimeline.coversBatch(published);
+    if (!logTimeline.precedesResolution(mark) && !logTimeline.containsEntry(mark)) {
       return Optional.of(describeLostEntries(name, mark, !covered));
     }
     return covered
@@ -187,9 +188,9 @@ public record HistoryComparison(HistoryView history, long epoch) {
                 true));
   }
 
-  private Disagreement describeLostEntries(String name, HistoryMark mark, boolean lacksIntent) {
+  private Disagreement describeLostEntries(String name, TimelineMark mark, boolean lacksIntent) {
     return new Disagreement(
         "%s has seen entries that the log lacks, up to batch=%d".formatted(name, mark.getBatch()),
-        lacksIntent || history.lacksBatch(mark));
+        lacksIntent || logTimeline.lacksBatch(mark));
   }
 }

@@ -6,7 +6,7 @@ package io.tallystream.protocol;
  * @param planningDelayMillis every record that was acknowledged at least this long before the
  *     answer is in a batch of {@code status}
  */
-public record HistoryProgress(HistoryStatus status, long planningDelayMillis) {
+public record TimelineProgress(TimelineStatus status, long planningDelayMillis) {
   /**
    * The query parameter of {@code GET /v1/history} that requests the delay, and its JSON member.
    */

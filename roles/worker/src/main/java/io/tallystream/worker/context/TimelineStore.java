@@ -2,10 +2,10 @@ package io.tallystream.worker.context;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.proto.HistoryMark;
-import io.tallystream.protocol.proto.HistoryUpdate;
 import io.tallystream.protocol.proto.LogEnd;
 import io.tallystream.protocol.proto.StorageCommands;
+import io.tallystream.protocol.proto.TimelineMark;
+import io.tallystream.protocol.proto.TimelineUpdate;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.NodeEnvironment;
@@ -19,15 +19,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Remembers the latest point of the history that this worker has seen, so that a leader whose log
+ * Remembers the latest point of the timeline that this worker has seen, so that a leader whose log
  * lost entries is found out. The mark is replaced only by a leader that has compared it.
  */
-public final class HistoryWitness {
+public final class TimelineStore {
   /** Why a worker refuses input until it {@link #isVerified}. */
   public static final String UNVERIFIED =
       "this worker's data directory is not verified yet; that needs the ledger, the coordinators and the other workers, or another running worker";
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(HistoryWitness.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(TimelineStore.class);
   private static final String FILE_NAME = "history";
 
   /** Each write takes a sync, so the workers of one host make at most this many per second. */
@@ -44,8 +44,8 @@ public final class HistoryWitness {
   private final long maxUnstoredBatchCount;
 
   // Without the compared mark and the verified flag.
-  private HistoryUpdate current;
-  private HistoryUpdate stored;
+  private TimelineUpdate current;
+  private TimelineUpdate stored;
   private long previousStoredBatch;
   private long settledBatch;
   private boolean writing;
@@ -64,7 +64,7 @@ public final class HistoryWitness {
 
   private long lastPollMillis;
 
-  HistoryWitness(NodeEnvironment environment, int hostWorkerCount, long batchIntervalMillis) {
+  TimelineStore(NodeEnvironment environment, int hostWorkerCount, long batchIntervalMillis) {
     this.environment = environment;
     writeIntervalMillis =
         Math.max(MIN_WRITE_INTERVAL_MILLIS, 1_000L * hostWorkerCount / MAX_HOST_WRITES_PER_SECOND);
@@ -72,7 +72,7 @@ public final class HistoryWitness {
     lastPollMillis = environment.getEventLoop().getMonotonicMillis();
     writeExecutor = environment.createSerialExecutor("history");
     file = new TwoSlotFile(environment.getDisk(), FILE_NAME);
-    HistoryUpdate content = readFile(file);
+    TimelineUpdate content = readFile(file);
     previousBlockLogEnd = content.getBlockLogEnd();
     stored = content.toBuilder().clearBlockLogEnd().build();
     current = stored;
@@ -83,17 +83,17 @@ public final class HistoryWitness {
   }
 
   /** Returns what a worker has stored on {@code disk}, without running it. */
-  public static HistoryUpdate readStoredUpdate(Disk disk) {
+  public static TimelineUpdate readStoredUpdate(Disk disk) {
     return readFile(new TwoSlotFile(disk, FILE_NAME));
   }
 
-  public HistoryMark getMark() {
+  public TimelineMark getMark() {
     return current.getMark();
   }
 
-  /** Adds what this worker has seen of the history to {@code report}. */
+  /** Adds what this worker has seen of the timeline to {@code report}. */
   public void addMarks(WorkerReport.Builder report) {
-    report.setHistoryMark(getMark());
+    report.setTimelineMark(getMark());
     if (current.hasPublishedMark()) {
       report.setPublishedMark(current.getPublishedMark());
     }
@@ -173,7 +173,7 @@ public final class HistoryWitness {
    * Returns whether {@code other} is further ahead than the lag of the writes explains. What
    * follows the backup of a stopped cluster is always on another branch.
    */
-  public boolean isBehind(HistoryMark other) {
+  public boolean isBehind(TimelineMark other) {
     long allowedCount = other.getBranchId() == getMark().getBranchId() ? maxUnstoredBatchCount : 0;
     return other.getHistoryNumber() > getMark().getHistoryNumber()
         || other.getBatch() > getMark().getBatch() + allowedCount;
@@ -184,11 +184,11 @@ public final class HistoryWitness {
   }
 
   /** Receives the update of a poll, and returns whether it shows that a fork was resolved. */
-  public boolean applyUpdate(HistoryUpdate update) {
+  public boolean applyUpdate(TimelineUpdate update) {
     lastPollMillis = environment.getEventLoop().getMonotonicMillis();
     outdated |= update.getLineageMissing();
-    HistoryMark previous = getMark();
-    HistoryMark next = update.getMark();
+    TimelineMark previous = getMark();
+    TimelineMark next = update.getMark();
     boolean extendsBranch =
         next.getBranchId() == previous.getBranchId()
             && next.getEntryCount() >= previous.getEntryCount()
@@ -200,7 +200,7 @@ public final class HistoryWitness {
         directoryVersion++;
       }
       setState(
-          HistoryUpdate.newBuilder()
+          TimelineUpdate.newBuilder()
               .setMark(next)
               .setReleasedBatch(update.getReleasedBatch())
               .setPublishedMark(
@@ -213,7 +213,7 @@ public final class HistoryWitness {
   }
 
   /** Receives the update of a poll of a lower epoch, which is what a restored log sends. */
-  public void applyIgnoredUpdate(HistoryUpdate update) {
+  public void applyIgnoredUpdate(TimelineUpdate update) {
     lastPollMillis = environment.getEventLoop().getMonotonicMillis();
     if (update.getForked() && update.getComparedMark().equals(getMark())) {
       setState(current.toBuilder().setForked(true));
@@ -223,9 +223,9 @@ public final class HistoryWitness {
   /**
    * Returns {@code commands}, without the deletions until the stored mark proves that the released
    * batches existed, and without block copies until it has the current history number, since a
-   * start would apply the abandoned history's releases to them. The leader repeats both.
+   * start would apply the abandoned timeline's releases to them. The leader repeats both.
    */
-  public StorageCommands filterCommands(StorageCommands commands, HistoryUpdate update) {
+  public StorageCommands filterCommands(StorageCommands commands, TimelineUpdate update) {
     StorageCommands.Builder allowed = commands.toBuilder();
     if (isForked() || stored.getMark().getBatch() < update.getReleasedBatch()) {
       allowed
@@ -240,7 +240,7 @@ public final class HistoryWitness {
     return allowed.build();
   }
 
-  private void setState(HistoryUpdate.Builder state) {
+  private void setState(TimelineUpdate.Builder state) {
     current = state.setDirectoryVersion(directoryVersion).build();
     writeIfChanged();
   }
@@ -250,8 +250,8 @@ public final class HistoryWitness {
       return;
     }
     writing = true;
-    HistoryUpdate state = current;
-    HistoryUpdate content = state.toBuilder().setBlockLogEnd(blockLogEnd.get()).build();
+    TimelineUpdate state = current;
+    TimelineUpdate content = state.toBuilder().setBlockLogEnd(blockLogEnd.get()).build();
     writeExecutor.submitTask(
         () -> {
           file.writeValue(ByteSlice.wrap(content.toByteArray()));
@@ -273,14 +273,14 @@ public final class HistoryWitness {
         });
   }
 
-  private static HistoryUpdate readFile(TwoSlotFile file) {
+  private static TimelineUpdate readFile(TwoSlotFile file) {
     try {
       return file.recoverValue()
-          .map(content -> ByteStrings.parseMessage(HistoryUpdate.parser(), content))
-          .orElse(HistoryUpdate.getDefaultInstance());
+          .map(content -> ByteStrings.parseMessage(TimelineUpdate.parser(), content))
+          .orElse(TimelineUpdate.getDefaultInstance());
     } catch (CorruptDataException damage) {
-      LOGGER.warn("Only the checkpoints identify this worker's history: {}", damage.getMessage());
-      return HistoryUpdate.getDefaultInstance();
+      LOGGER.warn("Only the checkpoints identify this worker's timeline: {}", damage.getMessage());
+      return TimelineUpdate.getDefaultInstance();
     } catch (IOException failure) {
       throw new UncheckedIOException("Cannot read the file " + FILE_NAME, failure);
     }

@@ -1,7 +1,7 @@
 package io.tallystream.kafka;
 
-import io.tallystream.protocol.HistoryProgress;
-import io.tallystream.protocol.HistoryStatus;
+import io.tallystream.protocol.TimelineProgress;
+import io.tallystream.protocol.TimelineStatus;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -12,12 +12,12 @@ import org.slf4j.LoggerFactory;
 /**
  * The cluster's latest history. One thread refreshes it, so that no consumer waits for a leader.
  */
-final class HistoryTracker {
-  private static final Logger LOG = LoggerFactory.getLogger(HistoryTracker.class);
+final class TimelineTracker {
+  private static final Logger LOG = LoggerFactory.getLogger(TimelineTracker.class);
   private static final int VERSION_1_BRANCH_ID = 0;
 
   /** A status that is at least as recent as {@code requestNanos}. */
-  record Snapshot(HistoryStatus status, long requestNanos, long planningDelayMillis) {
+  record Snapshot(TimelineStatus status, long requestNanos, long planningDelayMillis) {
     /**
      * Returns whether the status has every record that was acknowledged before {@code timeNanos}.
      */
@@ -27,12 +27,12 @@ final class HistoryTracker {
   }
 
   private final String clusterId;
-  private final Supplier<Optional<HistoryProgress>> reader;
+  private final Supplier<Optional<TimelineProgress>> reader;
   private volatile @Nullable Snapshot snapshot;
   private volatile boolean available = true;
   private volatile boolean hasVersion1Batch;
 
-  HistoryTracker(String clusterId, Supplier<Optional<HistoryProgress>> reader) {
+  TimelineTracker(String clusterId, Supplier<Optional<TimelineProgress>> reader) {
     this.clusterId = clusterId;
     this.reader = reader;
   }
@@ -54,7 +54,7 @@ final class HistoryTracker {
   /** Returns whether the cluster's leader answered. */
   boolean refreshSnapshot() {
     long requestNanos = System.nanoTime();
-    Optional<HistoryProgress> progress =
+    Optional<TimelineProgress> progress =
         reader
             .get()
             .filter(

@@ -2,55 +2,56 @@ package io.tallystream.coordinator.metadata.timelines;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
-import io.tallystream.protocol.HistoryMarks;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.ForkResolution;
-import io.tallystream.protocol.proto.HistoryBranch;
-import io.tallystream.protocol.proto.HistoryMark;
 import io.tallystream.protocol.proto.LogAdoptions;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
+import io.tallystream.protocol.proto.TimelineBranch;
+import io.tallystream.protocol.proto.TimelineMark;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * What a stored metadata log shows of its history before it is applied.
+ * What a stored metadata log shows of its timeline before it is applied.
  *
  * @param committedMark the last entry that is certainly committed; its batch is a lower bound
  * @param allocationMark the last allocation, committed or not; its batch is an upper bound
  * @param historyNumber that of the last resolution, committed or not
  * @param entryCountsByBranch includes the entries that may be uncommitted
  */
-public record StoredHistory(
-    HistoryMark committedMark,
-    HistoryMark allocationMark,
+public record StoredTimeline(
+    TimelineMark committedMark,
+    TimelineMark allocationMark,
     int historyNumber,
     Map<Integer, Long> entryCountsByBranch) {
   /**
    * The commit index is not stored, but a leader starts its branch only after committed entries,
    * and logs a publish intent only for a committed allocation.
    */
-  public static StoredHistory readHistory(List<ByteSlice> snapshotChunks, List<ByteSlice> entries) {
+  public static StoredTimeline readTimeline(
+      List<ByteSlice> snapshotChunks, List<ByteSlice> entries) {
     MetadataSnapshot snapshot =
         snapshotChunks.isEmpty()
             ? MetadataSnapshot.getDefaultInstance()
             : ByteStrings.parseMessage(MetadataSnapshot.parser(), snapshotChunks.get(0));
-    HistoryChain chain = new HistoryChain();
+    TimelineState chain = new TimelineState();
     chain.readSnapshot(snapshot, snapshot.getIntentBatch() + snapshot.getPlanCount());
     // An upper bound, since allocations may be ignored. An intent then marks an earlier entry.
     long plannedBatch = chain.getLastBranch().getLastBatch();
     long intentBatch = snapshot.getIntentBatch();
-    HistoryMark committedMark = createMark(chain, intentBatch);
-    HistoryMark allocationMark =
+    TimelineMark committedMark = createMark(chain, intentBatch);
+    TimelineMark allocationMark =
         createMark(chain, plannedBatch).toBuilder()
-            .setBranchId(HistoryMarks.findBranchId(chain.getBranches(), plannedBatch).orElse(0))
+            .setBranchId(TimelineMarks.findBranchId(chain.getBranches(), plannedBatch).orElse(0))
             .build();
     chain.replaceBranches(listRaftBranches(snapshot.getAdoptions(), chain.getBranches()));
-    Map<Long, HistoryMark> marksByBatch = new HashMap<>();
+    Map<Long, TimelineMark> marksByBatch = new HashMap<>();
     for (ByteSlice encoded : entries) {
       MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), encoded);
-      HistoryMark previousMark = createMark(chain, intentBatch);
+      TimelineMark previousMark = createMark(chain, intentBatch);
       if (!chain.applyLink(entry)) {
         break;
       }
@@ -67,7 +68,7 @@ public record StoredHistory(
       } else if (entry.hasForkResolution()) {
         chain.applyResolution(entry.getForkResolution());
       } else if (entry.hasLogAdoption()) {
-        HistoryMark end = entry.getLogAdoption();
+        TimelineMark end = entry.getLogAdoption();
         chain.applyLink(
             MetadataEntry.newBuilder().setLink(chain.createLink(end.getBranchId())).build());
         chain.applyResolution(
@@ -80,24 +81,24 @@ public record StoredHistory(
     chain
         .getBranches()
         .forEach(branch -> entryCountsByBranch.put(branch.getId(), branch.getEntryCount()));
-    return new StoredHistory(
+    return new StoredTimeline(
         committedMark,
         allocationMark,
         chain.getResolution().getHistoryNumber(),
         entryCountsByBranch);
   }
 
-  /** Returns the branches of the Raft log whose applied history has {@code branches}. */
-  public static List<HistoryBranch> listRaftBranches(
-      LogAdoptions adoptions, List<HistoryBranch> branches) {
+  /** Returns the branches of the Raft log whose applied timeline has {@code branches}. */
+  public static List<TimelineBranch> listRaftBranches(
+      LogAdoptions adoptions, List<TimelineBranch> branches) {
     return Stream.concat(
             adoptions.getReplacedBranchesList().stream(),
             branches.stream().dropWhile(branch -> branch.getId() != adoptions.getFirstBranchId()))
         .toList();
   }
 
-  private static HistoryMark createMark(HistoryChain chain, long batch) {
-    return HistoryMark.newBuilder()
+  private static TimelineMark createMark(TimelineState chain, long batch) {
+    return TimelineMark.newBuilder()
         .setHistoryNumber(chain.getResolution().getHistoryNumber())
         .setBranchId(chain.getLastBranch().getId())
         .setEntryCount(chain.getLastBranch().getEntryCount())
