@@ -94,7 +94,7 @@ final class KafkaFixture implements AutoCloseable {
     String prefix = "tallystream_kafka_" + name + " ";
     return readMetricLines(source).stream()
         .filter(line -> line.startsWith(prefix))
-        .mapToLong(line -> Long.parseLong(line.substring(prefix.length())))
+        .mapToLong(line -> (long) Double.parseDouble(line.substring(prefix.length())))
         .findFirst()
         .orElseThrow();
   }

@@ -39,7 +39,7 @@ class StoredFormatsIT {
       Pattern.compile("tallystream_\\w*(damage|discards|reseeds)\\w*_total .*");
 
   private static final Pattern CHAIN_READ_METRIC =
-      Pattern.compile("tallystream_checkpoint_chains_read_total [1-9]\\d*");
+      Pattern.compile("tallystream_checkpoint_chains_read_total [1-9].*");
 
   /** Keeps a concurrent run of this class from using the same addresses. */
   private static DatagramSocket addressLock;
@@ -100,7 +100,7 @@ class StoredFormatsIT {
         assertThat(metrics.lines().filter(REPAIR_METRIC.asMatchPredicate()))
             .as(node.name())
             .isNotEmpty()
-            .allMatch(line -> line.endsWith(" 0"));
+            .allMatch(line -> line.endsWith(" 0.0"));
         allMetrics.addAll(metrics.lines().toList());
       }
       // The ledger of a later release holds the state, so no checkpoint is read.
@@ -121,8 +121,8 @@ class StoredFormatsIT {
         assertThat(cluster.getPath(worker, "/metrics").body().lines())
             .as(worker)
             .contains(
-                "tallystream_block_log_summaries_loaded_total " + blockSummaryCount,
-                "tallystream_checkpoint_log_summaries_loaded_total 1");
+                "tallystream_block_log_summaries_loaded_total " + blockSummaryCount + ".0",
+                "tallystream_checkpoint_log_summaries_loaded_total 1.0");
       }
     }
   }

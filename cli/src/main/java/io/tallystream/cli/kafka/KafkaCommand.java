@@ -9,7 +9,7 @@ import io.tallystream.cluster.admin.job.SourceBacklogClient;
 import io.tallystream.cluster.admin.sources.SourceRegistryClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.job.JobLoader;
-import io.tallystream.cluster.monitor.MetricsExporter;
+import io.tallystream.cluster.monitor.PrometheusFormatter;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.recovery.TimelineClient;
 import io.tallystream.kafka.KafkaSource;
@@ -156,7 +156,7 @@ public final class KafkaCommand implements Callable<Integer> {
     if (metricsFile != null) {
       // The node exporter, which reads this file, has the standard process metrics of its own.
       String text =
-          MetricsExporter.formatMetrics(source.getMetrics())
+          PrometheusFormatter.formatMetrics(source.getMetrics())
               .replaceAll("\\b(?=process_)", "tallystream_kafka_");
       Path temporaryFile = Path.of(metricsFile + ".new");
       try {

@@ -1,12 +1,19 @@
 package io.tallystream.cluster.monitor;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
+
 import io.tallystream.coordinator.status.ClusterStatus;
+import io.tallystream.coordinator.status.ClusterStatus.AlarmStatus;
 import io.tallystream.coordinator.status.ClusterStatus.BatchTiming;
 import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.status.ClusterStatus.RecordFlow;
 import io.tallystream.coordinator.status.ClusterStatus.WorkerStatus;
 import io.tallystream.runtime.Metrics;
+import io.tallystream.runtime.Metrics.LabelledGauge;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** Copies a coordinator's status into gauges. The leader's gauges are 0 on a follower. */
 final class LeaderGauges {
@@ -73,6 +80,37 @@ final class LeaderGauges {
         "unpublished_batch_age_millis",
         "Time since the cut of the oldest unpublished batch.",
         leader.flow().findUnpublishedAgeMillis(timeMillis).orElse(0L));
+    updateLabelledGauges(leader);
+  }
+
+  private void updateLabelledGauges(LeaderStatus leader) {
+    metrics.setLabelledGauge(
+        new LabelledGauge(
+            "active_alarms",
+            "Conditions that need an operator, by their code in the runbook.",
+            "code",
+            leader.alarmDetails().stream().collect(groupingBy(AlarmStatus::code, counting()))));
+    setDomainGauge(
+        leader,
+        "domain_live_workers",
+        "Workers that answer the leader.",
+        worker -> worker.live() ? 1 : 0);
+    setDomainGauge(
+        leader,
+        "domain_partitions",
+        "Partitions that the domain's workers own.",
+        WorkerStatus::partitionCount);
+  }
+
+  private void setDomainGauge(
+      LeaderStatus leader, String name, String help, ToLongFunction<WorkerStatus> getValue) {
+    metrics.setLabelledGauge(
+        new LabelledGauge(
+            name,
+            help,
+            "domain",
+            leader.workers().stream()
+                .collect(groupingBy(WorkerStatus::domain, summingLong(getValue)))));
   }
 
   private void setGauge(String name, String help, long value) {
