@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
       ClusterStatusCommand.class,
       ClusterStopCommand.class,
       ClusterRestartCommand.class,
+      ClusterFinalizeUpgradeCommand.class,
       ClusterAddWorkerCommand.class,
       ClusterRemoveWorkerCommand.class,
       ClusterResumeCommand.class,

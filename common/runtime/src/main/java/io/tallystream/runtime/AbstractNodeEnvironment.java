@@ -7,8 +7,20 @@ public abstract class AbstractNodeEnvironment implements NodeEnvironment {
   private final RandomGenerator random;
   private final Metrics metrics = new Metrics();
 
+  private final FeatureLevel featureLevel;
+
   protected AbstractNodeEnvironment(RandomGenerator random) {
+    this(random, FeatureLevel.BUILD_LEVEL);
+  }
+
+  protected AbstractNodeEnvironment(RandomGenerator random, int supportedLevel) {
     this.random = random;
+    featureLevel = new FeatureLevel(supportedLevel);
+  }
+
+  @Override
+  public final FeatureLevel getFeatureLevel() {
+    return featureLevel;
   }
 
   @Override

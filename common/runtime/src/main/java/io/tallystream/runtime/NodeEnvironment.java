@@ -40,6 +40,8 @@ public interface NodeEnvironment {
 
   Metrics getMetrics();
 
+  FeatureLevel getFeatureLevel();
+
   /** Stops the node at once, as a crash would, after logging {@code cause}. Any thread may call. */
   void haltNode(Throwable cause);
 }

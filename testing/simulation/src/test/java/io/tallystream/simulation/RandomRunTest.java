@@ -38,6 +38,7 @@ class RandomRunTest {
           "disk_rollback",
           "disk_wipe",
           "duplicate_records_total",
+          "finalization_refused",
           "ingest_log_full_deferrals_total",
           "ingest_opening_deferrals_total",
           "ingest_request_refusals_total",
@@ -49,6 +50,7 @@ class RandomRunTest {
           "load_share_changes_total",
           "metadata_snapshots_installed_total",
           "no_space_left",
+          "old_release_refused",
           "partition_moves_total",
           "relayed_ranges_total",
           "releases_total",
@@ -62,6 +64,7 @@ class RandomRunTest {
           "states_restored_total",
           "sync_failure",
           "unsynced_write_at_power_loss",
+          "upgrade_finalized",
           "warm_states_used_total",
           "worker_added",
           "worker_removed");

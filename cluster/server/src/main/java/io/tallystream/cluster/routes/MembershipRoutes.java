@@ -18,42 +18,75 @@ import java.util.stream.Stream;
 
 /**
  * Serves {@code PUT /v1/workers/{name}}, whose body is the worker's address or {@code {"removed":
- * true}}, optionally with {@code "accept_loss": true}. The answer is a {@link MembershipResult}.
+ * true}}, optionally with {@code "accept_loss": true}. {@code PUT /v1/feature-level} takes {@code
+ * {"level": N}}. Each answer is a {@link MembershipResult}.
  */
 public final class MembershipRoutes {
   private static final int MAX_PORT = 65_535;
   private static final String INVALID_WORKER_MESSAGE =
       "the body needs domain, host, and node_port, http_port and site_port between 1 and 65535";
 
+  /** Handles a request on the event loop, once its body is parsed. */
+  private interface JsonHandler {
+    void handleRequest(HttpRequest request, JsonNode body, Consumer<HttpResponse> onResponse);
+  }
+
   private MembershipRoutes() {}
 
   public static void addRoutes(NodeContext context, Coordinator coordinator) {
+    addRoute(
+        context,
+        "/v1/workers/{name}",
+        (request, body, onResponse) ->
+            changeWorker(request.getPathParameter("name"), body, coordinator, onResponse));
+    addRoute(
+        context,
+        "/v1/feature-level",
+        (request, body, onResponse) -> {
+          if (body.path("level").isInt()) {
+            coordinator
+                .getMembers()
+                .finalizeUpgrade(body.path("level").asInt(), createResultSender(onResponse));
+          } else {
+            onResponse.accept(HttpResponse.createError(400, "the body needs an integer level"));
+          }
+        });
+  }
+
+  private static void addRoute(NodeContext context, String path, JsonHandler handler) {
     context
         .routes()
         .addRoute(
             "PUT",
-            "/v1/workers/{name}",
+            path,
             Access.ADMIN,
             (request, responder) ->
                 context
                     .environment()
                     .getEventLoop()
-                    .execute(() -> changeWorker(request, coordinator, responder::sendResponse)));
+                    .execute(() -> parseRequest(request, handler, responder::sendResponse)));
   }
 
-  private static void changeWorker(
-      HttpRequest request, Coordinator coordinator, Consumer<HttpResponse> onResponse) {
-    String name = request.getPathParameter("name");
-    JsonNode body;
+  private static void parseRequest(
+      HttpRequest request, JsonHandler handler, Consumer<HttpResponse> onResponse) {
     try {
-      body = Json.parseJson(new String(request.body().toByteArray(), StandardCharsets.UTF_8));
+      handler.handleRequest(
+          request,
+          Json.parseJson(new String(request.body().toByteArray(), StandardCharsets.UTF_8)),
+          onResponse);
     } catch (JsonProcessingException invalid) {
       onResponse.accept(
           HttpResponse.createError(400, "the body is not JSON: " + invalid.getOriginalMessage()));
-      return;
     }
-    Consumer<MembershipResult> onResult =
-        result -> onResponse.accept(HttpResponse.createJson(200, Json.formatJson(result)));
+  }
+
+  private static Consumer<MembershipResult> createResultSender(Consumer<HttpResponse> onResponse) {
+    return result -> onResponse.accept(HttpResponse.createJson(200, Json.formatJson(result)));
+  }
+
+  private static void changeWorker(
+      String name, JsonNode body, Coordinator coordinator, Consumer<HttpResponse> onResponse) {
+    Consumer<MembershipResult> onResult = createResultSender(onResponse);
     if (body.path("removed").asBoolean()) {
       if (body.path("accept_loss").asBoolean()) {
         coordinator.getMembers().removeLostWorker(name, onResult);

@@ -3,6 +3,7 @@ package io.tallystream.protocol.config;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerMember.State;
+import io.tallystream.runtime.FeatureLevel;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,10 @@ public final class Members {
   /** Returns whether {@code membership} is complete, unlike an empty one or one of release 0.1. */
   public static boolean isLogged(Membership membership) {
     return membership.getDefinitionCount() > 0;
+  }
+
+  public static int getFeatureLevel(Membership membership) {
+    return Math.max(FeatureLevel.BASE_LEVEL, membership.getFeatureLevel());
   }
 
   /**

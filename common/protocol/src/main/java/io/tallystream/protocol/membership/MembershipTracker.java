@@ -12,8 +12,12 @@ import io.tallystream.protocol.proto.MembershipRequest;
 import io.tallystream.protocol.proto.MembershipResponse;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.transport.Messenger;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.NodeRefusedException;
+import io.tallystream.runtime.log.DirectoryIdentity;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -79,6 +83,13 @@ public final class MembershipTracker {
     } else {
       // Release 0.1 stored only the changed workers. Any logged membership replaces them.
       membership = stored.toBuilder().clearVersion().build();
+    }
+    try {
+      raiseLevel(
+          DirectoryIdentity.raiseFormatVersion(
+              environment.getDisk(), Members.getFeatureLevel(stored)));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 
@@ -150,7 +161,25 @@ public final class MembershipTracker {
             differences ->
                 new NodeRefusedException(
                     "the configuration file of %s has %s; these values cannot change, so correct the file"
-                        .formatted(ownNode.name(), differences)));
+                        .formatted(ownNode.name(), differences)))
+        .or(
+            () ->
+                environment
+                    .getFeatureLevel()
+                    .findRefusal(ownNode.name(), logged.getFeatureLevel()));
+  }
+
+  private void raiseLevel(int storedLevel) {
+    FeatureLevel level = environment.getFeatureLevel();
+    level.raiseLevel(storedLevel);
+    environment
+        .getMetrics()
+        .getMetric("feature_level", "The feature level in force on this node.")
+        .set(level.getActiveLevel());
+    environment
+        .getMetrics()
+        .getMetric("supported_feature_level", "The highest feature level of this node's release.")
+        .set(level.getSupportedLevel());
   }
 
   private void notifyListeners() {
@@ -190,11 +219,14 @@ public final class MembershipTracker {
         .submitTask(
             () -> {
               MembershipFile.writeMembership(environment.getDisk(), written);
+              DirectoryIdentity.raiseFormatVersion(
+                  environment.getDisk(), Members.getFeatureLevel(written));
               return written.getVersion();
             },
             version -> {
               writing = false;
               storedVersion = version;
+              raiseLevel(Members.getFeatureLevel(written));
               storeMembership();
             });
   }

@@ -7,25 +7,22 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Handshake;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.Principal;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and checks the handshakes of one node. A failed check throws MalformedDataException. */
 final class Handshakes {
-  /**
-   * The range of versions that this release speaks. A connection uses the highest one in both ends'
-   * ranges, and an end sends in its lowest until it has the other's handshake.
-   */
-  static final int MIN_PROTOCOL_VERSION = 4;
-
-  static final int MAX_PROTOCOL_VERSION = 4;
+  /** A node speaks the protocol versions from its active level to its supported level. */
+  private final FeatureLevel level;
 
   private final ClusterSpec spec;
   private final String localName;
   private final ByteString definitionHash;
 
-  Handshakes(ClusterSpec spec, String localName) {
+  Handshakes(ClusterSpec spec, String localName, FeatureLevel level) {
+    this.level = level;
     this.spec = spec;
     this.localName = localName;
     definitionHash = ClusterDefinition.fromSpec(spec).computeHash();
@@ -34,8 +31,8 @@ final class Handshakes {
   Handshake createHandshake(String recipient, boolean background) {
     Handshake.Builder handshake =
         Handshake.newBuilder()
-            .setProtocolVersion(MIN_PROTOCOL_VERSION)
-            .setMaxProtocolVersion(MAX_PROTOCOL_VERSION)
+            .setProtocolVersion(level.getActiveLevel())
+            .setMaxProtocolVersion(level.getSupportedLevel())
             .setClusterId(spec.clusterId())
             .setSender(localName)
             .setRecipient(recipient)
@@ -51,7 +48,6 @@ final class Handshakes {
 
   /** Returns the sender's role, or null for a peer on loopback that is not in the configuration. */
   @Nullable Role checkHandshake(Handshake handshake, Principal principal) {
-    negotiateVersion(handshake);
     checkField("cluster_id", handshake.getClusterId(), spec.clusterId());
     checkField("recipient", handshake.getRecipient(), localName);
     Role configuredRole = spec.findNode(handshake.getSender()).map(NodeSpec::role).orElse(null);
@@ -77,17 +73,24 @@ final class Handshakes {
             || (expectedAddress != null && !expectedAddress.equals(handshake.getNodeAddress())));
   }
 
-  /** Returns the highest version that both this release and the sender speak. */
-  static int negotiateVersion(Handshake handshake) {
-    int peerMinimum = handshake.getProtocolVersion();
-    int peerMaximum = Math.max(peerMinimum, handshake.getMaxProtocolVersion());
-    int version = Math.min(MAX_PROTOCOL_VERSION, peerMaximum);
-    if (version < Math.max(MIN_PROTOCOL_VERSION, peerMinimum)) {
+  /** Returns the highest feature level that the sender supports. */
+  static int getSupportedLevel(Handshake handshake) {
+    return Math.max(handshake.getProtocolVersion(), handshake.getMaxProtocolVersion());
+  }
+
+  /** Checks that each end supports the other's active level. */
+  static void checkVersion(Handshake handshake, FeatureLevel level) {
+    if (handshake.getProtocolVersion() > level.getSupportedLevel()
+        || getSupportedLevel(handshake) < level.getActiveLevel()) {
       throw new MalformedDataException(
-          "handshake has protocol_version=%d to %d, expected %d to %d"
-              .formatted(peerMinimum, peerMaximum, MIN_PROTOCOL_VERSION, MAX_PROTOCOL_VERSION));
+          "handshake of sender=%.100s has protocol_version=%d to %d, expected %d to %d"
+              .formatted(
+                  handshake.getSender(),
+                  handshake.getProtocolVersion(),
+                  getSupportedLevel(handshake),
+                  level.getActiveLevel(),
+                  level.getSupportedLevel()));
     }
-    return version;
   }
 
   static void checkField(String name, Object actual, Object expected) {

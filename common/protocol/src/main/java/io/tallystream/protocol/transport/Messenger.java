@@ -2,6 +2,7 @@ package io.tallystream.protocol.transport;
 
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /**
@@ -80,4 +81,9 @@ public interface Messenger {
 
   /** Closes the connections to {@code nodeName} and forgets its address. */
   default void removePeer(String nodeName) {}
+
+  /** Returns the highest feature level that {@code nodeName} supports, if it is connected. */
+  default OptionalInt findSupportedLevel(String nodeName) {
+    return OptionalInt.empty();
+  }
 }

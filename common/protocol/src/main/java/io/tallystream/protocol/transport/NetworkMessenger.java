@@ -18,9 +18,12 @@ import io.tallystream.runtime.ThrottledWarning;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,6 +59,10 @@ public final class NetworkMessenger implements Messenger {
   private final long maxQueuedBytes;
   private final Map<String, NodeSpec> nodesByName = new HashMap<>();
   private final Map<LinkKey, PeerLink> links = new HashMap<>();
+
+  /** The open connections whose handshakes were accepted. */
+  private final Set<Session> sessions = new LinkedHashSet<>();
+
   private final Map<Envelope.BodyCase, Handler> handlers = new EnumMap<>(Envelope.BodyCase.class);
   private final List<Consumer<String>> disconnectListeners = new ArrayList<>();
   private final List<Runnable> creditListeners = new ArrayList<>();
@@ -73,7 +80,8 @@ public final class NetworkMessenger implements Messenger {
   private NetworkMessenger(NodeEnvironment environment, ClusterSpec spec, String localName) {
     this.environment = environment;
     this.localName = localName;
-    handshakes = new Handshakes(spec, localName);
+    handshakes = new Handshakes(spec, localName, environment.getFeatureLevel());
+    environment.getFeatureLevel().addListener(this::closeOutdatedSessions);
     maxQueuedBytes = spec.getSetting(MessengerSettings.MAX_QUEUED_BYTES);
     flow = FlowControl.create(environment.getEventLoop(), maxQueuedBytes, this::announceCredit);
     requests =
@@ -212,6 +220,25 @@ public final class NetworkMessenger implements Messenger {
     closeLinks(nodeName);
   }
 
+  @Override
+  public OptionalInt findSupportedLevel(String nodeName) {
+    return nodeName.equals(localName)
+        ? OptionalInt.of(environment.getFeatureLevel().getSupportedLevel())
+        : sessions.stream()
+            .filter(session -> Objects.requireNonNull(session.key).peerName().equals(nodeName))
+            .mapToInt(session -> session.supportedLevel)
+            .min();
+  }
+
+  private void closeOutdatedSessions() {
+    int level = environment.getFeatureLevel().getActiveLevel();
+    for (Session session : List.copyOf(sessions)) {
+      if (session.supportedLevel < level) {
+        session.refuseConnection("it does not support feature_level=" + level);
+      }
+    }
+  }
+
   private void closeLinks(String nodeName) {
     for (boolean background : List.of(false, true)) {
       PeerLink link = links.remove(new LinkKey(nodeName, background));
@@ -287,6 +314,7 @@ public final class NetworkMessenger implements Messenger {
     private @Nullable Role peerRole;
 
     private boolean refused;
+    private int supportedLevel;
 
     /** Whether the peer's file disagrees with this node, so that only membership messages pass. */
     private boolean restricted;
@@ -316,6 +344,7 @@ public final class NetworkMessenger implements Messenger {
 
     @Override
     public void handleClose() {
+      sessions.remove(this);
       if (reader != null) {
         reader.discardAssemblies();
       }
@@ -353,6 +382,14 @@ public final class NetworkMessenger implements Messenger {
         sendHandshake(peerKey);
       }
       peerRole = handshakes.checkHandshake(handshake, getConnection().getPrincipal());
+      if (peerRole == Role.COORDINATOR && nodesByName.containsKey(localName)) {
+        environment
+            .getFeatureLevel()
+            .findRefusal(localName, handshake.getProtocolVersion())
+            .ifPresent(environment::haltNode);
+      }
+      Handshakes.checkVersion(handshake, environment.getFeatureLevel());
+      supportedLevel = Handshakes.getSupportedLevel(handshake);
       Endpoint expected =
           key == null && peerRole != Role.COORDINATOR ? findEndpoint(handshake.getSender()) : null;
       restricted =
@@ -367,6 +404,7 @@ public final class NetworkMessenger implements Messenger {
         link = getLink(key);
         link.adoptInbound(getConnection());
       }
+      sessions.add(this);
       PeerLink owner = link;
       reader =
           new FrameReader(

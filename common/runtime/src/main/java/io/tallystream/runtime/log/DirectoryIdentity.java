@@ -3,22 +3,25 @@ package io.tallystream.runtime.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.FeatureLevel;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.List;
-import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
- * Ties a data directory to one node of one cluster and to one format version. The identity is the
- * name of an empty file, so it has no content that a torn write or bit rot could damage.
+ * Ties a data directory to one node of one cluster and to one format version, its {@link
+ * FeatureLevel}. The identity is the name of an empty file, so it has no content that a torn write
+ * or bit rot could damage.
  */
 public final class DirectoryIdentity {
-  /** Raised by every release that stores something which the one before would misread. */
-  private static final int FORMAT_VERSION = 4;
 
   private static final int OLDEST_FORMAT_VERSION = 1;
   private static final String NAME_PREFIX = "identity,";
+  private static final Pattern NAME_PATTERN =
+      Pattern.compile(NAME_PREFIX + "format=([0-9]{1,9}),(.*)");
 
   /** The directory is readable, but is not this node's. */
   public static class MismatchException extends IOException {
@@ -33,10 +36,10 @@ public final class DirectoryIdentity {
   public static final class UnsupportedFormatException extends MismatchException {
     private static final long serialVersionUID = 1;
 
-    private UnsupportedFormatException(String identity) {
+    private UnsupportedFormatException(String identity, int supportedLevel) {
       super(
           "the data directory has the identity [%s], but this release reads only format=%d to %d; start the release that last opened it"
-              .formatted(identity, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
+              .formatted(identity, OLDEST_FORMAT_VERSION, supportedLevel));
     }
   }
 
@@ -44,30 +47,32 @@ public final class DirectoryIdentity {
 
   /**
    * Marks an empty directory with this identity, or verifies the mark of a used one and raises its
-   * format version, so that earlier releases refuse it. Call it before any other write.
+   * format version to the base level, so that releases before 0.4 refuse it. Call it before any
+   * other write.
    *
    * @throws MismatchException if the directory has another identity, or has files but no identity
    */
   public static void claimDirectory(Disk disk, String clusterId, String nodeName)
       throws IOException {
+    claimDirectory(disk, clusterId, nodeName, FeatureLevel.BUILD_LEVEL);
+  }
+
+  /** Claims the directory as a release whose highest feature level is {@code supportedLevel}. */
+  public static void claimDirectory(
+      Disk disk, String clusterId, String nodeName, int supportedLevel) throws IOException {
     String owner = formatOwner(clusterId, nodeName);
-    String currentName = formatName(FORMAT_VERSION, owner);
-    List<String> supportedNames = listSupportedNames(owner);
     List<String> names = disk.listFiles();
-    for (String name : names) {
-      if (name.startsWith(NAME_PREFIX) && !supportedNames.contains(name)) {
-        throw createMismatch(name, owner);
+    List<String> identities = names.stream().filter(name -> name.startsWith(NAME_PREFIX)).toList();
+    for (String name : identities) {
+      if (!listSupportedNames(owner, supportedLevel).contains(name)) {
+        throw createMismatch(name, owner, supportedLevel);
       }
     }
-    Optional<String> earlierName =
-        names.stream()
-            .filter(name -> name.startsWith(NAME_PREFIX) && !name.equals(currentName))
-            .findFirst();
-    if (earlierName.isPresent()) {
-      disk.renameFile(earlierName.get(), currentName);
+    if (!identities.isEmpty()) {
+      renameIdentities(disk, identities, FeatureLevel.BASE_LEVEL);
     } else if (names.isEmpty()) {
-      disk.openFile(currentName).close();
-    } else if (!names.contains(currentName)) {
+      disk.openFile(formatName(FeatureLevel.BASE_LEVEL, owner)).close();
+    } else {
       throw new MismatchException(
           "the data directory contains %s but no identity file; expected it to be empty or of [%s]"
               .formatted(names.get(0), owner));
@@ -75,10 +80,35 @@ public final class DirectoryIdentity {
     disk.syncDirectory();
   }
 
+  /** Makes releases below {@code level} refuse the directory. Returns its format version. */
+  public static int raiseFormatVersion(Disk disk, int level) throws IOException {
+    int version = renameIdentities(disk, disk.listFiles(), level);
+    if (version > FeatureLevel.BASE_LEVEL) {
+      disk.syncDirectory();
+    }
+    return version;
+  }
+
+  private static int renameIdentities(Disk disk, List<String> names, int level) throws IOException {
+    int maxVersion = level;
+    for (String name : names) {
+      Matcher identity = NAME_PATTERN.matcher(name);
+      if (identity.matches()) {
+        int version = Integer.parseInt(identity.group(1));
+        if (version < level) {
+          disk.renameFile(name, formatName(level, identity.group(2)));
+        }
+        maxVersion = Math.max(maxVersion, version);
+      }
+    }
+    return maxVersion;
+  }
+
   /** Returns whether {@link #claimDirectory} would find this identity. */
   public static boolean hasIdentity(Disk disk, String clusterId, String nodeName)
       throws IOException {
-    for (String name : listSupportedNames(formatOwner(clusterId, nodeName))) {
+    for (String name :
+        listSupportedNames(formatOwner(clusterId, nodeName), FeatureLevel.BUILD_LEVEL)) {
       if (disk.hasFile(name)) {
         return true;
       }
@@ -91,7 +121,7 @@ public final class DirectoryIdentity {
       throws IOException {
     List<String> names = disk.listFiles();
     if (names.stream().noneMatch(name -> name.startsWith(NAME_PREFIX))) {
-      disk.openFile(formatName(FORMAT_VERSION, formatOwner(clusterId, nodeName))).close();
+      disk.openFile(formatName(FeatureLevel.BASE_LEVEL, formatOwner(clusterId, nodeName))).close();
       disk.syncDirectory();
     }
   }
@@ -101,19 +131,20 @@ public final class DirectoryIdentity {
         .formatted(URLEncoder.encode(clusterId, UTF_8), URLEncoder.encode(nodeName, UTF_8));
   }
 
-  private static MismatchException createMismatch(String fileName, String expectedOwner) {
-    for (String prefix : listSupportedNames("")) {
+  private static MismatchException createMismatch(
+      String fileName, String expectedOwner, int supportedLevel) {
+    for (String prefix : listSupportedNames("", supportedLevel)) {
       if (fileName.startsWith(prefix)) {
         return new MismatchException(
             "the data directory belongs to [%s], expected [%s]"
                 .formatted(fileName.substring(prefix.length()), expectedOwner));
       }
     }
-    return new UnsupportedFormatException(fileName.substring(NAME_PREFIX.length()));
+    return new UnsupportedFormatException(fileName.substring(NAME_PREFIX.length()), supportedLevel);
   }
 
-  private static List<String> listSupportedNames(String owner) {
-    return IntStream.rangeClosed(OLDEST_FORMAT_VERSION, FORMAT_VERSION)
+  private static List<String> listSupportedNames(String owner, int supportedLevel) {
+    return IntStream.rangeClosed(OLDEST_FORMAT_VERSION, supportedLevel)
         .mapToObj(version -> formatName(version, owner))
         .toList();
   }

@@ -19,6 +19,7 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
@@ -35,6 +36,7 @@ import io.tallystream.protocol.proto.Replan;
 import io.tallystream.protocol.sources.SourceCommands;
 import io.tallystream.protocol.time.StreamTimes;
 import io.tallystream.runtime.Checksums;
+import io.tallystream.runtime.FeatureLevel;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +54,8 @@ import org.jspecify.annotations.Nullable;
  * returns, which may run on another thread. All else belongs to the caller's thread.
  */
 public final class Metadata {
-  private static final int FORMAT_VERSION = 4;
+  /** The highest feature level that changed the semantics of a batch. */
+  private static final int MAX_PLAN_VERSION = 4;
 
   private final PlanState plans = new PlanState();
   private final AcceptedIdState ids = new AcceptedIdState();
@@ -69,8 +72,15 @@ public final class Metadata {
   /** Set from {@link #prepareEntry} until the allocation is applied. */
   private @Nullable PlanBuilder preparedPlan;
 
+  /** Encodes {@code entry} in its format version, which defaults to the base level. */
   public static ByteSlice encodeEntry(MetadataEntry.Builder entry) {
-    return ByteSlice.wrap(entry.setFormatVersion(FORMAT_VERSION).build().toByteArray());
+    int version = Math.max(FeatureLevel.BASE_LEVEL, entry.getFormatVersion());
+    return ByteSlice.wrap(entry.setFormatVersion(version).build().toByteArray());
+  }
+
+  /** Returns the version of new entries and snapshots, which follows the logged feature level. */
+  public int getFormatVersion() {
+    return Math.min(FeatureLevel.BUILD_LEVEL, Members.getFeatureLevel(getMembership()));
   }
 
   /**
@@ -207,7 +217,9 @@ public final class Metadata {
   public JobVersion predictJobVersion(List<ControlCommand> commands) {
     return jobRegistry.predictVersion(
         commands,
-        BatchHeader.newBuilder().setBatch(getPlannedBatch() + 1).setPlanVersion(FORMAT_VERSION));
+        BatchHeader.newBuilder()
+            .setBatch(getPlannedBatch() + 1)
+            .setPlanVersion(Math.min(MAX_PLAN_VERSION, getFormatVersion())));
   }
 
   public StreamTimes getStreamTimes() {
@@ -237,7 +249,7 @@ public final class Metadata {
   /** Returns the work that encodes the present state. It must precede the next preparation. */
   public Supplier<List<ByteSlice>> captureSnapshot() {
     MetadataSnapshot.Builder snapshot =
-        MetadataSnapshot.newBuilder().setFormatVersion(FORMAT_VERSION);
+        MetadataSnapshot.newBuilder().setFormatVersion(getFormatVersion());
     List<ByteSlice> chunks = new ArrayList<>();
     plans.writeSnapshot(snapshot, chunks);
     snapshot.setExclusions(excludedRecords.writeSnapshot());
@@ -326,7 +338,7 @@ public final class Metadata {
             .setRangeCount(allocation.getRangesCount())
             .setPlanHash(planHash);
     if (formatVersion > 1) {
-      header.setPlanVersion(formatVersion);
+      header.setPlanVersion(Math.min(MAX_PLAN_VERSION, formatVersion));
     }
     timeline.addBatch(header, previous.getPlanHash());
     time.addBatch(allocation, header);
@@ -412,9 +424,10 @@ public final class Metadata {
   }
 
   private static void checkVersion(int version) {
-    if (version < 1 || version > FORMAT_VERSION) {
+    if (version < 1 || version > FeatureLevel.BUILD_LEVEL) {
       throw new MalformedDataException(
-          "metadata format version=%d, expected 1 to %d".formatted(version, FORMAT_VERSION));
+          "metadata format version=%d, expected 1 to %d"
+              .formatted(version, FeatureLevel.BUILD_LEVEL));
     }
   }
 }

@@ -37,6 +37,11 @@ public final class MembershipService {
     changeMembership(current -> current.removeWorker(name, /* acceptLoss= */ true), onResult);
   }
 
+  /** Raises the logged feature level to {@code level}. The result is pending on a follower. */
+  public void finalizeUpgrade(int level, Consumer<MembershipResult> onResult) {
+    changeMembership(current -> current.finalizeUpgrade(level), onResult);
+  }
+
   /** Ends the alarm of the possible loss {@code number}. The result is pending on a follower. */
   public void dismissLoss(int number, Consumer<MembershipResult> onResult) {
     confirmResult(

@@ -1,8 +1,8 @@
 package io.tallystream.coordinator.status;
 
 /**
- * The state of a request to add or remove a worker. The caller repeats the request while it is
- * pending.
+ * The state of a request to change the logged configuration. The caller repeats the request while
+ * it is pending.
  *
  * @param refusal why the request cannot succeed, or the empty string
  */

@@ -11,6 +11,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /**
@@ -179,6 +180,11 @@ public final class MessageFaults {
     @Override
     public void removePeer(String peerName) {
       delegate.removePeer(peerName);
+    }
+
+    @Override
+    public OptionalInt findSupportedLevel(String peerName) {
+      return delegate.findSupportedLevel(peerName);
     }
 
     void callHandler(Message message) {

@@ -1,5 +1,6 @@
 package io.tallystream.simulation.runtime;
 
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.MachineCpuTime;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.Objects;
@@ -28,6 +29,8 @@ public final class SimulatedHost {
   private long maxClockErrorMillis;
   private long maxHeapBytes = DEFAULT_HEAP_BYTES;
   private boolean heapLimited;
+  private int supportedLevel = FeatureLevel.BUILD_LEVEL;
+  private int maxInstalledLevel = supportedLevel;
   private int slowdownFactor = 1;
   private long startupEndMicros;
   private boolean poweredOn = true;
@@ -57,6 +60,21 @@ public final class SimulatedHost {
 
   public boolean wasHeapLimited() {
     return heapLimited;
+  }
+
+  public int getSupportedLevel() {
+    return supportedLevel;
+  }
+
+  /** Returns the highest feature level of any release that was ever installed here. */
+  public int getMaxInstalledLevel() {
+    return maxInstalledLevel;
+  }
+
+  /** Sets the highest feature level that the processes which start from now on support. */
+  public void installRelease(int level) {
+    supportedLevel = level;
+    maxInstalledLevel = Math.max(maxInstalledLevel, level);
   }
 
   public SimulatedDisk getDisk() {

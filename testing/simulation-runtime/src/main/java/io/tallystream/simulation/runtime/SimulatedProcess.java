@@ -29,7 +29,7 @@ final class SimulatedProcess extends AbstractNodeEnvironment {
   private boolean paused;
 
   SimulatedProcess(Simulator simulator, SimulatedHost host) {
-    super(new SplittableRandom(simulator.getRandom().nextLong()));
+    super(new SplittableRandom(simulator.getRandom().nextLong()), host.getSupportedLevel());
     this.simulator = simulator;
     this.host = host;
     RandomGenerator random = getRandom();

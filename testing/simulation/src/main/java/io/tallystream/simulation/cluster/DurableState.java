@@ -55,6 +55,7 @@ public final class DurableState {
     for (SimulatedNode worker : cluster.listNodes(Role.WORKER)) {
       SimulatedHost copy = scratchSimulator.createHost(worker.getSpec().name());
       copy.getDisk().restoreImage(worker.getHost().getDisk().copyDurableImage());
+      copy.installRelease(worker.getHost().getMaxInstalledLevel());
       copy.startProcess(environment -> {});
       NodeEnvironment environment = copy.getEnvironment();
       StorageService storage =

@@ -12,6 +12,7 @@ import io.tallystream.protocol.membership.MembershipTracker;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.NodeRefusedException;
 import io.tallystream.runtime.log.DirectoryIdentity;
@@ -60,7 +61,10 @@ public final class SimulatedNode {
     host.setHaltHandler(
         cause -> {
           boolean rightlyRefused = startedWithFileError && cause instanceof NodeRefusedException;
-          if (!rightlyRefused && !InjectedIoException.isCauseOf(cause)) {
+          if (isRefusedForRelease(cause)) {
+            simulator.countOccurrence("old_release_refused");
+            host.installRelease(FeatureLevel.BUILD_LEVEL + 1);
+          } else if (!rightlyRefused && !InjectedIoException.isCauseOf(cause)) {
             simulator.reportFailure(new AssertionError(this + " halted: " + cause, cause));
           }
         });
@@ -221,6 +225,13 @@ public final class SimulatedNode {
     }
   }
 
+  private boolean isRefusedForRelease(Throwable cause) {
+    return host.getEnvironment().getFeatureLevel().getSupportedLevel() == FeatureLevel.BUILD_LEVEL
+        && (cause.getCause() instanceof DirectoryIdentity.UnsupportedFormatException
+            || (cause instanceof NodeRefusedException
+                && cause.toString().contains("feature_level=" + (FeatureLevel.BUILD_LEVEL + 1))));
+  }
+
   private void startRole(NodeEnvironment environment) {
     ClusterSpec clusterSpec = fileError.apply(configuration);
     startedWithFileError = !clusterSpec.equals(configuration);
@@ -232,7 +243,10 @@ public final class SimulatedNode {
     httpLoop = environment.createEventLoop("http");
     try {
       DirectoryIdentity.claimDirectory(
-          environment.getDisk(), clusterSpec.formatIdentity("model"), name);
+          environment.getDisk(),
+          clusterSpec.formatIdentity("model"),
+          name,
+          host.getSupportedLevel());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -246,6 +246,10 @@ public final class FaultInjector {
         faults.getResizer().resizeRandomly();
         yield INSTANTANEOUS;
       }
+      case UPGRADE -> {
+        Upgrades.changeRelease(cluster, faults, group);
+        yield INSTANTANEOUS;
+      }
       case DISAGREEING_FILE -> {
         SimulatedNode worker = drawElement(cluster.listNodes(Role.WORKER));
         String name = worker.getSpec().name();

@@ -43,6 +43,7 @@ public final class InvariantChecker {
         List.of(
             new AcknowledgedRecordsAreDurable(history),
             new OnlyMembersAcceptInput(cluster),
+            new LevelRisesOnlyWithFullSupport(cluster),
             new ManifestsAreDisjoint(history),
             new PlansAreCommittedAndDurable(history),
             new AttemptsAgree(history, cluster.getSchemas(), partitionCount),

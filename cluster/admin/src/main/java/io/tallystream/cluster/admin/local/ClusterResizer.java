@@ -2,19 +2,15 @@ package io.tallystream.cluster.admin.local;
 
 import static com.typesafe.config.ConfigUtil.quoteString;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
-import io.tallystream.cluster.admin.NodeHttpClient.Response;
-import io.tallystream.cluster.admin.Polling;
 import io.tallystream.cluster.admin.credentials.SecureClusterSetup;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.config.NodeEntries;
 import io.tallystream.cluster.config.SpecValidator;
-import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.leader.planning.UncopiedInputMonitor;
 import io.tallystream.protocol.InputAlarms;
 import io.tallystream.protocol.config.NodeSpec;
@@ -23,25 +19,19 @@ import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.OwnerOnlyFiles;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Adds and removes the workers of a running cluster. An interrupted change can be repeated. */
 public final class ClusterResizer {
-  private static final Duration TIMEOUT = Duration.ofMinutes(15);
-  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(3);
 
   private final Path directory;
 
@@ -106,7 +96,8 @@ public final class ClusterResizer {
     if (node.role() != Role.WORKER) {
       throw new ConfigurationException("name=%s belongs to a node of another role".formatted(name));
     }
-    requestChange(config, name, node, "has not answered the leader", () -> {});
+    MembershipClient.requestChange(
+        config, "/v1/workers/" + name, node, name + " has not answered the leader", () -> {});
   }
 
   /**
@@ -124,11 +115,11 @@ public final class ClusterResizer {
       checkStopped(config, name);
     }
     Set<String> reportedReasons = new HashSet<>();
-    requestChange(
+    MembershipClient.requestChange(
         config,
-        name,
+        "/v1/workers/" + name,
         Map.of("removed", true, "accept_loss", acceptLoss),
-        "is still draining; keep its data directory, and see tally cluster status",
+        name + " is still draining; keep its data directory, and see tally cluster status",
         () ->
             listWaitReasons(cluster.getStatus(), name).stream()
                 .filter(reportedReasons::add)
@@ -181,67 +172,5 @@ public final class ClusterResizer {
 
   private LocalCluster openCluster() {
     return LocalCluster.openCluster(directory, LaunchOptions.DEFAULT);
-  }
-
-  /** Repeats the request to every coordinator until the leader reports it done. */
-  private static void requestChange(
-      ClusterConfig config, String name, Object body, String pendingState, Runnable onPending) {
-    NodeHttpClient client = new NodeHttpClient(config, Principal.Kind.ADMIN);
-    List<NodeSpec> coordinators = config.spec().getNodes(Role.COORDINATOR);
-
-    AtomicLong nextProgressNanos = new AtomicLong(System.nanoTime() + PROGRESS_INTERVAL.toNanos());
-    boolean done =
-        Polling.waitUntil(
-            TIMEOUT,
-            () -> {
-              List<Response> answers =
-                  client
-                      .startUploads(coordinators, "/v1/workers/" + name, Json.formatJson(body))
-                      .stream()
-                      .map(CompletableFuture::join)
-                      .flatMap(answer -> answer.stream())
-                      .toList();
-              // A final answer waits for the leader's log, so a slow disk can make it time out.
-              if (answers.isEmpty()
-                  && coordinators.stream()
-                      .allMatch(node -> client.fetchText(node, "/v1/status").isEmpty())) {
-                throw new ClusterException(
-                    "no coordinator answers; start the cluster, and repeat the command for "
-                        + name);
-              }
-              if (answers.stream().anyMatch(ClusterResizer::isDone)) {
-                return true;
-              }
-              if (System.nanoTime() - nextProgressNanos.get() >= 0) {
-                onPending.run();
-                nextProgressNanos.set(System.nanoTime() + PROGRESS_INTERVAL.toNanos());
-              }
-              return false;
-            });
-    if (!done) {
-      throw new ClusterException(
-          "after %d minutes, %s %s".formatted(TIMEOUT.toMinutes(), name, pendingState));
-    }
-  }
-
-  private static boolean isDone(Response answer) {
-    if (answer.statusCode() == HttpURLConnection.HTTP_UNAVAILABLE) {
-      return false;
-    }
-    if (!answer.isOk()) {
-      throw new ClusterException(
-          "a coordinator answered with status=%d: %s"
-              .formatted(answer.statusCode(), answer.body()));
-    }
-    JsonNode result;
-    try {
-      result = Json.parseJson(answer.body());
-    } catch (JsonProcessingException invalid) {
-      throw new ClusterException("a coordinator's answer is not JSON", invalid);
-    }
-    if (!result.path("refusal").asText().isEmpty()) {
-      throw new ConfigurationException(result.path("refusal").asText());
-    }
-    return result.path("done").asBoolean();
   }
 }

@@ -15,6 +15,7 @@ import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -80,6 +81,11 @@ public final class LeaderContext {
     return log.getStatus();
   }
 
+  /** See {@link Messenger#findSupportedLevel}. */
+  public OptionalInt findSupportedLevel(String nodeName) {
+    return messenger.findSupportedLevel(nodeName);
+  }
+
   public void sendMessage(String nodeName, Envelope.Builder envelope) {
     messenger.sendMessage(nodeName, envelope);
   }
@@ -118,7 +124,7 @@ public final class LeaderContext {
   /** Like {@link #appendEntry}, for the entries that describe or resolve a fork. */
   public void appendEntryAtFork(MetadataEntry.Builder entry, Runnable onFinished) {
     log.appendEntry(
-        Metadata.encodeEntry(branch.linkEntry(entry)),
+        Metadata.encodeEntry(branch.linkEntry(entry).setFormatVersion(metadata.getFormatVersion())),
         committed -> schedule(committed ? 0 : RETRY_DELAY_MILLIS, onFinished));
   }
 

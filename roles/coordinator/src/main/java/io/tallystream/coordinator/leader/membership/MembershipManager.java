@@ -19,6 +19,7 @@ import io.tallystream.protocol.proto.MembershipRequest;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerMember.State;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -147,6 +148,35 @@ public final class MembershipManager {
       state.discardInventory(worker);
     }
     return member.getState() == State.REMOVED ? MembershipResult.DONE : MembershipResult.PENDING;
+  }
+
+  /** Logs the feature level {@code level}, if every member supports it. */
+  public MembershipResult finalizeUpgrade(int level) {
+    Membership logged = context.metadata.getMembership();
+    if (Members.getFeatureLevel(logged) == level) {
+      return MembershipResult.DONE;
+    }
+    if (Members.getFeatureLevel(logged) > level) {
+      return MembershipResult.refuse(
+          "the cluster has feature_level=%d, which cannot decrease to %d; run this command with the release that the nodes run"
+              .formatted(Members.getFeatureLevel(logged), level));
+    }
+    if (appending || checkedVersion != logged.getVersion()) {
+      return MembershipResult.PENDING;
+    }
+    List<String> obstacles =
+        UpgradePolicy.listObstacles(logged, level, context::findSupportedLevel);
+    if (obstacles.isEmpty()) {
+      appendEntry(
+          MetadataEntry.newBuilder()
+              .setMembership(
+                  logged.toBuilder().setVersion(logged.getVersion() + 1).setFeatureLevel(level)));
+    } else if (context.getMonotonicMillis() - state.startMillis > Timeouts.SETTLE_MILLIS) {
+      return MembershipResult.refuse(
+          "every member must support feature_level=%d, but %s; start those nodes with the new release, or remove them"
+              .formatted(level, String.join(", ", obstacles)));
+    }
+    return MembershipResult.PENDING;
   }
 
   /**
