@@ -299,6 +299,51 @@
         </plugins>
       </build>
     </profile>
+    <!-- Compares the public API with that of the last release. See docs/upgrades.md. -->
+    <profile>
+      <id>api-compatibility</id>
+      <activation>
+        <file>
+          <exists>src/test/baseline/released.jar</exists>
+        </file>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>com.github.siom79.japicmp</groupId>
+            <artifactId>japicmp-maven-plugin</artifactId>
+            <version>0.27.0</version>
+            <configuration>
+              <oldVersion>
+                <file>
+                  <path>${project.basedir}/src/test/baseline/released.jar</path>
+                </file>
+              </oldVersion>
+              <parameter>
+                <onlyModified>true</onlyModified>
+                <breakBuildOnBinaryIncompatibleModifications>true</breakBuildOnBinaryIncompatibleModifications>
+                <breakBuildOnSourceIncompatibleModifications>true</breakBuildOnSourceIncompatibleModifications>
+                <excludes>
+                  <!-- A job gets its Pipeline from the builder. -->
+                  <exclude>io.tallystream.api.job.Pipeline#Pipeline(io.tallystream.api.job.RecordStream,java.util.List,int,java.util.List,java.util.Optional,boolean,java.util.Optional,boolean,java.util.Optional,boolean,java.util.List)</exclude>
+                  <!-- These take a CursorUpdate instead. -->
+                  <exclude>io.tallystream.client.Spool#storeFrames(java.util.List,java.lang.String,io.tallystream.client.FrameListener)</exclude>
+                  <exclude>io.tallystream.client.TallyClient#sendFrames(java.util.List,java.lang.String)</exclude>
+                  <exclude>io.tallystream.client.TallyClient#sendRecords(long,io.tallystream.client.RecordBatch,java.lang.String)</exclude>
+                </excludes>
+              </parameter>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>cmp</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone on all code and NullAway on the sources. -Dquick skips both. -->
     <profile>
       <id>lint</id>
