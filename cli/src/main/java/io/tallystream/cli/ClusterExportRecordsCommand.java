@@ -5,6 +5,7 @@ import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.local.LocalCluster;
 import io.tallystream.cluster.admin.local.LocalClusterStatus;
+import io.tallystream.cluster.recovery.RecordExporter;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -41,8 +42,10 @@ final class ClusterExportRecordsCommand implements Callable<Integer> {
           "the cluster is running; stop it first with: tally cluster stop --directory "
               + directoryOption.directory);
     }
-    exportOptions.exportRecords(
-        cluster.getConfig(), Optional.ofNullable(afterBatch), command.commandLine().getErr());
+    RecordExporter exporter =
+        new RecordExporter(cluster.getConfig(), Optional.ofNullable(afterBatch));
+    exporter.checkLogsAgree();
+    exportOptions.exportRecords(cluster.getConfig(), exporter, command.commandLine().getErr());
 
     return ExitCode.SUCCESS;
   }

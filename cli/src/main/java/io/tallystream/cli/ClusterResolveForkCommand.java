@@ -4,6 +4,7 @@ import io.tallystream.cli.common.DirectoryOption;
 import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.recovery.ClusterRecovery;
+import io.tallystream.cluster.recovery.RecordExporter;
 import io.tallystream.protocol.TimelineStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -51,7 +52,8 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
         "The coordinators will continue from the latest copy of the metadata log, and any others that still run will be fenced. Continue?",
         progress);
     if (exportOptions != null) {
-      exportOptions.exportRecords(config, /* afterBatch= */ Optional.empty(), progress);
+      exportOptions.exportRecords(
+          config, new RecordExporter(config, /* afterBatch= */ Optional.empty()), progress);
     }
     TimelineStatus resolved = recovery.resolveFork(fork.historyNumber(), timeout);
     progress.printf(

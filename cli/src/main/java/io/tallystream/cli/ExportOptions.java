@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** The options and the output of the commands that export from data directories. */
@@ -25,16 +24,15 @@ final class ExportOptions {
       description = "Continue although some nodes' data directories are not on this machine.")
   private boolean skipMissing;
 
-  void exportRecords(ClusterConfig config, Optional<Long> afterBatch, PrintWriter progress)
+  void exportRecords(ClusterConfig config, RecordExporter exporter, PrintWriter progress)
       throws IOException {
-    RecordExporter exporter = new RecordExporter(config);
     List<String> missingNodes = exporter.listMissingNodes();
     if (!missingNodes.isEmpty() && !skipMissing) {
       throw new ClusterException(
           "%s lacks the data directories of %s; copy them there, or pass --skip-missing"
               .formatted(config.dataRoot(), missingNodes));
     }
-    RecordExporter.Summary summary = exporter.exportRecords(outputDirectory, afterBatch);
+    RecordExporter.Summary summary = exporter.exportRecords(outputDirectory);
     progress.printf(
         "%s: %d records that no batch up to %d holds; `tally send` takes this file.%n",
         outputDirectory.resolve(RecordExporter.RECORDS_FILE),

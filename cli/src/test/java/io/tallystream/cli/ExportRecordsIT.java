@@ -43,8 +43,12 @@ class ExportRecordsIT extends ForkTestBase {
       cluster.waitForTotals("01", 1, 0, 1);
       cluster.runClusterCommand("stop").requireSuccess();
       runShell(cluster, "rm data/coordinator-*/*");
+      Path covered = directory.resolve("covered");
+      assertThat(cluster.runClusterCommand("export-records", "--output", covered).errors())
+          .contains("restored or emptied", "--after-batch 0");
+      assertThat(covered).doesNotExist();
       cluster
-          .runClusterCommand("export-records", "--output", directory.resolve("covered"))
+          .runClusterCommand("export-records", "--output", covered, "--after-batch", 1)
           .requireSuccess();
       assertThat(Files.readAllLines(directory.resolve("covered/records.csv"))).hasSize(1);
 

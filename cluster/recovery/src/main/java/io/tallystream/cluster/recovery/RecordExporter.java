@@ -3,6 +3,7 @@ package io.tallystream.cluster.recovery;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
+import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobLoader;
@@ -74,16 +75,29 @@ public final class RecordExporter {
   private final ClusterConfig config;
   private final JobSchemas schemas;
 
+  private final Optional<Long> afterBatch;
   private final Metadata metadata;
+  private final long coordinatorBatch;
   private final AbandonedBatches abandoned;
 
   /** Those of the configuration file, of the log and of an abandoned history. */
   private final Map<String, WorkerMember> workersByName = new LinkedHashMap<>();
 
-  public RecordExporter(ClusterConfig config) throws IOException {
+  /** {@code afterBatch} is the last batch to leave out, if that is not the last published one. */
+  public RecordExporter(ClusterConfig config, Optional<Long> afterBatch) throws IOException {
     this.config = config;
+    this.afterBatch = afterBatch;
     schemas = JobLoader.loadJob(config.job()).getSchemas();
-    metadata = readMetadata(config);
+    Metadata coordinatorLog = readCoordinatorLog(config);
+    Metadata latestLog = readLatestLog(config, coordinatorLog);
+    coordinatorBatch = coordinatorLog.getIntentBatch();
+    // Restored coordinators still have the plans that the latest log has released.
+    metadata =
+        afterBatch
+                .filter(batch -> !isRetained(latestLog, batch) && isRetained(coordinatorLog, batch))
+                .isPresent()
+            ? coordinatorLog
+            : latestLog;
     abandoned = new AbandonedBatches(schemas.getRejectSchema());
     workersByName.putAll(Members.mergeWorkers(config.spec(), metadata.getMembership()));
     for (Path directory :
@@ -109,14 +123,21 @@ public final class RecordExporter {
   }
 
   /**
-   * Creates {@code outputDirectory} with the exported files, and syncs them. Call it once.
-   *
-   * @param afterBatch the last batch whose records are left out, if not the last published one
+   * Throws if the export depends on whether the cluster will roll forward or return to a backup.
    */
-  public Summary exportRecords(Path outputDirectory, Optional<Long> afterBatch) throws IOException {
-    if (afterBatch.isPresent()
-        && (afterBatch.get() < metadata.getReleasedBatch()
-            || afterBatch.get() > metadata.getIntentBatch())) {
+  public void checkLogsAgree() {
+    if (afterBatch.isEmpty() && coordinatorBatch < metadata.getIntentBatch()) {
+      throw new ClusterException(
+          ("the coordinators' directories were restored or emptied: their log ends at published batch %1$d, but a ledger node's copy at %2$d."
+                  + " If you will return the other nodes to the same backup, pass --after-batch %1$d."
+                  + " If you keep the ledger's totals, pass the batch of those totals, or start the cluster and run tally cluster resolve-fork, which needs no export")
+              .formatted(coordinatorBatch, metadata.getIntentBatch()));
+    }
+  }
+
+  /** Creates {@code outputDirectory} with the exported files, and syncs them. Call it once. */
+  public Summary exportRecords(Path outputDirectory) throws IOException {
+    if (afterBatch.isPresent() && !isRetained(metadata, afterBatch.get())) {
       throw new ConfigurationException(
           "--after-batch=%d must be from the last released batch, %d, to the last published one, %d"
               .formatted(afterBatch.get(), metadata.getReleasedBatch(), metadata.getIntentBatch()));
@@ -157,27 +178,35 @@ public final class RecordExporter {
     }
   }
 
-  /** Returns the latest of the coordinators' logs and the ledger nodes' copies. */
-  private static Metadata readMetadata(ClusterConfig config) throws IOException {
+  private static boolean isRetained(Metadata log, long batch) {
+    return batch >= log.getReleasedBatch() && batch <= log.getIntentBatch();
+  }
+
+  private static Metadata readCoordinatorLog(ClusterConfig config) throws IOException {
     try (Resources resources = new Resources()) {
       List<OverlayDisk> disks = new ArrayList<>();
       for (Path directory : listDirectories(config, streamNames(config, Role.COORDINATOR))) {
         disks.add(resources.addResource(new OverlayDisk(directory)));
       }
-      Metadata latest = StoredMetadata.readLatest(disks).orElseGet(Metadata::new);
-      for (Path directory : listDirectories(config, streamNames(config, Role.LEDGER))) {
-        try (OverlayDisk disk = new OverlayDisk(directory);
-            LogCopyStore copy = LogCopyStore.openStore(disk, 0)) {
-          if (CommittedLog.POSITION_ORDER.compare(
-                  copy.getStatus().getEnd(), new TimelineView(latest).getPosition())
-              > 0) {
-            latest =
-                ReplicatedMetadata.replayPages(copy.readPages(0, Long.MAX_VALUE)).getMetadata();
-          }
+      return StoredMetadata.readLatest(disks).orElseGet(Metadata::new);
+    }
+  }
+
+  /** Returns the latest of {@code coordinatorLog} and the ledger nodes' copies. */
+  private static Metadata readLatestLog(ClusterConfig config, Metadata coordinatorLog)
+      throws IOException {
+    Metadata latest = coordinatorLog;
+    for (Path directory : listDirectories(config, streamNames(config, Role.LEDGER))) {
+      try (OverlayDisk disk = new OverlayDisk(directory);
+          LogCopyStore copy = LogCopyStore.openStore(disk, 0)) {
+        if (CommittedLog.POSITION_ORDER.compare(
+                copy.getStatus().getEnd(), new TimelineView(latest).getPosition())
+            > 0) {
+          latest = ReplicatedMetadata.replayPages(copy.readPages(0, Long.MAX_VALUE)).getMetadata();
         }
       }
-      return latest;
     }
+    return latest;
   }
 
   /**
