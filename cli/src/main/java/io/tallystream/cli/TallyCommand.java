@@ -65,7 +65,14 @@ public final class TallyCommand {
 
   public static void main(String[] arguments) {
     JvmDefaults.setLocaleAndZone();
-    System.exit(createCommandLine().execute(arguments));
+    CommandLine commandLine = createCommandLine();
+    int exitCode = commandLine.execute(arguments);
+    commandLine.getOut().flush();
+    if (System.out.checkError()) {
+      System.err.println("tally: the command ran, but writing to standard output failed");
+      exitCode = exitCode == ExitCode.SUCCESS ? ExitCode.FAILURE : exitCode;
+    }
+    System.exit(exitCode);
   }
 
   static CommandLine createCommandLine() {

@@ -58,7 +58,7 @@ final class AuditGapsCommand extends ReadCommand {
     Columns findings = new Columns(FINDINGS, 0);
     RowPrinter printer;
     try (LedgerConnection.RowSource source =
-        ledger.openRows("/v1/audit/gaps?batch=" + sites.batch())) {
+        ledger.openBufferedRows("/v1/audit/gaps?batch=" + sites.batch())) {
       printer = new RowPrinter(getFormat(), FINDINGS, sites.batch(), openStandardOutput());
       LedgerConnection.Table gaps =
           new LedgerConnection.Table(sites.batch(), new Columns(source.schema(), 0));

@@ -112,12 +112,7 @@ final class LedgerConnection {
         Role.LEDGER,
         selectBinaryFormat(path),
         response -> {
-          FileChannel file =
-              FileChannel.open(
-                  Files.createTempFile("tally-rows", null),
-                  StandardOpenOption.READ,
-                  StandardOpenOption.WRITE,
-                  StandardOpenOption.DELETE_ON_CLOSE);
+          FileChannel file = openTemporaryFile();
           try (RowSource source = createSource(response)) {
             source.body().transferTo(Channels.newOutputStream(file));
             return new RowSource(
@@ -127,6 +122,23 @@ final class LedgerConnection {
             throw failure;
           }
         });
+  }
+
+  /** As {@link #openRows}, for a caller that may block for any time between two pages. */
+  RowSource openBufferedRows(String path) throws IOException, InterruptedException {
+    RowSource source = openRows(path);
+    return new RowSource(
+        source.batch(),
+        source.schema(),
+        ReadAheadStream.startReading(source.body(), openTemporaryFile()));
+  }
+
+  private static FileChannel openTemporaryFile() throws IOException {
+    return FileChannel.open(
+        Files.createTempFile("tally-rows", null),
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DELETE_ON_CLOSE);
   }
 
   JsonNode readJson(Role role, String path) throws InterruptedException {

@@ -22,7 +22,7 @@ final class LedgerExportCommand extends ReadCommand {
   int runCommand(LedgerConnection ledger) throws IOException, InterruptedException {
     outputOption.writeOutput(
         output -> {
-          try (LedgerConnection.RowSource source = ledger.openRows("/v1/totals")) {
+          try (LedgerConnection.RowSource source = outputOption.openRows(ledger, "/v1/totals")) {
             RowPrinter printer =
                 new RowPrinter(getFormat(), source.schema(), source.batch(), output);
             for (Columns page = new Columns(source.schema(), 0);

@@ -65,7 +65,7 @@ final class LedgerRejectsCommand extends ReadCommand {
             + (billAnyway ? "&bill_anyway=1" : "");
     outputOption.writeOutput(
         output -> {
-          try (LedgerConnection.RowSource source = ledger.openRows(path)) {
+          try (LedgerConnection.RowSource source = outputOption.openRows(ledger, path)) {
             writeRejects(source, output);
           }
         });

@@ -23,6 +23,12 @@ final class OutputOption {
           "Write this new file, which appears only when it is complete. Default: standard output.")
   private @Nullable Path file;
 
+  /** Opens the rows at {@code path}. Standard output may be a pipe to a slow consumer. */
+  LedgerConnection.RowSource openRows(LedgerConnection ledger, String path)
+      throws IOException, InterruptedException {
+    return file == null ? ledger.openBufferedRows(path) : ledger.openRows(path);
+  }
+
   void writeOutput(ContentWriter writer) throws IOException, InterruptedException {
     if (file == null) {
       writer.writeContent(ReadCommand.openStandardOutput());

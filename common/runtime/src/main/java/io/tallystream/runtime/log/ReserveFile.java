@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.DiskFile;
 import java.io.IOException;
+import java.util.SplittableRandom;
 
 /**
  * Disk space that a node sets aside for opening its stores. They must write before they can delete
@@ -25,9 +26,11 @@ public final class ReserveFile {
     }
     String temporaryName = FILE_NAME + ".tmp";
     try (DiskFile file = disk.openFile(temporaryName)) {
-      ByteSlice zeros = ByteSlice.wrap(new byte[WRITE_BYTES]);
+      // A file system with compression, such as ZFS, would allocate no space for zeros.
+      byte[] content = new byte[WRITE_BYTES];
+      new SplittableRandom(0).nextBytes(content);
       for (long offset = 0; offset < byteCount; offset += WRITE_BYTES) {
-        file.writeBytes(offset, zeros);
+        file.writeBytes(offset, ByteSlice.wrap(content));
       }
       disk.renameFile(temporaryName, FILE_NAME);
     } finally {

@@ -37,8 +37,13 @@ public record Cgroup(Path directory) {
     return parseField(readLines(file).stream(), fieldIndex);
   }
 
+  /**
+   * The kernel throttles the group above {@code memory.high}, and kills above {@code memory.max}.
+   */
   public long readMemoryLimitBytes() {
-    return readLimit(directory.resolve("memory.max"), 0);
+    return Math.min(
+        readLimit(directory.resolve("memory.high"), 0),
+        readLimit(directory.resolve("memory.max"), 0));
   }
 
   public long readThreadLimit() {

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Chooses JVM options for the nodes that share one machine; see journal/jvm-options.md.
@@ -43,6 +44,9 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
 
   private static final Pattern MAX_HEAP_OPTION =
       Pattern.compile("(?:-Xmx|-XX:MaxHeapSize=)(\\d{1,12})([kmgKMG]?)");
+
+  private static final Pattern COLLECTOR_OPTION =
+      Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC");
 
   boolean isLean(Role role) {
     return role == Role.WORKER && countNodes(Role.WORKER) >= LEAN_WORKER_COUNT;
@@ -89,8 +93,7 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
               "-XX:ActiveProcessorCount=" + machine.coreCount(),
               "-Xms" + Math.min(heapMebibytes, role == Role.COORDINATOR ? 256 : 512) + "m",
               // The young generation takes the heap's free space, up to a limit. Fresh pages are
-              // then
-              // first touched by allocation, not inside a collection's pause.
+              // then first touched by allocation, not inside a collection's pause.
               "-XX:NewSize="
                   + Math.min(heapMebibytes / 4, role == Role.COORDINATOR ? 96 : 256)
                   + "m",
@@ -114,7 +117,19 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
     if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");
     }
+    if (selectsCollector(userOptions)) {
+      options.removeIf(COLLECTOR_OPTION.asMatchPredicate());
+    }
     return options;
+  }
+
+  /** A JVM refuses two collector options. It also reads options from two environment variables. */
+  private static boolean selectsCollector(List<String> userOptions) {
+    Stream<String> inheritedOptions =
+        Stream.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS")
+            .map(name -> System.getenv().getOrDefault(name, ""));
+    return Stream.concat(userOptions.stream(), inheritedOptions)
+        .anyMatch(COLLECTOR_OPTION.asPredicate());
   }
 
   /** Throws a {@link ClusterException} that names the limit, if one is too low for the nodes. */

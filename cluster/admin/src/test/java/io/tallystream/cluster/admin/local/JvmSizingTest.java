@@ -91,6 +91,25 @@ class JvmSizingTest {
         .contains("-Xmx768m", "-XX:ActiveProcessorCount=2");
   }
 
+  @Test
+  void followsTheLowerOfMemoryHighAndMemoryMax(@TempDir Path group) throws IOException {
+    Files.writeString(group.resolve("memory.max"), 2 * GIB + "\n");
+    Files.writeString(group.resolve("memory.high"), GIB + "\n");
+
+    assertThat(new Cgroup(group).readMemoryLimitBytes()).isEqualTo(GIB);
+  }
+
+  @Test
+  void omitsItsCollectorIfTheOperatorSelectsOne() {
+    for (int workerCount : List.of(3, 300)) {
+      JvmSizing sizing = createSizing(LARGE_MACHINE, workerCount);
+      assertThat(sizing.createOptions(Role.WORKER, List.of()))
+          .containsAnyOf("-XX:+UseG1GC", "-XX:+UseSerialGC");
+      assertThat(sizing.createOptions(Role.WORKER, List.of("-XX:+UseParallelGC")))
+          .doesNotContain("-XX:+UseG1GC", "-XX:+UseSerialGC");
+    }
+  }
+
   private static void assertRefused(MachineLimits machine, String expectedLimit) {
     assertThatThrownBy(() -> createSizing(machine, 1000).checkLimits(1004))
         .isInstanceOf(ClusterException.class)
