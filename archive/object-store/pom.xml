@@ -39,7 +39,6 @@
       <groupId>io.tallystream</groupId>
       <artifactId>tallystream-runtime</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.tallystream</groupId>

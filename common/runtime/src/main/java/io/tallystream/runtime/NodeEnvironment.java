@@ -1,5 +1,6 @@
 package io.tallystream.runtime;
 
+import io.tallystream.runtime.store.AsyncObjectStores;
 import java.util.random.RandomGenerator;
 
 /**
@@ -25,6 +26,9 @@ public interface NodeEnvironment {
 
   /** Returns the node's data directory. */
   Disk getDisk();
+
+  /** Returns the access to stores outside the cluster. Use it on the main event loop only. */
+  AsyncObjectStores getObjectStores();
 
   /** Returns a generator that differs at every start. Use it on the main event loop only. */
   RandomGenerator getRandom();

@@ -1,5 +1,8 @@
 package io.tallystream.archive.store;
 
+import io.tallystream.runtime.store.ByteRange;
+import io.tallystream.runtime.store.ObjectKey;
+import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;

@@ -1,5 +1,7 @@
 package io.tallystream.archive.store;
 
+import io.tallystream.runtime.store.ObjectKey;
+import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;

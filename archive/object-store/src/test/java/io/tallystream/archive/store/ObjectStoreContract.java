@@ -3,6 +3,9 @@ package io.tallystream.archive.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.tallystream.runtime.store.ByteRange;
+import io.tallystream.runtime.store.ObjectKey;
+import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

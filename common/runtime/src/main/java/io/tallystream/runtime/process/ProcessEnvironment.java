@@ -13,11 +13,14 @@ import io.tallystream.runtime.net.Sockets;
 import io.tallystream.runtime.security.AdminSecret;
 import io.tallystream.runtime.security.Credential;
 import io.tallystream.runtime.security.TlsContext;
+import io.tallystream.runtime.store.AsyncObjectStores;
+import io.tallystream.runtime.store.ObjectStoreProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.ServiceLoader;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -46,6 +49,7 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
 
   private static final Logger LOG = LoggerFactory.getLogger(ProcessEnvironment.class);
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
+  private static final int OBJECT_STORE_THREAD_COUNT = 16;
 
   /**
    * The parameters of an environment.
@@ -73,6 +77,7 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
   private final EventLoop mainLoop;
   private final TaskExecutor computeExecutor;
   private final NettyNetwork network;
+  private @Nullable AsyncObjectStores objectStores;
   private @Nullable CpuQuotaMeter cpuQuotaMeter;
 
   private ProcessEnvironment(Options options, @Nullable FileSystemDisk disk) {
@@ -179,6 +184,17 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
   @Override
   public TaskExecutor createSerialExecutor(String name) {
     return createExecutor(name, 1);
+  }
+
+  @Override
+  public AsyncObjectStores getObjectStores() {
+    if (objectStores == null) {
+      objectStores =
+          new AsyncObjectStores(
+              createExecutor("object-store", OBJECT_STORE_THREAD_COUNT),
+              () -> ServiceLoader.load(ObjectStoreProvider.class).findFirst().orElseThrow());
+    }
+    return objectStores;
   }
 
   /** See {@link NettyNetwork#requireNodeSecret}. */

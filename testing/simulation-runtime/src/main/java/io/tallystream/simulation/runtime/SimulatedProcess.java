@@ -5,10 +5,12 @@ import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.MachineCpuTime;
 import io.tallystream.runtime.Network;
 import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.runtime.store.AsyncObjectStores;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** One start of a node. Once it has stopped, nothing that its code does has any effect. */
 final class SimulatedProcess extends AbstractNodeEnvironment {
@@ -24,6 +26,7 @@ final class SimulatedProcess extends AbstractNodeEnvironment {
   private final SimulatedExecutor computeExecutor;
   private final SocketTable sockets;
   private final Disk disk;
+  private final AsyncObjectStores objectStores;
   private final long monotonicOffsetMillis;
   private boolean running = true;
   private boolean paused;
@@ -43,6 +46,16 @@ final class SimulatedProcess extends AbstractNodeEnvironment {
         new SimulatedExecutor(simulator, mainThread, computeThreads, this::drawComputeMicros);
     this.sockets = new SocketTable(simulator, this);
     this.disk = new MountedDisk(host.getDisk(), this);
+    List<SimulatedThread> storeThreads =
+        Stream.generate(() -> createEventLoop("object-store")).limit(8).toList();
+    this.objectStores =
+        new AsyncObjectStores(
+            new SimulatedExecutor(
+                simulator,
+                mainThread,
+                storeThreads,
+                simulator.getObjectStores()::drawLatencyMicros),
+            simulator::getObjectStores);
   }
 
   @Override
@@ -74,6 +87,11 @@ final class SimulatedProcess extends AbstractNodeEnvironment {
         () ->
             hostDisk.drawLatencyMicros()
                 - (ignoresStalls ? hostDisk.getRemainingStallMicros() : 0));
+  }
+
+  @Override
+  public AsyncObjectStores getObjectStores() {
+    return objectStores;
   }
 
   @Override

@@ -38,6 +38,7 @@ public final class Simulator {
     }
   }
 
+  private final SimulatedObjectStores objectStores = new SimulatedObjectStores(this);
   private final long seed;
   private final SplittableRandom random;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
@@ -67,6 +68,10 @@ public final class Simulator {
     SimulatedHost host = new SimulatedHost(this, name);
     network.addHost(host);
     return host;
+  }
+
+  public SimulatedObjectStores getObjectStores() {
+    return objectStores;
   }
 
   public SimulatedNetwork getNetwork() {

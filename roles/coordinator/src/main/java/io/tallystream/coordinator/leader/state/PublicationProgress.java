@@ -17,6 +17,7 @@ public final class PublicationProgress {
   private final NavigableSet<Long> failedBatches = new TreeSet<>();
   private long medianDurationMillis;
   private long publishedBatch;
+  private ArchiveLimits archiveLimits = ArchiveLimits.NONE;
   private long waitStartMillis;
 
   /** Like {@link #waitStartMillis}, but a discard does not reset it. */
@@ -34,6 +35,24 @@ public final class PublicationProgress {
   /** Returns the latest batch that every shard has published, even if one has lost it since. */
   public long getPublishedBatch() {
     return publishedBatch;
+  }
+
+  /** Returns the latest batch that is published and, if the cluster has an archive, archived. */
+  public long getArchivedBatch() {
+    return Math.min(publishedBatch, archiveLimits.archivedBatch());
+  }
+
+  /** Returns whether batches that were published during a pause are kept for the archive. */
+  public boolean isReleaseHeld() {
+    return Math.max(archiveLimits.archivedBatch(), archiveLimits.releaseBatch()) < publishedBatch;
+  }
+
+  public ArchiveLimits getArchiveLimits() {
+    return archiveLimits;
+  }
+
+  public void setArchiveLimits(ArchiveLimits limits) {
+    archiveLimits = limits;
   }
 
   /** Returns how long the next batch has been both planned and next, since its last discard. */

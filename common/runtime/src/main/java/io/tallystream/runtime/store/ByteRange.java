@@ -1,4 +1,4 @@
-package io.tallystream.archive.store;
+package io.tallystream.runtime.store;
 
 import java.io.EOFException;
 
@@ -13,7 +13,7 @@ public record ByteRange(long offset, int byteCount) {
   }
 
   /** Returns {@code content}, which was read from {@code location}, if it fills this range. */
-  byte[] requireComplete(byte[] content, String location) throws EOFException {
+  public byte[] requireComplete(byte[] content, String location) throws EOFException {
     if (content.length != byteCount) {
       throw new EOFException(
           "%s returned %d bytes for offset=%d, byteCount=%d"

@@ -1,4 +1,4 @@
-package io.tallystream.archive.store;
+package io.tallystream.runtime.store;
 
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +22,7 @@ public record ObjectKey(String path) {
   }
 
   /** Resolves the names of a listing in ascending order, omitting those that no key can have. */
-  List<ObjectKey> resolveChildren(Stream<String> names) {
+  public List<ObjectKey> resolveChildren(Stream<String> names) {
     return names.filter(NAME.asMatchPredicate()).sorted().map(this::resolveChild).toList();
   }
 }

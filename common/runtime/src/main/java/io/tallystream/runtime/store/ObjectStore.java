@@ -1,4 +1,4 @@
-package io.tallystream.archive.store;
+package io.tallystream.runtime.store;
 
 import java.io.IOException;
 import java.util.List;

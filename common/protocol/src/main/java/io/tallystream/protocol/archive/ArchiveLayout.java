@@ -1,0 +1,75 @@
+package io.tallystream.protocol.archive;
+
+import io.tallystream.runtime.store.ObjectKey;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.OptionalLong;
+
+/** The keys of an archive's objects. Numbers are padded, so that keys sort by them. */
+public final class ArchiveLayout {
+  /** One object for each valid backup; see {@link #getBackupKey}. */
+  public static final ObjectKey BACKUPS = new ObjectKey("backups");
+
+  /** Markers of the first manifest that retention has kept. The greatest one counts. */
+  public static final ObjectKey RETENTION = new ObjectKey("retention");
+
+  /** Bounds the objects of a directory. */
+  public static final long GROUP_SIZE = 1_000;
+
+  private static final int DIGIT_COUNT = 12;
+
+  private ArchiveLayout() {}
+
+  public static ObjectKey getManifestKey(long index) {
+    return getManifestGroupKey(index).resolveChild(formatNumber(index));
+  }
+
+  /** Returns the parent of the manifest {@code index} and its neighbours. */
+  public static ObjectKey getManifestGroupKey(long index) {
+    return getGroupKey("manifests", index);
+  }
+
+  /** Returns the parent of the block files of {@code batch} and its neighbours. */
+  public static ObjectKey getBlockGroupKey(long batch) {
+    return getGroupKey("blocks", batch);
+  }
+
+  /** Returns the key of a block file, without the hash that {@link ArchiveObjects} appends. */
+  public static ObjectKey getBlockFilePrefix(long batch) {
+    return getBlockGroupKey(batch).resolveChild(formatNumber(batch));
+  }
+
+  /** Returns the key of a configured JAR file, without its hash. */
+  public static ObjectKey getJobFilePrefix() {
+    return new ObjectKey("jobs/jar");
+  }
+
+  /**
+   * Returns the key of a backup's descriptor, which is created only once the backup is valid. Its
+   * restore reads no manifest before {@code firstManifestIndex}, except for claims.
+   */
+  public static ObjectKey getBackupKey(long firstManifestIndex, long backupId) {
+    return BACKUPS.resolveChild(
+        formatNumber(firstManifestIndex) + "-" + HexFormat.of().toHexDigits(backupId));
+  }
+
+  public static ObjectKey getRetentionKey(long firstManifestIndex) {
+    return RETENTION.resolveChild(formatNumber(firstManifestIndex));
+  }
+
+  /** Returns the index or batch with which the last name of {@code key} starts, if it does. */
+  public static OptionalLong parseNumber(ObjectKey key) {
+    String name = key.path().substring(key.path().lastIndexOf('/') + 1);
+    return name.matches("[0-9]{" + DIGIT_COUNT + "}(-.*)?")
+        ? OptionalLong.of(Long.parseLong(name.substring(0, DIGIT_COUNT)))
+        : OptionalLong.empty();
+  }
+
+  private static ObjectKey getGroupKey(String parent, long number) {
+    return new ObjectKey(parent).resolveChild(formatNumber(number - number % GROUP_SIZE));
+  }
+
+  private static String formatNumber(long number) {
+    return String.format(Locale.ROOT, "%0" + DIGIT_COUNT + "d", number);
+  }
+}

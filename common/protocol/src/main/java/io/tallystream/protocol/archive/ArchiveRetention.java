@@ -1,0 +1,68 @@
+package io.tallystream.protocol.archive;
+
+import io.tallystream.protocol.proto.ArchiveManifest;
+import io.tallystream.runtime.store.ObjectKey;
+import io.tallystream.runtime.store.ObjectStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Deletes old batches. The retained chain always starts at a backup, so an archive without one
+ * loses nothing. A marker precedes each deletion, and two markers show an unfinished one.
+ */
+public record ArchiveRetention(ObjectStore store) {
+  /**
+   * Deletes what precedes the latest backup whose first manifest is no later than {@code
+   * expiryTimeMillis} and {@code maxIndex}. Blocks.
+   */
+  public void deleteExpired(long expiryTimeMillis, long maxIndex) throws IOException {
+    ArchiveReader reader = new ArchiveReader(store);
+    long firstIndex = reader.findFirstIndex();
+    long nextFirstIndex = firstIndex;
+    for (long index : reader.listNumbers(ArchiveLayout.BACKUPS)) {
+      if (index > firstIndex) {
+        if (index > maxIndex || reader.readManifest(index).getTimeMillis() > expiryTimeMillis) {
+          break;
+        }
+        nextFirstIndex = index;
+      }
+    }
+    if (nextFirstIndex > firstIndex) {
+      store.createObject(ArchiveLayout.getRetentionKey(firstIndex), new byte[0]);
+      store.createObject(ArchiveLayout.getRetentionKey(nextFirstIndex), new byte[0]);
+    }
+    List<Long> markers = reader.listNumbers(ArchiveLayout.RETENTION);
+    for (int markerIndex = 1; markerIndex < markers.size(); markerIndex++) {
+      deleteManifests(reader, markers.get(markerIndex - 1), markers.get(markerIndex));
+    }
+  }
+
+  private void deleteManifests(ArchiveReader reader, long startIndex, long endIndex)
+      throws IOException {
+    // If the first manifest is absent, an interrupted round has deleted the block files.
+    Optional<ArchiveManifest> first = reader.findManifest(startIndex);
+    if (first.isPresent()) {
+      ArchiveManifest end = reader.readManifest(endIndex);
+      deleteBlockFiles(first.get().getBatch(), end.getBatch() + (end.hasClaim() ? 1 : 0));
+    }
+    for (long index = startIndex; index < endIndex; index++) {
+      if (reader.findManifest(index).filter(ArchiveManifest::hasArchivedBatch).isPresent()) {
+        store.deleteObject(ArchiveLayout.getManifestKey(index));
+      }
+    }
+    store.deleteObject(ArchiveLayout.getRetentionKey(startIndex));
+  }
+
+  /** Lists the files, so that the orphans of retries are deleted too. */
+  private void deleteBlockFiles(long startBatch, long endBatch) throws IOException {
+    long groupSize = ArchiveLayout.GROUP_SIZE;
+    for (long batch = startBatch - startBatch % groupSize; batch < endBatch; batch += groupSize) {
+      for (ObjectKey key : store.listObjects(ArchiveLayout.getBlockGroupKey(batch))) {
+        if (ArchiveLayout.parseNumber(key).orElse(endBatch) < endBatch) {
+          store.deleteObject(key);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.tallystream.protocol.archive;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.proto.ArchiveManifest;
+import io.tallystream.protocol.proto.ArchivePosition;
+import io.tallystream.runtime.store.ObjectStore;
+import java.io.IOException;
+
+/** Extends the hash chain of an archive. */
+public final class ManifestChain {
+  private ManifestChain() {}
+
+  /** Returns the end of the chain whose last manifest is {@code manifest}. */
+  public static ArchivePosition getPosition(ArchiveManifest manifest) {
+    return ArchivePosition.newBuilder()
+        .setIndex(manifest.getIndex())
+        .setHash(ArchiveObjects.computeHash(ByteSlice.wrap(manifest.toByteArray())))
+        .setTimeline(manifest.getTimeline())
+        .setBatch(manifest.getBatch())
+        .build();
+  }
+
+  /** Starts the manifest after {@code end}, with the timeline and the batch of {@code end}. */
+  public static ArchiveManifest.Builder startManifest(
+      ArchivePosition end, String clusterId, long timeMillis) {
+    return ArchiveManifest.newBuilder()
+        .setIndex(end.getIndex() + 1)
+        .setPreviousHash(end.getHash())
+        .setClusterId(clusterId)
+        .setTimeline(end.getTimeline())
+        .setBatch(end.getBatch())
+        .setTimeMillis(timeMillis);
+  }
+
+  /**
+   * Creates {@code manifest} unless its index is taken. Blocks.
+   *
+   * @return the manifest that has the index now
+   */
+  public static ArchiveManifest createManifest(ObjectStore store, ArchiveManifest manifest)
+      throws IOException {
+    return ArchiveObjects.createMessage(
+            store, ArchiveLayout.getManifestKey(manifest.getIndex()), manifest)
+        ? manifest
+        : new ArchiveReader(store).readManifest(manifest.getIndex());
+  }
+}

@@ -1,0 +1,63 @@
+package io.tallystream.runtime.store;
+
+import io.tallystream.runtime.TaskExecutor;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Role code's access to object stores. Tasks run concurrently on threads of their own, and their
+ * callbacks on the main event loop. Callers bound the number of tasks that they submit.
+ */
+public final class AsyncObjectStores {
+  /** Blocking calls of one store. */
+  public interface Task<T> {
+    T runTask(ObjectStore store) throws IOException;
+  }
+
+  private final TaskExecutor executor;
+  private final Supplier<ObjectStoreProvider> provider;
+  private final Map<String, ObjectStore> storesByUrl = new HashMap<>();
+
+  /** Only tasks call {@code provider}, so a node that uses no store loads none of its classes. */
+  public AsyncObjectStores(TaskExecutor executor, Supplier<ObjectStoreProvider> provider) {
+    this.executor = executor;
+    this.provider = provider;
+  }
+
+  /** Runs {@code task} on the store at {@code url}; {@code onFailure} receives what it throws. */
+  public <T> void submitTask(
+      String url, Task<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    executor.submitTask(() -> task.runTask(openStore(url)), onSuccess, onFailure);
+  }
+
+  /** See {@link ObjectStoreProvider#prepareStore}. */
+  public void prepareStore(String url, Runnable onSuccess, Consumer<Throwable> onFailure) {
+    executor.submitTask(
+        () -> {
+          provider.get().prepareStore(url);
+          return url;
+        },
+        prepared -> onSuccess.run(),
+        onFailure);
+  }
+
+  /** Returns a message for an operator. That of a file system's exception may be only a path. */
+  public static String describeFailure(Throwable failure) {
+    return failure instanceof IOException && !(failure instanceof FileSystemException)
+        ? String.valueOf(failure.getMessage())
+        : failure.toString();
+  }
+
+  private synchronized ObjectStore openStore(String url) throws IOException {
+    ObjectStore store = storesByUrl.get(url);
+    if (store == null) {
+      store = provider.get().openStore(url);
+      storesByUrl.put(url, store);
+    }
+    return store;
+  }
+}

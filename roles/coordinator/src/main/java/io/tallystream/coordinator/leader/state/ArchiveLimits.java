@@ -1,0 +1,20 @@
+package io.tallystream.coordinator.leader.state;
+
+/**
+ * How far the archive lets the cluster go.
+ *
+ * @param archivedBatch no batch up to this one awaits the archive
+ * @param intentBatch the latest batch whose publish intent may be logged
+ * @param publicationBatch the latest batch that may become visible
+ * @param releaseBatch the latest batch that may be released
+ * @param blocked whether publication waits for the end of an outage or for an operator
+ */
+public record ArchiveLimits(
+    long archivedBatch,
+    long intentBatch,
+    long publicationBatch,
+    long releaseBatch,
+    boolean blocked) {
+  public static final ArchiveLimits NONE =
+      new ArchiveLimits(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, false);
+}
