@@ -126,7 +126,7 @@ public final class AcceptedIds {
   }
 
   /**
-   * Returns the sites of the files that release 0.1 may have sent, or nothing if no leader answers
+   * Returns the sites of the files that any release may have sent, or nothing if no leader answers
    * in time.
    */
   Optional<LongSet> readHashedSiteIds(Duration timeout) {

@@ -8,7 +8,6 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
-import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Chunk;
@@ -47,7 +46,6 @@ final class ChunkSpool implements Closeable {
   private int chunkCount;
   private long gapCount;
   private long stringByteCount;
-  private long contentHash;
   private AssignedIds assignedIds = AssignedIds.NONE;
 
   ChunkSpool(Schema schema) throws IOException {
@@ -70,10 +68,6 @@ final class ChunkSpool implements Closeable {
 
   long getStringByteCount() {
     return stringByteCount;
-  }
-
-  long getContentHash() {
-    return contentHash;
   }
 
   AssignedIds getAssignedIds() {
@@ -116,9 +110,7 @@ final class ChunkSpool implements Closeable {
     ByteSlice bytes = encoded.asSlice();
     DataOutputStream output = new DataOutputStream(Channels.newOutputStream(file));
     output.writeInt(bytes.length());
-    int checksum = Checksums.computeCrc32c(bytes);
-    contentHash = KeyHash.combineHash(contentHash, checksum);
-    output.writeInt(checksum);
+    output.writeInt(Checksums.computeCrc32c(bytes));
     output.write(bytes.array(), bytes.offset(), bytes.length());
     recordCount += chunk.records().getRowCount();
     stringByteCount += chunk.records().getStringByteCount();

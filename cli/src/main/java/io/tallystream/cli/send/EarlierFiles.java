@@ -4,18 +4,23 @@ import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.FileVersion;
+import io.tallystream.protocol.sources.FileKeys;
+import io.tallystream.protocol.sources.SourceStore;
+import io.tallystream.protocol.sources.kafka.KafkaEntries;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Reads what the releases before the source registry left in the id index about their files.
  * Release 0.1 derived a file's stream from the hash of all its rows. Release 0.3 stored hashes as
  * markers: ids without records, in correction streams. Nothing writes either any more.
  */
-record EarlierFiles(IdStore ids, FileRows rows) {
+record EarlierFiles(SourceStore registry, IdStore ids, FileRows rows) {
   /** The number of hashes in one request. */
   static final int PAGE_SIZE = 10_000;
 
@@ -28,7 +33,7 @@ record EarlierFiles(IdStore ids, FileRows rows) {
   /**
    * The prefixes of the file that release 0.1 has sent, ascending.
    *
-   * @param hasOtherFiles whether that release may have sent any other file
+   * @param hasOtherFiles whether an earlier release may have sent any other file
    */
   record SentPrefixes(List<FileVersion> versions, boolean hasOtherFiles) {
     static final SentPrefixes NONE = new SentPrefixes(List.of(), false);
@@ -40,15 +45,32 @@ record EarlierFiles(IdStore ids, FileRows rows) {
     return new StreamKey(hash.getLong() & Long.MAX_VALUE, hash.getLong() & Long.MAX_VALUE);
   }
 
+  /** Returns the sites that may derive from a file, and are no registered file's or topic's own. */
+  LongSet listUnregisteredSiteIds() {
+    LongSet siteIds = new LongOpenHashSet(ids.listHashedSiteIds());
+    if (!siteIds.isEmpty()) {
+      Set<String> entryKeys = registry.listValues(FileKeys.ENTRY_PREFIX).keySet();
+      siteIds.removeIf((long siteId) -> entryKeys.contains(FileKeys.formatEntryKey(siteId)));
+      registry
+          .listValues(KafkaEntries.TOPIC_PREFIX)
+          .values()
+          .forEach(topic -> siteIds.remove(KafkaEntries.parseTopic(topic).getSiteId()));
+    }
+    return siteIds;
+  }
+
   SentPrefixes findSentPrefixes() throws IOException {
-    LongSet siteIds = ids.listHashedSiteIds();
+    LongSet siteIds = listUnregisteredSiteIds();
     List<FileVersion> versions = new ArrayList<>();
     if (!siteIds.isEmpty()) {
       rows.visitPrefixes(
           /* includesIds= */ true,
           rowCount -> true,
           prefix -> {
-            if (siteIds.contains(deriveWholeFileStream(prefix).siteId())) {
+            StreamKey stream = deriveWholeFileStream(prefix);
+            // A file of one row has the same site in later releases, but another stream.
+            if (siteIds.contains(stream.siteId())
+                && ids.countIdsFrom(stream.siteId(), stream.streamId(), 0) > 0) {
               versions.add(prefix);
             }
           });

@@ -1,6 +1,5 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.api.data.KeyHash;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.protocol.StreamKey;
@@ -14,16 +13,8 @@ import java.util.Map;
  * @param minMillis the earliest time, or {@link Long#MAX_VALUE} if there is none
  * @param spanMillis the difference between the latest time and the earliest
  * @param streamDisorderMillis how far a row can be behind one of its stream that is sent before it
- * @param idHash identifies the rows that are sent, with their assigned ids
- * @param hasInvalidTime whether a time is before {@code minValidMillis}
  */
-record EventTimeOrder(
-    long minMillis,
-    long spanMillis,
-    long streamDisorderMillis,
-    long runCount,
-    long idHash,
-    boolean hasInvalidTime) {
+record EventTimeOrder(long minMillis, long spanMillis, long streamDisorderMillis, long runCount) {
   /** Bounds the heap. A spool with more streams counts as unordered. */
   private static final int MAX_STREAM_COUNT = 100_000;
 
@@ -36,9 +27,7 @@ record EventTimeOrder(
     long maxMillis = minValidMillis;
     long disorderMillis = 0;
     long runCount = 0;
-    long idHash = 0;
     boolean hasOrderedIds = true;
-    boolean hasInvalidTime = false;
     spool.restartReading();
     while (spool.hasNextChunk()) {
       Chunk chunk = spool.readChunk();
@@ -52,8 +41,6 @@ record EventTimeOrder(
             minMillis = Math.min(minMillis, timeMillis);
             latestMillis = Math.max(latestMillis, timeMillis);
             disorderMillis = Math.max(disorderMillis, latestMillis - timeMillis);
-          } else {
-            hasInvalidTime = true;
           }
         }
         maxMillis = Math.max(maxMillis, latestMillis);
@@ -64,17 +51,10 @@ record EventTimeOrder(
               stream, new StreamEnd(run.firstSequence() + run.rowCount() - 1, latestMillis));
         }
         runCount++;
-        idHash =
-            KeyHash.combineHash(KeyHash.combineHash(idHash, run.streamId()), run.firstSequence());
       }
     }
     long spanMillis = minMillis > maxMillis ? 0 : maxMillis - minMillis;
     return new EventTimeOrder(
-        minMillis,
-        spanMillis,
-        hasOrderedIds ? disorderMillis : spanMillis,
-        runCount,
-        idHash,
-        hasInvalidTime);
+        minMillis, spanMillis, hasOrderedIds ? disorderMillis : spanMillis, runCount);
   }
 }

@@ -35,6 +35,20 @@ final class FileRefusals {
                 .formatted(sentRowCount, sentRowCount));
   }
 
+  static MalformedDataException createPossibleExcerpt(long sentRowCount) {
+    return new MalformedDataException(
+        sentRowCount == 0
+            ? "all its rows may be rows of one registered file, and would be billed again; send that whole file instead, or give a new --source-name if all rows are new usage"
+            : "after its first %d rows, which were sent before, all its rows may be rows of another registered file; remove those, or give --billed-rows=%d if they are new usage"
+                .formatted(sentRowCount, sentRowCount));
+  }
+
+  static MalformedDataException createRenamedEarlierFile(long sentRowCount) {
+    return new MalformedDataException(
+        "it has rows that release 0.3 sent under another name or without one, and would bill them again; send it as it was sent then, or give --billed-rows=%d if those rows are new usage"
+            .formatted(sentRowCount));
+  }
+
   static MalformedDataException createUnhashedRows(long usedRowCount) {
     return new MalformedDataException(
         "rows with its ids were billed before the file was registered, and no stored hash matches them; give --billed-rows=%d if the rows that were sent have not moved, or a new --source-name if this is another file"
@@ -53,7 +67,7 @@ final class FileRefusals {
 
   static MalformedDataException createUnfinishedUpgrade() {
     return new MalformedDataException(
-        "it is not registered, and an earlier release may have billed it on this cluster; give the number of its first rows that are billed with --billed-rows, which is 0 for a new file. After 'tally files finish-upgrade', an unknown file counts as new");
+        "it is not registered, and this cluster may have its rows under the ids that an earlier release assigned; give the number of its first rows that are billed with --billed-rows, which is 0 for a new file. After 'tally files finish-upgrade', an unknown file counts as new");
   }
 
   static MalformedDataException createIncompleteVersion(long registeredRowCount) {

@@ -36,9 +36,16 @@ final class FileRegistrar {
   record Declaration(@Nullable String sourceName, @Nullable Long billedRowCount) {}
 
   /** The ids under which the file may be sent, once {@link #commitUpdate} has succeeded. */
-  record Registration(AssignedIds ids, Optional<SourceUpdate> update) {
+  record Registration(
+      AssignedIds ids, Optional<SourceUpdate> update, Optional<SourceUpdate> eviction) {
+    Registration(AssignedIds ids) {
+      this(ids, Optional.empty(), Optional.empty());
+    }
+
     /** Returns false if another sender came first, so that the file must be prepared again. */
     boolean commitUpdate(SourceStore registry) {
+      // After a conflict, the next registration evicts what remains.
+      eviction.ifPresent(registry::compareAndSet);
       return update.map(registry::compareAndSet).orElse(true);
     }
   }
@@ -55,7 +62,7 @@ final class FileRegistrar {
     this.registry = registry;
     this.ids = ids;
     this.rows = rows;
-    earlierFiles = new EarlierFiles(ids, rows);
+    earlierFiles = new EarlierFiles(registry, ids, rows);
     sample = new RowSample(registry, earlierFiles, rows);
     sourceName = declaration.sourceName();
     billedRowCount = declaration.billedRowCount();
@@ -71,7 +78,7 @@ final class FileRegistrar {
       throw FileRefusals.createExcessiveCount(billedRowCount, rows.getRowCount());
     }
     if (rows.getRowCount() == 0) {
-      return new Registration(AssignedIds.NONE, Optional.empty());
+      return new Registration(AssignedIds.NONE);
     }
     StreamKey source =
         sourceName == null ? rows.deriveFirstRowStream() : FileRows.deriveNameStream(sourceName);
@@ -110,7 +117,7 @@ final class FileRegistrar {
       throw FileRefusals.createLoweredCount(billedRowCount, entry.getFirstSequence());
     }
     if (entry.getVersionsList().contains(version)) {
-      return new Registration(selectIds(entry), Optional.empty());
+      return new Registration(selectIds(entry));
     }
     if (!prefixes.containsAll(entry.getVersionsList())) {
       throw FileRefusals.createChangedFile(entry);
@@ -131,6 +138,14 @@ final class FileRegistrar {
     // This precedes the checks, so that a concurrent edited copy fails either them or the update.
     List<Long> sampledHashes = listAbsentFingerprints(sample.listHashes());
     SourceUpdate.Builder update = SourceUpdate.newBuilder().addAllNewFingerprints(sampledHashes);
+    if (sourceName == null) {
+      update.addChanges(
+          SourceCommands.createChange(
+              FileKeys.UNNAMED_REVISION,
+              registry.readValue(FileKeys.UNNAMED_REVISION),
+              version.getSha256()));
+    }
+    FileSummaries summaries = new FileSummaries(registry, rows, source.siteId());
     if (value.isEmpty()) {
       ids.waitForEarlierInput();
       update.addChanges(
@@ -141,7 +156,8 @@ final class FileRegistrar {
     SentPrefixes sentPrefixes =
         original.isPresent() ? SentPrefixes.NONE : earlierFiles.findSentPrefixes();
     adoptLongestPrefix(entry, sentPrefixes.versions());
-    checkNewRows(source, entry, value.isEmpty(), sentPrefixes, update);
+    checkNewRows(source, entry, value.isEmpty(), sentPrefixes, summaries, update);
+    summaries.addSummary(update);
     addVersion(entry, version);
     if (original.isEmpty()
         && !sentPrefixes.versions().contains(version)
@@ -149,7 +165,8 @@ final class FileRegistrar {
       blockStream(EarlierFiles.deriveWholeFileStream(version), update);
     }
     update.addChanges(SourceCommands.createChange(entryKey, value, entry.build().toByteString()));
-    return new Registration(selectIds(entry), Optional.of(update.build()));
+    return new Registration(
+        selectIds(entry), Optional.of(update.build()), summaries.planEviction());
   }
 
   private FileEntry.Builder createEntry(StreamKey source) {
@@ -181,6 +198,7 @@ final class FileRegistrar {
       FileEntry.Builder entry,
       boolean isUnregistered,
       SentPrefixes sentPrefixes,
+      FileSummaries summaries,
       SourceUpdate.Builder update)
       throws IOException {
     long verifiedCount = isUnregistered ? earlierFiles.countVerifiedRows(entry.getSiteId()) : 0;
@@ -200,6 +218,9 @@ final class FileRegistrar {
       if (sourceName == null && sample.hasSampledRow(hashedCount)) {
         throw FileRefusals.createEditedCopy(hashedCount);
       }
+      if (sourceName == null && summaries.mayBeExcerpt(hashedCount)) {
+        throw FileRefusals.createPossibleExcerpt(hashedCount);
+      }
       // Another file of release 0.1 may be a longer version of this one, from before an edit.
       boolean isRecognized =
           verifiedCount > 0 || (hashedCount > 0 && !sentPrefixes.hasOtherFiles());
@@ -209,7 +230,10 @@ final class FileRegistrar {
       if (isUnregistered && !isRecognized && hasUnregisteredFileWithSameFirstRow()) {
         throw FileRefusals.createUnnamedEarlierFile();
       }
-      if (isUnregistered && !isRecognized && isUpgradeUnfinished()) {
+      if (isUnregistered && sourceName != null && sample.hasRowOfEarlierRelease(hashedCount)) {
+        throw FileRefusals.createRenamedEarlierFile(hashedCount);
+      }
+      if (isUnregistered && !isRecognized && isUpgradeUnfinished(sentPrefixes)) {
         throw FileRefusals.createUnfinishedUpgrade();
       }
     } else if (billedRowCount > hashedCount) {
@@ -245,8 +269,9 @@ final class FileRegistrar {
         && registry.readValue(FileKeys.formatEntryKey(stream.siteId())).isEmpty();
   }
 
-  private boolean isUpgradeUnfinished() {
-    return registry.isUpgraded() && registry.readValue(FileKeys.UPGRADE_FINISHED).isEmpty();
+  private boolean isUpgradeUnfinished(SentPrefixes sentPrefixes) {
+    return (registry.isUpgraded() || sentPrefixes.hasOtherFiles())
+        && registry.readValue(FileKeys.UPGRADE_FINISHED).isEmpty();
   }
 
   /**

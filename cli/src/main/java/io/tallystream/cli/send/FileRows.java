@@ -3,6 +3,8 @@ package io.tallystream.cli.send;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Digits;
+import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.Schema;
 import io.tallystream.cli.send.ChunkSpool.AssignedIds;
 import io.tallystream.formats.RecordReader;
@@ -17,12 +19,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -33,6 +37,11 @@ import java.util.stream.Collectors;
 final class FileRows implements Closeable {
   private static final Schema ID_SCHEMA = new Schema(RecordReader.ID_FIELDS);
   private static final int CHUNK_ROW_COUNT = 1 << 14;
+
+  private interface RowVisitor {
+    /** Returns whether to continue. */
+    boolean visitRow(long rowIndex, Columns values, int valueIndex, Columns ids, int idIndex);
+  }
 
   private final ChunkSpool records;
 
@@ -117,9 +126,41 @@ final class FileRows implements Closeable {
     return prefixes;
   }
 
+  /**
+   * Visits the cells of each row from {@code startIndex} on, while {@code visitor} returns true. A
+   * string counts as its hash, and digits count without the leading zeros that a spreadsheet drops.
+   */
+  void visitCells(long startIndex, Predicate<long[]> visitor) throws IOException {
+    int fieldCount = records.getSchema().getFieldCount();
+    long[] cells = new long[fieldCount + ID_SCHEMA.getFieldCount()];
+    visitRows(
+        startIndex,
+        getRowCount(),
+        (rowIndex, values, valueIndex, ids, idIndex) -> {
+          Arrays.setAll(
+              cells,
+              field ->
+                  field < fieldCount
+                      ? normalizeCell(values, field, valueIndex)
+                      : ids.getLong(field - fieldCount, idIndex));
+          return visitor.test(cells);
+        });
+  }
+
   @Override
   public void close() throws IOException {
     partialIds.close();
+  }
+
+  private static long normalizeCell(Columns values, int field, int rowIndex) {
+    return switch (values.getSchema().getField(field).type()) {
+      case STRING -> KeyHash.combineBytes(0, values.getUtf8(field, rowIndex));
+      case DIGITS -> {
+        long encoded = values.getLong(field, rowIndex);
+        yield Digits.isValid(encoded) ? Long.parseLong(Digits.decodeDigits(encoded)) : encoded;
+      }
+      default -> values.getLong(field, rowIndex);
+    };
   }
 
   private static StreamKey deriveStream(ByteBuffer hash) {
@@ -130,6 +171,20 @@ final class FileRows implements Closeable {
   private void digestRows(
       long startIndex, long endIndex, boolean includesIds, RowDigest digest, LongConsumer listener)
       throws IOException {
+    visitRows(
+        startIndex,
+        endIndex,
+        (rowIndex, values, valueIndex, ids, idIndex) -> {
+          digest.addRow(values, valueIndex);
+          if (includesIds) {
+            digest.addRow(ids, idIndex);
+          }
+          listener.accept(rowIndex + 1);
+          return true;
+        });
+  }
+
+  private void visitRows(long startIndex, long endIndex, RowVisitor visitor) throws IOException {
     flushIds();
     records.startReading(AssignedIds.NONE);
     partialIds.restartReading();
@@ -145,12 +200,10 @@ final class FileRows implements Closeable {
             ids = partialIds.readChunk().records();
             idIndex = 0;
           }
-          if (rowIndex >= startIndex) {
-            digest.addRow(chunk.records(), run.firstRow() + offset);
-            if (includesIds) {
-              digest.addRow(ids, idIndex);
-            }
-            listener.accept(rowIndex + 1);
+          if (rowIndex >= startIndex
+              && !visitor.visitRow(
+                  rowIndex, chunk.records(), run.firstRow() + offset, ids, idIndex)) {
+            return;
           }
           idIndex++;
           rowIndex++;

@@ -11,7 +11,9 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.job.LoadedJob;
 import io.tallystream.cluster.routes.TimeRoutes.ReportResponse;
 import io.tallystream.formats.RecordReader.Run;
+import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.sources.SourceStore;
+import io.tallystream.protocol.sources.WatermarkHolds;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Credential;
 import java.io.IOException;
@@ -26,13 +28,19 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The watermark hold that keeps the rows of one file from making each other late.
+ * The watermark hold that keeps the unsent rows of one file from becoming late.
  *
+ * @param replacedHoldIds the holds that sends of shorter versions of the file have left
  * @param minValidMillis the job's {@code min_event_time}
  * @param minMillis the earliest valid event time of the file
  */
 record HoldPlan(
-    SourceStore registry, UUID holdId, String description, long minValidMillis, long minMillis) {
+    SourceStore registry,
+    UUID holdId,
+    List<UUID> replacedHoldIds,
+    String description,
+    long minValidMillis,
+    long minMillis) {
   /** The cluster that a file goes to. {@code acceptedIdCounter} counts the ids that it has. */
   record Target(
       ClusterConfig config,
@@ -49,8 +57,8 @@ record HoldPlan(
    *
    * @throws MalformedDataException if rows could become late, because no such hold is possible
    */
-  static Optional<HoldPlan> planHold(Path path, ChunkSpool spool, Target target)
-      throws IOException {
+  static Optional<HoldPlan> planHold(
+      Path path, ChunkSpool spool, RecordPrefixes prefixes, Target target) throws IOException {
     LoadedJob job = target.job();
     if (job.pipeline().window().isEmpty()) {
       return Optional.empty();
@@ -60,8 +68,7 @@ record HoldPlan(
     EventTimeOrder order = scanWholeFile(spool, configuredMinMillis);
     boolean isOneFrame =
         order.runCount() <= 1 && spool.getStringByteCount() <= MAX_FRAME_STRING_BYTES;
-    // An upgrade may have lowered min_event_time, and only the leader has its current value.
-    if (isOneFrame || (order.spanMillis() <= latenessMillis && !order.hasInvalidTime())) {
+    if (isOneFrame) {
       return Optional.empty();
     }
     if (isSiteCredential(target.credential())) {
@@ -72,6 +79,7 @@ record HoldPlan(
         new NodeHttpClient(target.config(), Principal.Kind.GATEWAY, target.credential());
     ReportResponse limits =
         readLimits(new SourceBacklogClient(target.config(), httpClient), target.timeout());
+    // An upgrade may have lowered min_event_time, and only the leader has its current value.
     long minValidMillis =
         limits.minEventTimeMillis() == null ? configuredMinMillis : limits.minEventTimeMillis();
     if (minValidMillis != configuredMinMillis) {
@@ -79,17 +87,26 @@ record HoldPlan(
     }
     HoldMemoryCheck.checkMemory(
         job.pipeline(), spool, limits, minValidMillis, target.acceptedIdCounter());
+    SourceStore registry = new SourceRegistryClient(target.config(), httpClient, target.timeout());
+    StreamKey assignedStream = spool.getAssignedIds().stream();
+    List<UUID> replacedHoldIds = new ArrayList<>();
+    for (UUID holdId : WatermarkHolds.listHolds(registry).keySet()) {
+      if (prefixes.isPrefixHold(holdId, assignedStream)) {
+        replacedHoldIds.add(holdId);
+      }
+    }
     return Optional.of(
         new HoldPlan(
-            new SourceRegistryClient(target.config(), httpClient, target.timeout()),
-            computeHoldId(spool, order),
+            registry,
+            prefixes.deriveHoldId(assignedStream),
+            replacedHoldIds,
             "tally send " + path.getFileName(),
             minValidMillis,
             order.minMillis()));
   }
 
   WatermarkHolder createHolder() {
-    return new WatermarkHolder(registry, holdId, description);
+    return new WatermarkHolder(registry, holdId, replacedHoldIds, description);
   }
 
   /** Includes the billed rows, so that a repeated send plans the hold of the interrupted one. */
@@ -134,10 +151,5 @@ record HoldPlan(
               .formatted(timeout.toSeconds()));
     }
     return responses.get(0);
-  }
-
-  /** Only sends of the same records under the same ids share a hold. */
-  private static UUID computeHoldId(ChunkSpool spool, EventTimeOrder order) {
-    return new UUID(order.idHash(), spool.getContentHash());
   }
 }

@@ -20,7 +20,7 @@ interface IdStore {
   /** Returns how many ids of {@code ranges} are accepted. */
   long countIds(List<IdRange> ranges);
 
-  /** Returns the sites of the streams that release 0.1 may have derived from files. */
+  /** Returns the sites of the streams that any release may have derived from files. */
   LongSet listHashedSiteIds();
 
   /** Returns once the set has the ids of all input that was acknowledged before the call. */

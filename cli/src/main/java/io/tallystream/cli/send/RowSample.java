@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 
 /**
  * Detects an edited copy of a registered file by a sample of its rows. A match only ever refuses a
@@ -34,15 +35,22 @@ record RowSample(SourceStore registry, EarlierFiles earlierFiles, FileRows rows)
 
   /** Returns whether a row from {@code startIndex} on is in a sample, and equals no earlier row. */
   boolean hasSampledRow(long startIndex) throws IOException {
-    boolean isUpgraded = registry.isUpgraded();
+    return hasMatchingRow(startIndex, registry::findFingerprints)
+        || hasRowOfEarlierRelease(startIndex);
+  }
+
+  /** As {@link #hasSampledRow}, for the samples that release 0.3 stored of every file. */
+  boolean hasRowOfEarlierRelease(long startIndex) throws IOException {
+    return registry.isUpgraded() && hasMatchingRow(startIndex, earlierFiles::listSampledHashes);
+  }
+
+  private boolean hasMatchingRow(long startIndex, UnaryOperator<List<Long>> findMatches)
+      throws IOException {
     List<Long> page = new ArrayList<>();
     Set<Long> matches = new HashSet<>();
     Runnable flushPage =
         () -> {
-          matches.addAll(registry.findFingerprints(page));
-          if (isUpgraded) {
-            matches.addAll(earlierFiles.listSampledHashes(page));
-          }
+          matches.addAll(findMatches.apply(page));
           page.clear();
         };
     rows.visitRowHashes(

@@ -123,12 +123,19 @@ public final class SendCommand implements Callable<Integer> {
     LoadedJob job = JobLoader.loadJob(config.job());
     Schema schema = job.getSchemas().inputSchema();
     try (ChunkSpool spool = new ChunkSpool(schema);
-        FileRows fileRows = new FileRows(spool)) {
+        FileRows fileRows = new FileRows(spool);
+        RecordPrefixes prefixes = new RecordPrefixes()) {
       OptionalLong duplicateCount = OptionalLong.empty();
       if (checkOnly) {
-        checkFile(file, schema, spool, fileRows, new CorrectionCheck(ids -> OptionalLong.empty()));
+        checkFile(
+            file,
+            schema,
+            spool,
+            fileRows,
+            /* prefixes= */ null,
+            new CorrectionCheck(ids -> OptionalLong.empty()));
       } else {
-        duplicateCount = sendFile(file, config, job, spool, fileRows);
+        duplicateCount = sendFile(file, config, job, spool, fileRows, prefixes);
       }
       printResult(
           spool.getRecordCount(), duplicateCount, Duration.ofNanos(System.nanoTime() - startNanos));
@@ -139,7 +146,12 @@ public final class SendCommand implements Callable<Integer> {
 
   /** Parses the file into {@code spool}, and adds its records without an id to {@code fileRows}. */
   private void checkFile(
-      Path path, Schema schema, ChunkSpool spool, FileRows fileRows, CorrectionCheck corrections)
+      Path path,
+      Schema schema,
+      ChunkSpool spool,
+      FileRows fileRows,
+      @Nullable RecordPrefixes prefixes,
+      CorrectionCheck corrections)
       throws IOException, InterruptedException {
     try (InputFile input = new InputFile(path);
         ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Checking");
@@ -154,6 +166,9 @@ public final class SendCommand implements Callable<Integer> {
           lines.rows().getRowCount() > 0;
           lines = reader.readLines(CHUNK_ROW_COUNT)) {
         recordCount += lines.rows().getRowCount();
+        if (prefixes != null) {
+          prefixes.addRecords(lines.rows());
+        }
         writer.submitLines(lines);
         progress.updateProgress(input.getReadBytes(), input.getSizeBytes(), recordCount);
       }
@@ -175,7 +190,12 @@ public final class SendCommand implements Callable<Integer> {
 
   /** Returns the number of records whose ids the cluster already had, if a leader answered. */
   private OptionalLong sendFile(
-      Path path, ClusterConfig config, LoadedJob job, ChunkSpool spool, FileRows fileRows)
+      Path path,
+      ClusterConfig config,
+      LoadedJob job,
+      ChunkSpool spool,
+      FileRows fileRows,
+      RecordPrefixes prefixes)
       throws IOException, InterruptedException {
     ClientOptions options = senderOptions.createClientOptions(config);
     AcceptedIds acceptedIds = new AcceptedIds(config, options.credential());
@@ -184,6 +204,7 @@ public final class SendCommand implements Callable<Integer> {
         job.getSchemas().inputSchema(),
         spool,
         fileRows,
+        job.pipeline().window().isPresent() ? prefixes : null,
         new CorrectionCheck(ids -> acceptedIds.countIds(ids, Duration.ZERO)));
 
     NodeHttpClient httpClient =
@@ -212,7 +233,7 @@ public final class SendCommand implements Callable<Integer> {
         registration = prepareRegistration(path, registrar);
         spool.startReading(registration.ids());
         // The entry of a refused file would cause the refusal of its sorted version.
-        holdPlan = planHold(path, spool, target);
+        holdPlan = planHold(path, spool, prefixes, target);
       } while (!registration.commitUpdate(registry));
       AssignedIds ids = registration.ids();
       spool.startReading(ids);
@@ -225,10 +246,11 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private static Optional<HoldPlan> planHold(Path path, ChunkSpool spool, HoldPlan.Target target)
+  private static Optional<HoldPlan> planHold(
+      Path path, ChunkSpool spool, RecordPrefixes prefixes, HoldPlan.Target target)
       throws IOException {
     try {
-      return HoldPlan.planHold(path, spool, target);
+      return HoldPlan.planHold(path, spool, prefixes, target);
     } catch (MalformedDataException refusal) {
       throw createRefusal(path, String.valueOf(refusal.getMessage()), refusal);
     }

@@ -4,6 +4,7 @@ import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.protocol.proto.WatermarkHold;
 import io.tallystream.protocol.sources.SourceStore;
 import io.tallystream.protocol.sources.WatermarkHolds;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class WatermarkHolder implements AutoCloseable {
   private final SourceStore registry;
   private final UUID holdId;
+  private final List<UUID> replacedHoldIds;
   private final String description;
 
   /** An update waits for a published batch, so sending continues meanwhile. */
@@ -25,9 +27,11 @@ final class WatermarkHolder implements AutoCloseable {
   private volatile long minUnsentMillis;
   private volatile @Nullable ClusterException updateFailure;
 
-  WatermarkHolder(SourceStore registry, UUID holdId, String description) {
+  WatermarkHolder(
+      SourceStore registry, UUID holdId, List<UUID> replacedHoldIds, String description) {
     this.registry = registry;
     this.holdId = holdId;
+    this.replacedHoldIds = replacedHoldIds;
     this.description = description;
   }
 
@@ -51,6 +55,7 @@ final class WatermarkHolder implements AutoCloseable {
               .setDescription(description)
               .setMinEventTimeMillis(minMillis)
               .build());
+      replacedHoldIds.forEach(replacedId -> WatermarkHolds.removeHold(registry, replacedId));
       isAdded = true;
     }
   }

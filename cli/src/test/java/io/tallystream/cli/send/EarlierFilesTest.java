@@ -11,6 +11,7 @@ import io.tallystream.formats.RowDigest;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.sources.FileKeys;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -200,6 +201,39 @@ class EarlierFilesTest {
     sender.addId(
         new StreamKey(NAMED_STREAM.siteId(), CorrectionIds.toStreamId(2)), TWO_ROW_STREAM.siteId());
     sender.assertRefusal("a/x", "name", "another version of it");
+  }
+
+  @Test
+  void refusesAFileOfVersionThreeUnderAnotherName() {
+    sendWithVersionThree("a/b");
+    sender.addId(
+        new StreamKey(CorrectionIds.toStreamId(0), CorrectionIds.toStreamId(ROW_A_HASH)),
+        ROW_A_HASH);
+    finishUpgrade();
+
+    sender.assertRefusal("a/b", "other", "release 0.3 sent under another name");
+    sender.assertRefusal("x/a/b", "other", "release 0.3 sent under another name");
+    sender.sendFile("a/b/c", "name");
+    sender.sendFile("d", "new");
+    sender.sendFile("x/a", "other", 0L);
+
+    sender.assertBilled("a/b/c/d/x/a");
+  }
+
+  @Test
+  void refusesAnUnknownFileOnANewClusterWithTheRecordsOfAnEarlierRelease() {
+    for (StreamKey stream : List.of(TWO_ROW_STREAM, NAMED_STREAM)) {
+      FileSenderFixture newCluster = new FileSenderFixture();
+      newCluster.sendFile("c", null);
+      newCluster.sendFile("d", null);
+      newCluster.addRecords(stream, "a/b");
+
+      newCluster.assertRefusal("a/x/b", null, "finish-upgrade");
+      newCluster.assertRefusal("a/x/b", "other", "finish-upgrade");
+      newCluster.sendFile("a/b/x", "other", 2L);
+
+      newCluster.assertBilled("c/d/a/b/x");
+    }
   }
 
   private void sendWithVersionThree(String file) {

@@ -40,6 +40,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sends files to a cluster in memory. A file is written as its values, separated by slashes. */
@@ -51,8 +52,10 @@ final class FileSenderFixture implements IdStore, SourceStore {
   /** Each runs once, between the preparation of a registration and its update. */
   final Queue<Runnable> concurrentActions = new ArrayDeque<>();
 
+  Schema schema = Schema.of(Field.ofString("value"));
   TextFormat format = TextFormat.CSV;
   LongPredicate deliversSequence = sequence -> true;
+  int chunkRowCount = 3;
   int resentCount;
 
   void sendFile(String file, @Nullable String sourceName) {
@@ -60,16 +63,16 @@ final class FileSenderFixture implements IdStore, SourceStore {
   }
 
   void sendFile(String file, @Nullable String sourceName, @Nullable Long billedRowCount) {
-    Schema schema = Schema.of(Field.ofString("value"));
+    String header = schema.fields().stream().map(Field::name).collect(Collectors.joining(","));
     byte[] text =
-        (format == TextFormat.CSV ? "value/" + file : file).replace('/', '\n').getBytes(UTF_8);
+        (format == TextFormat.CSV ? header + "/" + file : file).replace('/', '\n').getBytes(UTF_8);
     try (ChunkSpool spool = new ChunkSpool(schema);
         FileRows rows = new FileRows(spool)) {
       RecordReader reader = new RecordReader(format, new ByteArrayInputStream(text), schema);
       reader.allowMissingIds(rows::addRow);
-      for (Chunk chunk = reader.readChunk(3, 2);
+      for (Chunk chunk = reader.readChunk(chunkRowCount, chunkRowCount - 1);
           !chunk.runs().isEmpty();
-          chunk = reader.readChunk(3, 2)) {
+          chunk = reader.readChunk(chunkRowCount, chunkRowCount - 1)) {
         spool.writeChunk(chunk);
       }
       FileRegistrar registrar =
@@ -143,7 +146,7 @@ final class FileSenderFixture implements IdStore, SourceStore {
   public LongSet listHashedSiteIds() {
     return LongOpenHashSet.toSet(
         sequencesByStream.keySet().stream()
-            .filter(stream -> HashedSites.isHashedStream(stream.siteId(), stream.streamId()))
+            .filter(stream -> HashedSites.isHashedSite(stream.siteId(), stream.streamId()))
             .mapToLong(StreamKey::siteId));
   }
 
@@ -152,9 +155,10 @@ final class FileSenderFixture implements IdStore, SourceStore {
 
   @Override
   public Map<String, ByteString> readValues(Collection<String> keys) {
-    Map<String, ByteString> values = registry.listValues("");
-    values.keySet().retainAll(keys);
-    return values;
+    return keys.stream()
+        .distinct()
+        .filter(key -> !registry.getValue(key).isEmpty())
+        .collect(Collectors.toMap(key -> key, registry::getValue));
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.proto.FileEntryOrBuilder;
+import io.tallystream.protocol.proto.FileSummary;
 import java.util.HexFormat;
 
 /** The keys of the source registry for files without record ids. */
@@ -15,6 +16,12 @@ public final class FileKeys {
   /** Present once an unregistered file on an upgraded cluster counts as new. */
   public static final String UPGRADE_FINISHED = "file/upgrade-finished";
 
+  /** The prefix of the keys whose values are {@link FileSummary} messages. */
+  public static final String SUMMARY_PREFIX = "file/summary/";
+
+  /** Changes with each registration of a file without a name, which serializes those. */
+  public static final String UNNAMED_REVISION = "file/unnamed-revision";
+
   private static final HexFormat HEX = HexFormat.of();
 
   private FileKeys() {}
@@ -22,6 +29,15 @@ public final class FileKeys {
   /** Returns the key of the entry of a file, from the hash of its name or first row. */
   public static String formatEntryKey(long sourceHash) {
     return ENTRY_PREFIX + HEX.toHexDigits(sourceHash);
+  }
+
+  public static String formatSummaryKey(long sourceHash) {
+    return SUMMARY_PREFIX + HEX.toHexDigits(sourceHash);
+  }
+
+  /** Returns the key of the filter that belongs to {@code summaryKey}. */
+  public static String formatFilterKey(String summaryKey) {
+    return "file/filter/" + summaryKey.substring(SUMMARY_PREFIX.length());
   }
 
   /**

@@ -89,10 +89,11 @@ class MetadataTest {
     for (int streamId = 0; streamId < 40_000; streamId++) {
       runs.addRun(1L << 61, streamId, 0, 1, 0);
     }
+    runs.addRun(1L << 31, 1L << 50, 0, 1, 0);
     metadata.applyEntry(createAllocation(runs));
 
     assertThat(Metadata.readSnapshot(metadata.captureSnapshot().get()).getIds().listHashedSiteIds())
-        .containsExactly(1L << 60);
+        .containsExactly(1L << 60, 1L << 61);
   }
 
   @Test

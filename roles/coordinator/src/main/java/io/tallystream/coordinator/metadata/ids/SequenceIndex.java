@@ -358,7 +358,7 @@ public final class SequenceIndex {
 
   /** Adds a stream whose only recent interval is {@code run}. */
   private void addStream(long siteId, long streamId, long packedLast, Interval run) {
-    if (HashedSites.isHashedStream(siteId, streamId)) {
+    if (HashedSites.isHashedSite(siteId, streamId)) {
       hashedSiteIds.add(siteId);
     }
     int row = streams.addRow(siteId, streamId);

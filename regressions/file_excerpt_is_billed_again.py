@@ -1,4 +1,4 @@
-"""A file without ids or a name is sent, and then its last rows. They contain no sampled row, and are billed again.
+"""A file without ids or a name is sent, and then its last rows. They contain no sampled row, and must not be billed again.
 
 --control gives both sends the same --source-name, so that the second is refused."""
 from harness import IS_CONTROL, Cluster, report_result, run_isolated, write_file
