@@ -74,5 +74,5 @@ It catches each of three planted bugs within two seeds.
 |---|---|
 | A repeated send left the watermark hold of a killed one, because the hold's id covered only the unbilled rows. | The hold is planned from the whole file. Changing only its id would miss a repetition whose remaining rows need no hold. |
 | After `finish-upgrade`, an unnamed file of 0.2 or 0.3 was billed again under a name: 200 rows for 100. | It is refused if the stream of its first row has ids and no entry. A file that had another name cannot be found in this way. |
-| Five of six unnamed excerpts, each 100 of 10,000 rows, were billed again. | Open, as `file_excerpt_is_billed_again.py`. Refusing every excerpt needs a stored hash of every row. |
-| A new cluster that is given the ids of 0.1 bills an edited file again. An upgraded cluster refuses it, as `StoredFormatsIT` checks. | Open, as `assigned_ids_of_earlier_release.py`. Those ids have the same range as random ones and those of Kafka, so a refusal would affect unrelated clusters. |
+| Five of six unnamed excerpts, each 100 of 10,000 rows, were billed again. | Fixed by [a summary of each file](file-summaries.md). |
+| A new cluster that is given the ids of 0.1 bills an edited file again. An upgraded cluster refuses it, as `StoredFormatsIT` checks. | [Such a cluster now refuses unknown files too](file-summaries.md#files-of-earlier-releases). |
