@@ -7,6 +7,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 
 | Entry | Summary |
 |---|---|
+| [Unsealed keys and lost deferrals](unsealed-keys-and-lost-deferrals.md) | An upgraded cluster with final rows plans no record before `seal-keys`, and key expiry pauses whenever a deferral may be lost. |
 | [The object store](object-store.md) | A create reports whether the object has the caller's bytes, so retries are safe; a server that ignores conditional writes is refused. |
 | [The control plane by feature](control-plane-by-feature.md) | Each feature has one package per role, and the dispatchers list them. |
 | [Summaries that find every excerpt of a file](file-summaries.md) | Column bounds and a truncatable Bloom filter have no false negatives, take 18 MB for 10,000 files, and refused no new file of 100 rows or more. |

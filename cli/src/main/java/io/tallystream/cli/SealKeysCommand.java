@@ -1,6 +1,5 @@
 package io.tallystream.cli;
 
-import com.google.protobuf.ByteString;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.cli.common.ExitCode;
@@ -8,6 +7,7 @@ import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.engine.SealedKeys;
+import io.tallystream.protocol.sources.EvictedKeyDecision;
 import java.io.IOException;
 import java.util.Map;
 import java.util.UUID;
@@ -31,20 +31,22 @@ final class SealKeysCommand implements Callable<Integer> {
   @Option(
       names = "--allow-restarts",
       description =
-          "Seal nothing, and permit upgrades: a later record may replace the total of such a key.")
+          "Seal nothing, and resume billing: a later record may replace the total of such a key.")
   private boolean allowsRestarts;
 
   @Override
   public Integer call() throws IOException {
     if (allowsRestarts) {
-      logDecision("restarts allowed");
-      options.printResult(Map.of(), "No key was sealed, and the job can be upgraded.");
+      logDecision(EvictedKeyDecision.RESTARTS_ALLOWED);
+      options.printResult(Map.of(), "No key was sealed, and billing continues.");
       return ExitCode.SUCCESS;
     }
     KeyUpload upload = new KeyUpload(options.getConfig(), options.createClient());
+    // The batches that the earlier release left unpublished can evict further keys.
+    upload.publishKeys();
     options.createTotalsReader().readTotals(upload::addRows);
-    Result result = upload.finishUpload();
-    logDecision("sealed");
+    Result result = upload.publishKeys();
+    logDecision(EvictedKeyDecision.SEALED);
     options.printResult(
         result,
         "Those of the ledger's %d keys that the workers lack are sealed as of batch %d."
@@ -52,11 +54,8 @@ final class SealKeysCommand implements Callable<Integer> {
     return ExitCode.SUCCESS;
   }
 
-  private void logDecision(String decision) {
-    options
-        .createSourceStore()
-        .compareAndSet(
-            SealedKeys.REGISTRY_KEY, ByteString.EMPTY, ByteString.copyFromUtf8(decision));
+  private void logDecision(EvictedKeyDecision decision) {
+    options.createSourceStore().compareAndSet(decision.createUpdate());
   }
 
   private static final class KeyUpload {
@@ -92,7 +91,7 @@ final class SealKeysCommand implements Callable<Integer> {
       }
     }
 
-    Result finishUpload() {
+    Result publishKeys() {
       long batch = submitKeys();
       client.waitUntilVisible(batch);
       return new Result(keyCount, batch);

@@ -5,6 +5,7 @@ import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.KeyBound;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.Window;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -22,11 +23,6 @@ import java.util.List;
 public final class SealedKeys {
   /** The type of a command whose payload is a {@link LookupChunk} with rows of key fields. */
   public static final String COMMAND_TYPE = "seal_keys";
-
-  /**
-   * The source registry has this key once the keys are sealed, or an operator has declined that.
-   */
-  public static final String REGISTRY_KEY = "evicted_keys";
 
   public static final int MAX_KEY_COUNT = 1 << 17;
 
@@ -52,7 +48,7 @@ public final class SealedKeys {
 
   /** Throws {@link MalformedDataException} unless the workers can apply {@code command}. */
   public static void checkCommand(ControlCommand command, Pipeline pipeline) {
-    if (evictsOnPurpose(pipeline)) {
+    if (evictsOnlyOnPurpose(pipeline)) {
       throw new MalformedDataException(
           "a job with windows, restartAfter or restartWhen evicts its keys on purpose, so they cannot be sealed");
     }
@@ -67,21 +63,15 @@ public final class SealedKeys {
     }
   }
 
-  /**
-   * Throws {@link IllegalArgumentException} if an upgrade from {@code current} could reopen a key
-   * that an earlier release evicted, and that is not sealed yet.
-   */
-  public static void checkUnsealedUpgrade(Pipeline current) {
-    if (current.finalPredicate().isPresent() && !evictsOnPurpose(current)) {
-      throw new IllegalArgumentException(
-          "an earlier release may have evicted keys by finalizeWhen, and an upgrade could restart their totals; first run 'tally job seal-keys'");
-    }
-  }
-
-  private static boolean evictsOnPurpose(Pipeline pipeline) {
-    return pipeline.window().isPresent()
-        || pipeline.restartsOutput()
-        || pipeline.restartsFinalKeys();
+  /** Returns whether {@code pipeline} evicts keys, and did so in every release only on purpose. */
+  public static boolean evictsOnlyOnPurpose(Pipeline pipeline) {
+    boolean finalizesKeys = pipeline.finalPredicate().isPresent() && !pipeline.restartsFinalKeys();
+    boolean expiresKeys = pipeline.timeToLive().isPresent() && !pipeline.restartsOutput();
+    return !finalizesKeys
+        && !expiresKeys
+        && (pipeline.window().isPresent()
+            || pipeline.restartsOutput()
+            || pipeline.restartsFinalKeys());
   }
 
   /** Returns the tombstones that the commands of {@code header} add to {@code state}. */
@@ -90,25 +80,29 @@ public final class SealedKeys {
         .filter(command -> command.getType().equals(COMMAND_TYPE))
         .flatMap(command -> JobCommands.parseLookupChunk(command).getPartitionsList().stream())
         .filter(part -> part.getPartition() == state.partition)
-        .map(part -> selectEvictedKeys(program, state, part))
+        .map(part -> selectEvictedKeys(program, state, header, part))
         .filter(keys -> keys.getRowCount() > 0)
         .map(keys -> new KeyTombstones(program.pipeline.keyFields()).createExactChange(keys))
         .toList();
   }
 
-  /** Leaves out the closed keys, which their bound rejects. */
+  /** Leaves out the closed keys, which their bound or the watermark rejects. */
   private static Columns selectEvictedKeys(
-      Program program, StateTables state, LookupChunk.PartitionRows part) {
+      Program program, StateTables state, BatchHeader header, LookupChunk.PartitionRows part) {
     Columns keys = new Columns(program.schemas.getKeySchema(), 0);
     RowCodec.appendRows(part.getRows(), keys);
     int[] rowIndexes = new int[keys.getRowCount()];
     state.table.findRows(keys, rowIndexes);
     KeyBound bound = program.pipeline.keyBound().orElse(null);
     int boundField = bound == null ? -1 : keys.getSchema().getFieldIndex(bound.keyField().name());
+    Window window = header.hasWatermarkMillis() ? program.pipeline.window().orElse(null) : null;
+    int windowField = keys.getSchema().getFieldCount() - 1;
     Columns evictedKeys = new Columns(keys.getSchema(), 0);
     for (int index = 0; index < rowIndexes.length; index++) {
       if (rowIndexes[index] == RowHashTable.ABSENT
-          && (bound == null || keys.getLong(boundField, index) > bound.lastClosedValue())) {
+          && (bound == null || keys.getLong(boundField, index) > bound.lastClosedValue())
+          && (window == null
+              || !window.isClosed(keys.getLong(windowField, index), header.getWatermarkMillis()))) {
         evictedKeys.appendRow(keys, index);
       }
     }

@@ -1,7 +1,6 @@
 package io.tallystream.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
@@ -32,26 +31,6 @@ class EarlierPlanVersionsTest {
 
     assertThat(isTotalRestarted(3, pipeline, pipeline, /* sealsKeys= */ false)).isFalse();
     assertThat(isTotalRestarted(0, pipeline, pipeline, /* sealsKeys= */ true)).isFalse();
-  }
-
-  /** An expected failure; see docs/known-issues.md. */
-  @Test
-  void keepsAnExpiredTotalWithoutTheUpgradeStep() {
-    Pipeline pipeline = COUNTS.expireAfter(Duration.ofSeconds(1));
-
-    assumeFalse(
-        isTotalRestarted(0, pipeline, pipeline, /* sealsKeys= */ false),
-        "failed as expected: count=2 became 1");
-  }
-
-  /** An expected failure; see docs/known-issues.md. */
-  @Test
-  void keepsAFinalTotalWithoutTheUpgradeStep() {
-    Pipeline pipeline = COUNTS.finalizeWhen(row -> row.getLong(KEY) == 1);
-
-    assumeFalse(
-        isTotalRestarted(2, COUNTS, pipeline, /* sealsKeys= */ false),
-        "failed as expected: count=2 became 1");
   }
 
   @Test

@@ -50,15 +50,12 @@ class RestartedTotalsTest {
   }
 
   @Test
-  void keepsAnUnsealedTotalOfVersion2AfterABackwardClockJump() {
+  void keepsASealedTotalOfVersion2AfterABackwardClockJump() {
     List<Outcome> expected = List.of(new Outcome(250, 0), new Outcome(100, 1));
     assertThat(runFinalizingJob(3)).isIn(expected);
     assertThat(runFinalizingJob(4)).isIn(expected);
 
-    Outcome actual = runFinalizingJob(2);
-
-    assumeNotRestarted(actual, 150);
-    assertThat(actual).isIn(expected);
+    assertThat(runFinalizingJob(2)).isIn(expected);
   }
 
   private static Outcome runOverageJob(long allowance, boolean clearsState) {
@@ -101,6 +98,12 @@ class RestartedTotalsTest {
     runRecord(runner, header.setBatch(2).setCutTimeMillis(PERIOD_END_MILLIS), 2, 1);
 
     header.setPlanVersion(4).setCutTimeMillis(PERIOD_END_MILLIS - 1);
+    if (planVersion == 2) {
+      // The leader plans no record before this command; see regressions/evicted_keys_are_sealed.py.
+      Columns ledgerKeys = new Columns(pipeline.getSchemas().getKeySchema(), 0);
+      ledgerKeys.setLong(0, ledgerKeys.addRows(1), 1);
+      header.addCommands(SealedKeys.createCommand("seal", 1, pipeline.getSchemas(), ledgerKeys, 1));
+    }
     PartitionOutput output = runRecord(runner, header.setBatch(3), 1, 150);
 
     Columns rows = new Columns(pipeline.getSchemas().outputSchema(), 0);

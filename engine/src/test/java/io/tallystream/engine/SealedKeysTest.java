@@ -1,7 +1,6 @@
 package io.tallystream.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.Columns;
@@ -74,14 +73,16 @@ class SealedKeysTest {
   }
 
   @Test
-  void refusesAnUnsealedUpgradeOnlyOfAJobWithFinalizeWhen() {
-    assertThatThrownBy(() -> SealedKeys.checkUnsealedUpgrade(FINAL_COUNTS))
-        .hasMessageContaining("tally job seal-keys");
-    assertThatNoException()
-        .isThrownBy(
-            () ->
-                List.of(COUNTS, COUNTS.restartWhen(row -> true))
-                    .forEach(SealedKeys::checkUnsealedUpgrade));
+  void needsNoTombstonesOnlyIfEveryEvictionIsARestart() {
+    assertThat(List.of(COUNTS.restartWhen(row -> true), COUNTS.restartAfter(Duration.ofHours(1))))
+        .allMatch(SealedKeys::evictsOnlyOnPurpose);
+    assertThat(
+            List.of(
+                COUNTS,
+                FINAL_COUNTS,
+                COUNTS.expireAfter(Duration.ofHours(1)),
+                FINAL_COUNTS.restartAfter(Duration.ofHours(1))))
+        .noneMatch(SealedKeys::evictsOnlyOnPurpose);
   }
 
   private List<PartitionOutput> runBatch(int keyCount) {

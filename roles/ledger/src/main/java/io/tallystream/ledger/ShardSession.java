@@ -239,6 +239,7 @@ final class ShardSession {
         .setScanning(floor.hasLongScan(eventLoop.getMonotonicMillis()))
         .setReplicatedAuditBatch(auditReplica.getReplicatedAuditBatch())
         .addAllAuditCopies(auditReplica.listCopies())
+        .setHasFinalRows(auditStore.hasFinalRows())
         .setFullyReplicatedAuditBatch(auditReplica.getFullyReplicatedAuditBatch());
     auditReplica.findLongestCopyBatch().ifPresent(status::setLongestAuditReplicaBatch);
     rejects.addToStatus(status);

@@ -14,8 +14,6 @@ import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.leader.state.JobAlarms;
 import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.jobs.JobRegistry;
-import io.tallystream.coordinator.metadata.sources.SourceRegistry;
-import io.tallystream.engine.SealedKeys;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;
@@ -73,6 +71,7 @@ public final class JobRoutes {
   public static void addRoutes(NodeContext context, Coordinator coordinator) {
     JobRoutes routes = new JobRoutes(context, coordinator);
     DeterminismScanner.checkInstalledJob(routes.loader.getConfiguredJob());
+    new EvictedKeyCheck(context.environment(), coordinator, routes.loader).runChecks();
     context
         .routes()
         .addRoute("GET", JOB_PATH, Access.ADMIN, routes.runOnLeader(routes::sendStatus));
@@ -181,17 +180,10 @@ public final class JobRoutes {
       ByteSlice jar = getJar(version);
       List<LookupTableState> loadedTables =
           coordinator.getMetadata().getJobRegistry().listLoadedTables();
-      // A stalled job takes no other command than the upgrade that repairs it.
-      boolean isUnsealedUpgrade =
-          command.getType().equals(JobCommands.UPGRADE)
-              && jobStall.isEmpty()
-              && mayHaveUnsealedKeys();
+
       runJobCode(
           validationExecutor,
           () -> {
-            if (isUnsealedUpgrade) {
-              SealedKeys.checkUnsealedUpgrade(loader.loadVersion(version, jar).pipeline());
-            }
             if (command.getType().equals(JobCommands.UPGRADE)
                 && !BuiltInJobs.NAMES.contains(
                     JobCommands.parseUpgrade(command).getVersion().getJobName())) {
@@ -205,11 +197,6 @@ public final class JobRoutes {
                   .submitCommand(valid, batch -> responder.sendResponse(createResult(batch))),
           responder);
     }
-  }
-
-  private boolean mayHaveUnsealedKeys() {
-    SourceRegistry registry = coordinator.getMetadata().getSourceRegistry();
-    return registry.isUpgraded() && registry.getValue(SealedKeys.REGISTRY_KEY).isEmpty();
   }
 
   private <T> void runJobCode(

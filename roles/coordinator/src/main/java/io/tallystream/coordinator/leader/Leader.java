@@ -13,6 +13,7 @@ import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.disks.DiskLossDetector;
 import io.tallystream.coordinator.leader.health.HealthTracker;
 import io.tallystream.coordinator.leader.jobs.ControlCommandQueue;
+import io.tallystream.coordinator.leader.jobs.EvictedKeyGuard;
 import io.tallystream.coordinator.leader.jobs.JobController;
 import io.tallystream.coordinator.leader.jobs.PoisonSearch;
 import io.tallystream.coordinator.leader.jobs.ReplanProposer;
@@ -85,6 +86,7 @@ public final class Leader {
   private final WorkerPoller poller;
   private final SourceController sources;
   private final JobController jobs;
+  private final EvictedKeyGuard evictedKeys;
   private final TimePlanner timePlanner;
   private final ResendVerifier verifier;
   private final AdmissionController admission;
@@ -161,6 +163,7 @@ public final class Leader {
     ReplanProposer replans =
         new ReplanProposer(context, state, commands, poisonSearch, timePlanner);
     jobs = new JobController(context.metadata, commands, replans, this::reconcile);
+    evictedKeys = new EvictedKeyGuard(context.metadata, state.shards, context.alarms, commands);
     members = new MembershipManager(context, state, inventories::recordJoin);
     statusReporter = new StatusReporter(context, state, forks, timePlanner);
   }
@@ -203,6 +206,10 @@ public final class Leader {
 
   public JobController getJobs() {
     return jobs;
+  }
+
+  public EvictedKeyGuard getEvictedKeys() {
+    return evictedKeys;
   }
 
   public MembershipManager getMembers() {

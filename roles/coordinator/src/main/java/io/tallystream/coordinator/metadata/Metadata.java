@@ -124,7 +124,7 @@ public final class Metadata {
       case REPLAN -> applyReplan(entry.getReplan(), computeHash(encoded));
       case PUBLISH_INTENT -> plans.applyIntent(entry);
       case RELEASE -> plans.applyRelease(entry.getRelease()).ifPresent(this::releasePlans);
-      case IDLE_EXPIRY_TIME_MILLIS -> time.applyIdleExpiryTime(entry.getIdleExpiryTimeMillis());
+      case IDLE_EXPIRY_TIME_MILLIS -> time.applyIdleExpiryTime(entry);
       case WORKER_CHANGE -> {
         members.applyWorkerChange(entry.getWorkerChange());
         disks.forgetRemovedWorkers(getMembership());
@@ -161,6 +161,10 @@ public final class Metadata {
   /** Returns the latest logged expiry time. */
   public long getExpiryTimeMillis() {
     return time.getExpiryTimeMillis(getLastHeader());
+  }
+
+  public long getKeyExpiryPauseMillis() {
+    return time.getKeyExpiryPauseMillis(getLastHeader());
   }
 
   public long getPlannedBatch() {

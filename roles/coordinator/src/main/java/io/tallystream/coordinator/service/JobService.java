@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.service;
 
 import io.tallystream.coordinator.leader.Leader;
+import io.tallystream.coordinator.leader.jobs.EvictedKeyGuard;
 import io.tallystream.coordinator.leader.jobs.JobController;
 import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.protocol.proto.ControlCommand;
@@ -30,6 +31,11 @@ public final class JobService {
         .ifPresentOrElse(
             current -> current.submitCommand(command, onResult),
             () -> onResult.accept(OptionalLong.empty()));
+  }
+
+  /** See {@link EvictedKeyGuard#checkEvictions}. Does nothing unless this node leads. */
+  public void checkEvictions(boolean evictsSafely) {
+    context.findLeader().ifPresent(leader -> leader.getEvictedKeys().checkEvictions(evictsSafely));
   }
 
   /** Returns the type of each command that this node, as the leader, may still plan. */

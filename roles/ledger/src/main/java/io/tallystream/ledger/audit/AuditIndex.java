@@ -48,6 +48,7 @@ final class AuditIndex {
   private long expirableBytes;
   private long rejectBytes;
   private boolean keepsRejects;
+  private volatile boolean hasFinalRows;
 
   static boolean isFinalRows(StoredAuditItem item) {
     return item.getKind() == AuditItem.Kind.FINAL_ROWS_VALUE;
@@ -63,6 +64,11 @@ final class AuditIndex {
    */
   long getFirstBatch() {
     return firstBatch;
+  }
+
+  /** Any thread may call this. */
+  boolean hasFinalRows() {
+    return hasFinalRows;
   }
 
   long getLastBatch() {
@@ -198,6 +204,9 @@ final class AuditIndex {
   private void addItem(StoredAuditItem item) {
     itemsByBatch.computeIfAbsent(item.getBatch(), batch -> new ArrayList<>(1)).add(item);
     expirableBytes += sumExpirableBytes(List.of(item));
+    if (isFinalRows(item)) {
+      hasFinalRows = true;
+    }
     if (item.getKind() == AuditItem.Kind.CHECKPOINT_VALUE) {
       checkpointBatches.add(item.getBatch());
     }

@@ -59,7 +59,7 @@ public final class AuditStore implements Closeable {
   private final DataLog rejectLog;
   private final AuditScrubber scrubber;
   private final List<StoredAuditItem> pendingItems = new ArrayList<>();
-  private AuditIndex index = new AuditIndex();
+  private volatile AuditIndex index = new AuditIndex();
   private AuditPosition position;
   private boolean erased;
   private volatile long maxFirstBatch = Long.MAX_VALUE;
@@ -204,6 +204,11 @@ public final class AuditStore implements Closeable {
   /** Returns whether a copy that starts at {@code firstBatch} cannot continue {@code start}. */
   static boolean skipsBatches(long firstBatch, AuditPosition start) {
     return firstBatch > start.getBatch() + 1;
+  }
+
+  /** Returns whether any stored batch has final rows. It does not block. */
+  public boolean hasFinalRows() {
+    return index.hasFinalRows();
   }
 
   /** Returns the batches up to {@code lastBatch} that have final rows, newest first. */

@@ -13,6 +13,7 @@ import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.time.TimePlanner;
 import io.tallystream.protocol.proto.BatchAllocation;
+import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.MetadataEntry;
 import java.util.List;
 
@@ -125,11 +126,15 @@ public final class BatchPlanner {
   }
 
   /** The next leader continues from the logged expiry time. */
-  private void logIdleTimeIfDue(long expiryTimeMillis, Runnable onFinished) {
+  private void logIdleTimeIfDue(BatchTimes times, Runnable onFinished) {
+    long expiryTimeMillis = times.getExpiryTimeMillis();
     if (context.metadata.getLastHeader().hasTimes()
         && expiryTimeMillis - context.metadata.getExpiryTimeMillis() >= IDLE_LOG_INTERVAL_MILLIS) {
       context.appendEntry(
-          MetadataEntry.newBuilder().setIdleExpiryTimeMillis(expiryTimeMillis), onFinished);
+          MetadataEntry.newBuilder()
+              .setIdleExpiryTimeMillis(expiryTimeMillis)
+              .setIdleKeyExpiryPauseMillis(times.getKeyExpiryPauseMillis()),
+          onFinished);
     } else {
       onFinished.run();
     }
@@ -172,11 +177,10 @@ public final class BatchPlanner {
         && allocation.getComparisonResultsCount() == 0
         && !timePlanner.hasWaitingSource()
         && !timePlanner.endsSourceBacklog(allocation)
-        && !timePlanner.pausesKeyExpiry(allocation)
         && !timePlanner.changesHeldJump(allocation)
         // Only a batch frees expired and final keys, and no input will cause one.
         && !context.alarms.isRaised(MemoryGuard.MEMORY_FULL)) {
-      logIdleTimeIfDue(allocation.getTimes().getExpiryTimeMillis(), onFinished);
+      logIdleTimeIfDue(allocation.getTimes(), onFinished);
       return;
     }
     allocation.getCommandsList().forEach(commands::markProposed);

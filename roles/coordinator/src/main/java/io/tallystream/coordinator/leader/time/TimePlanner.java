@@ -174,6 +174,8 @@ public final class TimePlanner {
             .clearWaitingSites()
             .setKeyExpiryPauseMillis(
                 waitingSenders.advanceKeyExpiryPause(
+                    state.workers.getWorkers(),
+                    nowMillis,
                     progress.getRunningMillis() - previousRunningMillis))
             .clearBacklogSourceIds()
             .addAllBacklogSourceIds(sources.listBacklogSourceIds())
@@ -220,12 +222,6 @@ public final class TimePlanner {
         .containsAll(context.metadata.getLastHeader().getTimes().getBacklogSourceIdsList());
   }
 
-  /** Returns whether {@code allocation} is needed so that a later leader expires no key early. */
-  public boolean pausesKeyExpiry(BatchAllocation allocation) {
-    return allocation.getTimes().getKeyExpiryPauseMillis()
-        != context.metadata.getLastHeader().getTimes().getKeyExpiryPauseMillis();
-  }
-
   /** Returns the {@code upgrade_times} of a replan with {@code version}. */
   public BatchTimes createUpgradeTimes(JobVersion version) {
     JobParameters parameters = getParameters(version);
@@ -254,10 +250,12 @@ public final class TimePlanner {
 
   /**
    * Returns whether {@code ranges} must wait, because the clocks or options behind {@code times}
-   * are wrong.
+   * are wrong, or because evicted keys may be unsealed.
    */
   public boolean defersRanges(List<AllocatedRange> ranges, BatchTimes times) {
-    return workerClocks.contradictsTimes(ranges, times) || context.alarms.isRaised(INVALID_OPTION);
+    return workerClocks.contradictsTimes(ranges, times)
+        || context.alarms.isRaised(INVALID_OPTION)
+        || context.metadata.getSourceRegistry().awaitsEvictedKeyDecision();
   }
 
   public TimeStatus getStatus() {

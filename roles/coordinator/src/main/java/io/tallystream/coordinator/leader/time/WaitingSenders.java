@@ -6,12 +6,16 @@ import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Decides whether expiry time must wait for records that a worker has deferred. */
 final class WaitingSenders {
   private final LeaderContext context;
+  private final Map<String, Long> incarnationsByWorker = new HashMap<>();
   private long keyExpiryPauseMillis;
+  private long previousAllocationMillis;
 
   /** Whether a limited site may have waited since the previous allocation. */
   private boolean hasLimitedSite;
@@ -29,11 +33,13 @@ final class WaitingSenders {
 
   WaitingSenders(LeaderContext context) {
     this.context = context;
-    keyExpiryPauseMillis = context.metadata.getLastHeader().getTimes().getKeyExpiryPauseMillis();
+    keyExpiryPauseMillis = context.metadata.getKeyExpiryPauseMillis();
     unlimitedMillis = context.getMonotonicMillis();
-    // The worker that deferred a site may have crashed with the previous leader.
+    previousAllocationMillis = unlimitedMillis;
+    // A worker may have deferred a site, and crashed before the previous leader logged that.
     retryDeadlineMillis =
-        unlimitedMillis + (keyExpiryPauseMillis > 0 ? Timeouts.MAX_SITE_DELAY_MILLIS : 0);
+        unlimitedMillis
+            + (context.metadata.getPlannedBatch() > 0 ? Timeouts.MAX_SITE_DELAY_MILLIS : 0);
   }
 
   /**
@@ -66,12 +72,31 @@ final class WaitingSenders {
    *
    * @param elapsedMillis the expiry time since the previous call
    */
-  long advanceKeyExpiryPause(long elapsedMillis) {
-    if (hasLimitedSite) {
+  long advanceKeyExpiryPause(Collection<WorkerView> workers, long nowMillis, long elapsedMillis) {
+    workers.forEach(worker -> assumeUnreportedDeferrals(worker, nowMillis));
+    previousAllocationMillis = nowMillis;
+    if (hasLimitedSite || nowMillis < retryDeadlineMillis) {
       keyExpiryPauseMillis += elapsedMillis;
     }
     hasLimitedSite = false;
     return keyExpiryPauseMillis;
+  }
+
+  /** A worker may have deferred a site after its last report, and a crash loses that fact. */
+  private void assumeUnreportedDeferrals(WorkerView worker, long nowMillis) {
+    if (!worker.isLive()) {
+      retryDeadlineMillis =
+          Math.max(
+              retryDeadlineMillis,
+              worker.getLivenessChangeMillis() + Timeouts.MAX_SITE_DELAY_MILLIS);
+      return;
+    }
+    hasLimitedSite |= worker.getReportMillis() <= previousAllocationMillis;
+    long incarnation = worker.getReport().getIncarnation();
+    Long previousIncarnation = incarnationsByWorker.put(worker.name, incarnation);
+    if (previousIncarnation != null && previousIncarnation != incarnation) {
+      retryDeadlineMillis = nowMillis + Timeouts.MAX_SITE_DELAY_MILLIS;
+    }
   }
 
   private boolean hasHoldEnded(long nowMillis) {

@@ -10,6 +10,7 @@ import io.tallystream.protocol.proto.SourceQuery;
 import io.tallystream.protocol.proto.SourceRegistrySnapshot;
 import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.proto.StreamEnd;
+import io.tallystream.protocol.sources.EvictedKeyDecision;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -104,6 +105,10 @@ public final class SourceRegistry {
   /** Returns whether a release without the registry has written to the metadata log. */
   public boolean isUpgraded() {
     return upgraded;
+  }
+
+  public boolean awaitsEvictedKeyDecision() {
+    return upgraded && getValue(EvictedKeyDecision.REGISTRY_KEY).isEmpty();
   }
 
   /** Returns the first page of the entries that {@code query} selects, deleted ones included. */

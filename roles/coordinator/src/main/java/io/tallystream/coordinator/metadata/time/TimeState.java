@@ -3,6 +3,7 @@ package io.tallystream.coordinator.metadata.time;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.time.StreamTimes;
 import java.util.OptionalLong;
@@ -11,6 +12,7 @@ import java.util.OptionalLong;
 public final class TimeState {
   private final StreamTimes streamTimes = new StreamTimes();
   private long idleExpiryTimeMillis;
+  private long idleKeyExpiryPauseMillis;
 
   /** The watermark for an allocation of release 0.1, which has no times. */
   private OptionalLong watermarkMillis = OptionalLong.empty();
@@ -29,8 +31,16 @@ public final class TimeState {
     return Math.max(getBatchExpiryTimeMillis(lastHeader), idleExpiryTimeMillis);
   }
 
-  public void applyIdleExpiryTime(long expiryTimeMillis) {
-    idleExpiryTimeMillis = expiryTimeMillis;
+  /**
+   * Returns the part of {@link #getExpiryTimeMillis} that does not count for the expiry of keys.
+   */
+  public long getKeyExpiryPauseMillis(BatchHeader lastHeader) {
+    return Math.max(lastHeader.getTimes().getKeyExpiryPauseMillis(), idleKeyExpiryPauseMillis);
+  }
+
+  public void applyIdleExpiryTime(MetadataEntry entry) {
+    idleExpiryTimeMillis = entry.getIdleExpiryTimeMillis();
+    idleKeyExpiryPauseMillis = entry.getIdleKeyExpiryPauseMillis();
   }
 
   /** Advances the stream times. Runs on the thread that prepares {@code allocation}. */
@@ -64,6 +74,7 @@ public final class TimeState {
   /** Writes all but the stream times, which belong to the thread that prepares allocations. */
   public void writeSnapshot(MetadataSnapshot.Builder snapshot) {
     snapshot.setIdleExpiryTimeMillis(idleExpiryTimeMillis);
+    snapshot.setIdleKeyExpiryPauseMillis(idleKeyExpiryPauseMillis);
     watermarkMillis.ifPresent(snapshot::setWatermarkMillis);
   }
 
@@ -73,6 +84,7 @@ public final class TimeState {
 
   public void readSnapshot(MetadataSnapshot snapshot) {
     idleExpiryTimeMillis = snapshot.getIdleExpiryTimeMillis();
+    idleKeyExpiryPauseMillis = snapshot.getIdleKeyExpiryPauseMillis();
     watermarkMillis =
         snapshot.hasWatermarkMillis()
             ? OptionalLong.of(snapshot.getWatermarkMillis())
