@@ -8,7 +8,6 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.cli.common.ExitCode;
 import io.tallystream.ledger.read.AuditReader;
 import io.tallystream.ledger.store.EncodedRowsCodec;
-import io.tallystream.protocol.InputAlarms;
 import io.tallystream.protocol.config.Role;
 import java.io.IOException;
 import java.util.Arrays;
@@ -122,12 +121,9 @@ final class AuditReconcileCommand extends ReadCommand {
               .formatted(batch, difference, negativeSiteCount));
       return ExitCode.FAILURE;
     }
-    if (pending
-        .path("alarms")
-        .findValuesAsText("code")
-        .contains(InputAlarms.INPUT_POSSIBLY_LOST.code())) {
+    if (!pending.path("alarms").isEmpty()) {
       printNote(
-          "POSSIBLY INCOMPLETE as of batch %d: the counts add up, but lost records are in none of them."
+          "POSSIBLY INCOMPLETE as of batch %d: the counts add up, but lost, unreadable or unreachable records may be in none of them."
               .formatted(batch));
       return ExitCode.FAILURE;
     }

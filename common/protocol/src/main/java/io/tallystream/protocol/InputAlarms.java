@@ -2,7 +2,7 @@ package io.tallystream.protocol;
 
 import java.util.List;
 
-/** The alarm about acknowledged input that both the leader and the workers raise. */
+/** The alarms about acknowledged records that may be missing from every count. */
 public final class InputAlarms {
   /** The leader's has no subject. A worker's has the fenced worker whose removal must wait. */
   public static final AlarmType INPUT_UNREPORTED =
@@ -16,8 +16,13 @@ public final class InputAlarms {
           "input_possibly_lost",
           "Start any of these workers on its former disk, or make the senders resend that period; duplicates are not billed. Then run 'tally cluster dismiss-loss NUMBER'. Until then, no window closes and no key expires.");
 
+  public static final AlarmType INPUT_UNREADABLE =
+      new AlarmType(
+          "input_unreadable",
+          "Keep the disks that disk_unreadable names. See \"A disk is lost, rolled back or corrupt\" in the runbook.");
+
   public static final List<String> CODES =
-      List.of(INPUT_UNREPORTED.code(), INPUT_POSSIBLY_LOST.code());
+      List.of(INPUT_UNREPORTED.code(), INPUT_POSSIBLY_LOST.code(), INPUT_UNREADABLE.code());
 
   private InputAlarms() {}
 }

@@ -13,6 +13,7 @@ import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.proto.TimelineUpdate;
 import io.tallystream.protocol.transport.NetworkMessenger;
+import io.tallystream.runtime.Disk;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
@@ -40,6 +41,7 @@ public final class TestWorker {
   public final SimulatedHost host;
   public InputRateLimiter inputLimiter;
   public InputReporter inputReporter;
+  public Disk disk;
   public boolean degraded;
   public boolean expandsRecords;
   private final Simulator simulator;
@@ -57,6 +59,7 @@ public final class TestWorker {
           WorkerContext context =
               WorkerContext.createContext(
                   environment, cluster, node.name(), faults.wrapMessenger(host, messenger));
+          disk = environment.getDisk();
           inputLimiter = context.inputLimiter();
           inputReporter = context.inputReporter();
           timeline = context.timeline();

@@ -54,6 +54,7 @@ public final class SimulationRun {
           "history_forked",
           "history_unverified",
           "input_uncopied",
+          "input_unreadable",
           "input_unreported",
           "ledger_alarms_unknown",
           "ledger_copy_missing",

@@ -121,6 +121,7 @@ class ReadErrorsTest extends ScenarioTestBase {
 
     assertThat(cluster.isFullyReplicated()).isFalse();
     assertThat(waitForAlarm("Reads fail on worker-0")).contains("only copy");
+    waitForAlarm("Reads fail on disks that may hold every copy");
 
     disk.setUnreadablePages((name, pageIndex) -> false);
     faults.killNodes(List.of(getWorker(0))).endFault();

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,6 +86,9 @@ public final class BlobStore {
   /** A read takes at least a page of the disk. */
   private static final int MIN_READ_BYTES = 4096;
 
+  /** Keeps the stored {@link LogEnd} within one page, so that writing it needs no free space. */
+  private static final int MAX_REQUIRED_FILE_COUNT = 768;
+
   private final WorkerContext context;
   private final String name;
   private final long syncDelayMillis;
@@ -118,7 +122,8 @@ public final class BlobStore {
 
   private boolean deletingFile;
   private long liveBytes;
-  private LogEnd syncedEnd = LogEnd.getDefaultInstance();
+  private LogEnd syncedEnd;
+  private LongPredicate isFileRequired = fileId -> false;
   private long liveCount;
   private long releasedBytes;
   private long nextOrdinal;
@@ -156,6 +161,7 @@ public final class BlobStore {
     scanError = recovery.findScanError();
     recoveredDamagedFile = recovery.hasDamagedFile();
     recoveredEnd = recovery.getEndOfLastFile(log.getActiveFileId() - 1);
+    syncedEnd = recoveredEnd;
     missingMarkerNames = recovery.listMissingMarkers();
     log.listFileIds().forEach(files::addFile);
   }
@@ -188,17 +194,26 @@ public final class BlobStore {
     return recoveredDamagedFile;
   }
 
-  /** Returns the end of the last record that this start has synced, or the default instance. */
+  /** Returns the end of the last synced record, and the files with unreleased records. */
   public LogEnd getSyncedEnd() {
-    return syncedEnd;
+    return syncedEnd.toBuilder()
+        .addAllRequiredFileIds(files.listUnreleasedFileIds(MAX_REQUIRED_FILE_COUNT))
+        .build();
+  }
+
+  /** Defers the deletion of each file whose id passes {@code isRequired}. */
+  public void retainFiles(LongPredicate isRequired) {
+    isFileRequired = isRequired;
   }
 
   /**
-   * Returns whether this start found no file, or a readable log that ends before {@code
-   * expectedEnd}. A log never deletes its last file.
+   * Returns whether this start found no file, lacks a file that {@code expectedEnd} requires, or
+   * found a readable log that ends before it. A log never deletes its last file. Call it before the
+   * first append.
    */
-  public boolean isTruncated(LogEnd expectedEnd) {
+  public boolean isIncomplete(LogEnd expectedEnd) {
     return recoveredEnd.getFileId() < Math.max(RecordLog.FIRST_FILE_ID, expectedEnd.getFileId())
+        || !Set.copyOf(files.listFileIds()).containsAll(expectedEnd.getRequiredFileIdsList())
         || (recoveredEnd.getFileId() == expectedEnd.getFileId()
             && recoveredEnd.getOffset() < expectedEnd.getOffset()
             && scanError.isEmpty());
@@ -308,7 +323,7 @@ public final class BlobStore {
 
   /** Keeps a live record readable, but counts it apart. */
   public void releaseRecord(StoredBlob record) {
-    record.released = true;
+    files.releaseRecord(record);
     liveCount--;
     liveBytes -= record.getStoredBytes();
     releasedBytes += record.getStoredBytes();
@@ -365,7 +380,8 @@ public final class BlobStore {
 
   /** Starts to delete, one at a time, the files that have no live record. */
   public void deleteEmptyFiles() {
-    OptionalLong fileId = deletingFile ? OptionalLong.empty() : files.removeEmptyFile();
+    OptionalLong fileId =
+        deletingFile ? OptionalLong.empty() : files.removeEmptyFile(isFileRequired);
     if (fileId.isEmpty()) {
       return;
     }

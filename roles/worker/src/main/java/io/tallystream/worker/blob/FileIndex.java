@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /** Tracks which live records each file of a log holds. The last file receives the appends. */
 public final class FileIndex {
@@ -16,6 +17,7 @@ public final class FileIndex {
     final Set<StoredBlob> liveRecords = new LinkedHashSet<>();
     long liveBytes;
     long writtenBytes;
+    int unreleasedCount;
     boolean summarized;
 
     /** Whether a bad sector may hide records, so that every start must scan the file again. */
@@ -40,6 +42,7 @@ public final class FileIndex {
       removeCurrentCopy(record);
       record.location = location;
       file.liveRecords.add(record);
+      file.unreleasedCount += record.released ? 0 : 1;
       file.liveBytes += record.getStoredBytes();
     }
   }
@@ -49,10 +52,29 @@ public final class FileIndex {
     record.location = null;
   }
 
-  /** Forgets and returns the first file, other than the last, that has no live record. */
-  OptionalLong removeEmptyFile() {
+  void releaseRecord(StoredBlob record) {
+    RecordLocation location = record.location;
+    if (location != null && !record.released) {
+      Objects.requireNonNull(filesById.get(location.fileId())).unreleasedCount--;
+    }
+    record.released = true;
+  }
+
+  /** Returns the latest {@code maxCount} files that hold an unreleased record. */
+  List<Long> listUnreleasedFileIds(int maxCount) {
+    return filesById.descendingMap().entrySet().stream()
+        .filter(entry -> entry.getValue().unreleasedCount > 0)
+        .map(Map.Entry::getKey)
+        .limit(maxCount)
+        .toList();
+  }
+
+  /** Forgets and returns the first finished file that has no live record and is not required. */
+  OptionalLong removeEmptyFile(LongPredicate isRequired) {
     for (Map.Entry<Long, FileUsage> entry : getSealedFiles().entrySet()) {
-      if (entry.getValue().liveRecords.isEmpty() && !entry.getValue().pinned) {
+      if (entry.getValue().liveRecords.isEmpty()
+          && !entry.getValue().pinned
+          && !isRequired.test(entry.getKey())) {
         long fileId = entry.getKey();
         filesById.remove(fileId);
         return OptionalLong.of(fileId);
@@ -141,6 +163,7 @@ public final class FileIndex {
     if (location != null) {
       FileUsage file = Objects.requireNonNull(filesById.get(location.fileId()));
       file.liveRecords.remove(record);
+      file.unreleasedCount -= record.released ? 0 : 1;
       file.liveBytes -= record.getStoredBytes();
     }
   }

@@ -54,6 +54,11 @@ public final class TimelineStore {
   private long syncedDirectoryVersion;
   private boolean advancesDirectoryVersion;
   private final LogEnd previousBlockLogEnd;
+  private LogEnd storedBlockLogEnd;
+
+  /** That of the running write, or else {@link #storedBlockLogEnd}. */
+  private LogEnd latestBlockLogEnd;
+
   private Supplier<LogEnd> blockLogEnd = LogEnd::getDefaultInstance;
 
   /** Whether no other node is ahead. That allows input, but is no evidence for other nodes. */
@@ -74,6 +79,8 @@ public final class TimelineStore {
     file = new TwoSlotFile(environment.getDisk(), FILE_NAME);
     TimelineUpdate content = readFile(file);
     previousBlockLogEnd = content.getBlockLogEnd();
+    storedBlockLogEnd = previousBlockLogEnd;
+    latestBlockLogEnd = previousBlockLogEnd;
     stored = content.toBuilder().clearBlockLogEnd().build();
     current = stored;
     directoryVersion = stored.getDirectoryVersion();
@@ -109,9 +116,24 @@ public final class TimelineStore {
     return previousBlockLogEnd;
   }
 
-  /** Stores the synced end of the block log with each later mark, which needs no further write. */
+  /** Stores the synced end of the block log with each later mark, and by itself if none comes. */
   public void trackBlockLogEnd(Supplier<LogEnd> syncedEnd) {
     blockLogEnd = syncedEnd;
+    environment
+        .getEventLoop()
+        .scheduleRepeating(
+            writeIntervalMillis,
+            () -> {
+              if (!writing && !blockLogEnd.get().equals(storedBlockLogEnd)) {
+                writeState();
+              }
+            });
+  }
+
+  /** Returns whether the next start may take the absence of a block log file for lost data. */
+  public boolean requiresBlockFile(long fileId) {
+    return storedBlockLogEnd.getRequiredFileIdsList().contains(fileId)
+        || latestBlockLogEnd.getRequiredFileIdsList().contains(fileId);
   }
 
   /** Lets the version rise, from above {@code expectedVersion}. */
@@ -246,20 +268,27 @@ public final class TimelineStore {
   }
 
   private void writeIfChanged() {
-    if (writing || current.equals(stored)) {
-      return;
+    if (!writing && !current.equals(stored)) {
+      writeState();
     }
+  }
+
+  private void writeState() {
     writing = true;
     TimelineUpdate state = current;
-    TimelineUpdate content = state.toBuilder().setBlockLogEnd(blockLogEnd.get()).build();
+    latestBlockLogEnd = blockLogEnd.get();
+    TimelineUpdate content = state.toBuilder().setBlockLogEnd(latestBlockLogEnd).build();
     writeExecutor.submitTask(
         () -> {
           file.writeValue(ByteSlice.wrap(content.toByteArray()));
           return state;
         },
         written -> {
-          settledBatch = previousStoredBatch;
-          previousStoredBatch = stored.getMark().getBatch();
+          if (!written.equals(stored)) {
+            settledBatch = previousStoredBatch;
+            previousStoredBatch = stored.getMark().getBatch();
+          }
+          storedBlockLogEnd = content.getBlockLogEnd();
           stored = written;
           syncedDirectoryVersion = Math.min(directoryVersion, written.getDirectoryVersion());
           environment

@@ -70,9 +70,10 @@ final class BlockStore implements BlobStore.Owner {
     retainedBlocks = new RetainedBlocks(context, store);
     store.replayRecords();
     context.timeline().trackBlockLogEnd(store::getSyncedEnd);
+    store.retainFiles(context.timeline()::requiresBlockFile);
     // In a new data directory, the directory version that this resets is already 0.
     if (store.hasRecoveredDamagedFile()
-        || store.isTruncated(context.timeline().getPreviousBlockLogEnd())) {
+        || store.isIncomplete(context.timeline().getPreviousBlockLogEnd())) {
       context.inputReporter().recordDamagedBlock();
     }
     RetainedBlockList list = retainedBlocks.readList(context.environment().getDisk());

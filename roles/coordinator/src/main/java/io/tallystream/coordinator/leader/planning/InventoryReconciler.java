@@ -82,6 +82,14 @@ public final class InventoryReconciler {
     long nowMillis = context.getMonotonicMillis();
     reconcileNewMembers(nowMillis);
     uncopiedInput.updateAlarms(listAwaitedSpans());
+    if (new UnreadableInput(state, context.metadata).mayHideEveryCopy()) {
+      context.alarms.raiseAlarm(
+          InputAlarms.INPUT_UNREADABLE,
+          "",
+          "Reads fail on disks that may hold every copy of some acknowledged records.");
+    } else {
+      context.alarms.clearAlarm(InputAlarms.INPUT_UNREADABLE, "");
+    }
     List<WorkerView> holders = new UnreportedInput(state).listPossibleHolders();
     if (holders.isEmpty()) {
       completeMillis = nowMillis;
