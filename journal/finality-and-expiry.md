@@ -26,6 +26,12 @@ Expiry by event time evicts nothing. Evicting by the watermark would make a dela
 
 For a site that its limits refused, expiry stopped for `watermark_max_lag`, and then only that site's keys were kept, until memory grew or another site used them. Stopping expiry time without a limit was the first idea, but that clock also ends idle streams, so one site would have kept every window open. The plan now logs a pause that applies only to keys. The cost: a site that is limited for long lets the state of a job with plan-time expiry reach `state_memory_full`.
 
+## Lost fields
+
+`clearState` restarted a private total: 30 for 130, and 0 for 50 if the key had no output. A counter that the unnamed expiry had reset was billed again even after the job named its fields: 250 for 150.
+
+Refusing `clearState()` at submission would need another bytecode analysis, since the pipeline does not show the call, and would help neither a running job nor a key that has already expired. `clearState(fields...)` has the same gaps. So the row's status records the loss, as it already did for keys with output, and the pipeline declares the fields that may restart. One rule then covers both cases, with no guess about what a function computes. The costs: a session job must add one line, and until then a cleared key without output keeps a row. The status has one bit, so all undeclared fields count as lost together.
+
 ## Holds
 
 A sender's report lived in the leader's memory and ended after a timeout. A hold is now an entry of the source registry. `send` logs an event time, which needs no reports; Kafka does not know the times of unread messages, so its entry makes every leader await its reports. The cost is two published batches per send, in jobs with windows only.

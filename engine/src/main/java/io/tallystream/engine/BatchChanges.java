@@ -297,7 +297,9 @@ final class BatchChanges {
   /** Returns a value that changes whenever untouched rows may have become final. */
   private long computeSweepTrigger(BatchContext context) {
     long trigger =
-        pipeline.finalPredicate().isPresent() || boundField >= 0 ? program.versionNumber : 0;
+        pipeline.finalPredicate().isPresent() || boundField >= 0 || mayHaveLossMarkers()
+            ? program.versionNumber
+            : 0;
     Optional<Duration> timeToLive =
         pipeline
             .timeToLive()
@@ -319,6 +321,12 @@ final class BatchChanges {
           KeyHash.combineHash(~trigger << 32, Math.floorDiv(lastClosedStart, window.slideMillis()));
     }
     return trigger;
+  }
+
+  /** An upgrade that allows all resets makes the markers of lost fields obsolete. */
+  private boolean mayHaveLossMarkers() {
+    return rules.isAtLeast(PlanRules.VERSION_4)
+        && layout.statusField > layout.outputSchema.getFieldCount();
   }
 
   private boolean evictIfFinal(StateTables state, int rowIndex, BatchContext context) {
@@ -376,7 +384,8 @@ final class BatchChanges {
     long status = rows.getLong(layout.statusField, rowIndex);
     return status == 0
         || (expiry.isExpired(status) && !expiry.keepsRow(status))
-        || fieldResets.isEmptyAfterExpiry(rows, rowIndex);
+        || ((StateLayout.isLossMarker(status) || fieldResets.isEmptyAfterExpiry(rows, rowIndex))
+            && !stateRow.getLostFieldGuard().isRequired(status, rules));
   }
 
   private boolean matchesPredicate(int rowIndex) {

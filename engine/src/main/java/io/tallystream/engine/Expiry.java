@@ -190,7 +190,9 @@ record Expiry(
               : StateLayout.getUpdateMillis(status);
       return stampMillis <= restartHorizonMillis;
     }
-    return ((status & StateLayout.HAS_STATE) != 0 || StateLayout.isOutputFinal(status))
+    return ((status & StateLayout.HAS_STATE) != 0
+            || StateLayout.isOutputFinal(status)
+            || StateLayout.isLossMarker(status))
         && StateLayout.getUpdateMillis(status) <= restartHorizonMillis;
   }
 

@@ -29,7 +29,7 @@ final class StateLayout {
   /** Set by {@code clearState}: no record may continue from the output fields. */
   static final long OUTPUT_FINAL = 1L << 62;
 
-  /** Set while the private fields may lack values that expiry has dropped. */
+  /** Set while the private fields may lack values that expiry or clearState has dropped. */
   static final long PRIVATE_LOSS = 1L << 61;
 
   final Schema stateSchema;
@@ -111,6 +111,19 @@ final class StateLayout {
   /** Returns whether the private fields may lack values that expiry or clearState has dropped. */
   static boolean hasPrivateLoss(long status) {
     return status >= PRIVATE_LOSS || lacksUpdateTime(status);
+  }
+
+  /** Returns whether private fields were dropped, and no call has set them since. */
+  static boolean hasLostFields(long status) {
+    return status > 0
+        && ((status & PRIVATE_LOSS) != 0
+            || (isOutputFinal(status) && hasOnlyOutput(status))
+            || lacksUpdateTime(status));
+  }
+
+  /** Returns whether a row has no state and no output, and only records that it has lost fields. */
+  static boolean isLossMarker(long status) {
+    return status > 0 && (status & (PRIVATE_LOSS | HAS_STATE | HAS_OUTPUT)) == PRIVATE_LOSS;
   }
 
   /** A negative status has a time before 1970, which only a test can use. */

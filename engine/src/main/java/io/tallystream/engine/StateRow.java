@@ -16,6 +16,7 @@ final class StateRow extends RowView implements KeyedState {
   private final StateLayout layout;
   private final int outputFieldCount;
   private final OverwriteGuard guard;
+  private final LostFieldGuard lostFieldGuard;
   private RowStore rows;
   private int rowIndex;
   private boolean outputSet;
@@ -30,10 +31,14 @@ final class StateRow extends RowView implements KeyedState {
   /** Whether {@link #guard} observes the current call. */
   private boolean guarded;
 
+  /** Whether {@link #lostFieldGuard} observes the current call. */
+  private boolean guardsLostFields;
+
   StateRow(Program program, RowStore rows) {
     super(program.layout.stateSchema);
     layout = program.layout;
     guard = new OverwriteGuard(layout, program.pipeline.overwritableFields());
+    lostFieldGuard = new LostFieldGuard(program);
     this.rows = rows;
     outputFieldCount = layout.outputSchema.getFieldCount();
   }
@@ -51,6 +56,7 @@ final class StateRow extends RowView implements KeyedState {
     readKinds = 0;
     readKeyMask = 0;
     guarded = false;
+    guardsLostFields = false;
     return this;
   }
 
@@ -61,6 +67,16 @@ final class StateRow extends RowView implements KeyedState {
     guarded = true;
     guard.startCall(status, isProbe);
     return guard;
+  }
+
+  LostFieldGuard getLostFieldGuard() {
+    return lostFieldGuard;
+  }
+
+  /** Makes {@link #getLostFieldGuard} observe the current row until the next move. */
+  void startLostFieldGuard() {
+    guardsLostFields = true;
+    lostFieldGuard.startCall();
   }
 
   /** Returns a mask with bit {@code index % 64} for the index of each key field that was read. */
@@ -94,7 +110,15 @@ final class StateRow extends RowView implements KeyedState {
     if (guarded && isNew) {
       guard.recordNewKeyRead();
     }
+    if (guardsLostFields && isNew) {
+      lostFieldGuard.recordNewKeyRead();
+    }
     return isNew;
+  }
+
+  @Override
+  public boolean hasLostFields() {
+    return guardsLostFields && lostFieldGuard.hasLostFields();
   }
 
   @Override
@@ -152,6 +176,9 @@ final class StateRow extends RowView implements KeyedState {
   }
 
   private void recordRead(int fieldIndex) {
+    if (guardsLostFields) {
+      lostFieldGuard.recordRead(fieldIndex);
+    }
     if (guarded) {
       guard.recordRead(fieldIndex);
     }
@@ -166,6 +193,9 @@ final class StateRow extends RowView implements KeyedState {
   private void recordWrite(int fieldIndex) {
     if (fieldIndex < layout.keyFieldCount) {
       throw new RecordRejectedException("job_error: a key field is read-only");
+    }
+    if (guardsLostFields) {
+      lostFieldGuard.recordWrite(fieldIndex);
     }
     outputSet |= fieldIndex < outputFieldCount;
   }

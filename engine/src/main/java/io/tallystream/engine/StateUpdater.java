@@ -42,6 +42,7 @@ final class StateUpdater {
   private final ColumnsRow inputRow;
   private final StateRow stateRow;
   private final StateRow probeState;
+  private final LostFieldGuard lostFieldGuard;
   private final Columns probeRow;
   private final BatchChanges changes;
   private final FieldResets fieldResets;
@@ -73,6 +74,7 @@ final class StateUpdater {
     inputRow = new ColumnsRow(input.getColumns());
     rows = new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows();
     stateRow = new StateRow(program, rows);
+    lostFieldGuard = stateRow.getLostFieldGuard();
     probeState = new StateRow(program, rows);
     probeRow = new Columns(layout.tableSchema, 1);
     rowWidth = layout.tableSchema.getFieldCount();
@@ -188,9 +190,15 @@ final class StateUpdater {
             | outputFlags
             | resetFlags;
     page[offset + layout.statusField] = status;
-    if (stateRow.wasRestarted()
-        || (stateRow.wasCleared() && (rules == PlanRules.VERSION_1 || outputFlags == 0))) {
+    if (stateRow.wasRestarted()) {
       resetRow(rowIndex);
+    } else if (stateRow.wasCleared() && (rules == PlanRules.VERSION_1 || outputFlags == 0)) {
+      boolean losesFields = lostFieldGuard.preventsEviction(rows, rowIndex, rules);
+      resetRow(rowIndex);
+      if (losesFields) {
+        page[offset + layout.statusField] =
+            updateMillis << StateLayout.FLAG_BIT_COUNT | StateLayout.PRIVATE_LOSS;
+      }
     } else if (stateRow.wasCleared()) {
       if (!changes.keepsPrivateFields(rowIndex)) {
         layout.clearPrivateFields(rows, rowIndex);
@@ -203,6 +211,10 @@ final class StateUpdater {
   /** Calls the functions on a row with {@code status}, and returns its next two high flags. */
   private long callFunctions(int index, long status) {
     stateRow.moveTo(rowIndexes[index]);
+    boolean hasLostFields = lostFieldGuard.isRequired(status, rules);
+    if (hasLostFields) {
+      stateRow.startLostFieldGuard();
+    }
     OverwriteGuard guard = null;
     if (OverwriteGuard.isRequired(status)
         && rules.isAtLeast(PlanRules.VERSION_3)
@@ -226,13 +238,17 @@ final class StateUpdater {
     if (finalFlag != 0 && stateRow.wasOutputRead()) {
       throw new RecordRejectedException(Rejections.KEY_FINALIZED);
     }
-    if (guard == null) {
-      return finalFlag;
-    }
-    if (!guard.getOverwrittenFields().isEmpty()) {
+    if (guard != null && !guard.getOverwrittenFields().isEmpty()) {
       checkOverwrites(index, status, guard.getOverwrittenFields());
     }
-    return finalFlag | (guard.keepsPrivateLoss() ? StateLayout.PRIVATE_LOSS : 0);
+    if (hasLostFields) {
+      lostFieldGuard.checkCall();
+    }
+    boolean keepsLoss =
+        lostFieldGuard.isEnabled(rules)
+            ? stateRow.hasLostFields()
+            : guard != null && guard.keepsPrivateLoss();
+    return finalFlag | (keepsLoss ? StateLayout.PRIVATE_LOSS : 0);
   }
 
   /** Rejects the record unless {@code fields} have the values that they would without the reset. */

@@ -3,7 +3,6 @@ package io.tallystream.engine;
 import static io.tallystream.engine.testkit.JobTester.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
@@ -239,7 +238,6 @@ class FinalTotalsTest {
     assertThat(tester.getLedgerRows()).contains(createRow("b3001", 1, 5));
   }
 
-  /** An expected failure; see docs/known-issues.md. */
   @Test
   void billsACounterOnceThatExpiredWithoutBeingNamed() {
     Pipeline pipeline =
@@ -254,8 +252,7 @@ class FinalTotalsTest {
 
     long expectedTotal = runRecord(tester, 150).isEmpty() ? 150 : 100;
 
-    assertThat(countTotals(tester, expectedTotal) + countTotals(tester, 250)).isOne();
-    assumeTrue(countTotals(tester, 250) == 0, "failed as expected: total=250 for counter=150");
+    assertThat(countTotals(tester, expectedTotal)).isOne();
   }
 
   @Test

@@ -342,6 +342,7 @@ class PipelineTest {
                         state.clearState();
                       }
                     })
+                .allowReset(pending)
                 .allowOverwrite(RESULT));
     tester.addRecord("a", START, 11).addRecord("a", START, 6).addRecord("b", START, 0).runBatch();
     assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 11));

@@ -6,10 +6,19 @@ public interface KeyedState extends MutableRow {
   boolean isNew();
 
   /**
-   * Drops the key's private fields once the function returns, and the key itself if it has no
-   * output. Its output fields are then final: a later record may overwrite them as {@link
-   * Pipeline#allowOverwrite} describes, but is rejected as {@code key_finalized} if it reads one or
-   * has a built-in aggregate, so that no total restarts.
+   * Returns whether {@link #clearState}, or the expiry of an earlier release, has dropped private
+   * fields that the job does not {@link Pipeline#allowReset allow} to be reset. The record is
+   * rejected if the function reads such a field before it sets it, or finds {@link #isNew} true
+   * before it has set them all.
+   */
+  boolean hasLostFields();
+
+  /**
+   * Drops the key's private fields once the function returns. Name those that may start again in
+   * {@link Pipeline#allowReset}; the others are {@link #hasLostFields lost}. The key is evicted if
+   * it has no output and loses no value. Its output fields are final: a later record may overwrite
+   * them as {@link Pipeline#allowOverwrite} describes, but is rejected as {@code key_finalized} if
+   * it reads one or has a built-in aggregate, so that no total restarts.
    */
   void clearState();
 

@@ -72,6 +72,7 @@ public final class KeyedStream {
         Optional.empty(),
         false,
         List.of(),
+        List.of(),
         Optional.empty(),
         Optional.empty());
   }

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param restartsOutput whether expiry also drops output fields
  * @param restartsFinalKeys whether a key that {@code finalPredicate} matches accepts later rows
  * @param overwritableFields the output fields that {@link #allowOverwrite} has declared
+ * @param resettableFields the private fields that {@link #allowReset} has declared
  * @param fieldExpiry an expiry that names its fields; it excludes {@code timeToLive}
  * @param keyBound empty until {@link #closeBy} finds a bound in the job's options
  */
@@ -33,6 +34,7 @@ public record Pipeline(
     Optional<Predicate<Row>> finalPredicate,
     boolean restartsFinalKeys,
     List<Field> overwritableFields,
+    List<Field> resettableFields,
     Optional<FieldExpiry> fieldExpiry,
     Optional<KeyBound> keyBound) {
   private static final Duration MAX_TIME_TO_LIVE = Duration.ofDays(36_500);
@@ -124,7 +126,9 @@ public record Pipeline(
           "field=%s of closeBy must be a key field".formatted(keyField.name()));
     }
     return withDeclarations(
-        overwritableFields, KeyBound.parseBound(keyFields.get(fieldIndex), parameters));
+        overwritableFields,
+        resettableFields,
+        KeyBound.parseBound(keyFields.get(fieldIndex), parameters));
   }
 
   /**
@@ -155,7 +159,31 @@ public record Pipeline(
       }
     }
     return withDeclarations(
-        Stream.concat(overwritableFields.stream(), Stream.of(outputFields)).toList(), keyBound);
+        Stream.concat(overwritableFields.stream(), Stream.of(outputFields)).toList(),
+        resettableFields,
+        keyBound);
+  }
+
+  /**
+   * Declares private fields that start again from 0 or the empty string after {@link
+   * KeyedState#clearState}. The fields that an expiry names are declared already. A record that
+   * depends on any other dropped field is rejected as {@code total_would_restart}.
+   *
+   * <p>Name no field that a total depends on, such as a sum or the last value of a counter.
+   */
+  public Pipeline allowReset(Field... privateFields) {
+    List<String> validNames = getPrivateFields().stream().map(Field::name).toList();
+    for (Field field : privateFields) {
+      if (!validNames.contains(field.name())) {
+        throw new IllegalArgumentException(
+            "field=%s of allowReset must be one of the private fields %s"
+                .formatted(field.name(), validNames));
+      }
+    }
+    return withDeclarations(
+        overwritableFields,
+        Stream.concat(resettableFields.stream(), Stream.of(privateFields)).toList(),
+        keyBound);
   }
 
   public JobSchemas getSchemas() {
@@ -238,11 +266,13 @@ public record Pipeline(
         predicate,
         restartsKeys,
         overwritableFields,
+        resettableFields,
         expiry,
         keyBound);
   }
 
-  private Pipeline withDeclarations(List<Field> overwritable, Optional<KeyBound> bound) {
+  private Pipeline withDeclarations(
+      List<Field> overwritable, List<Field> resettable, Optional<KeyBound> bound) {
     return new Pipeline(
         source,
         keyFields,
@@ -255,6 +285,7 @@ public record Pipeline(
         finalPredicate,
         restartsFinalKeys,
         overwritable,
+        resettable,
         fieldExpiry,
         bound);
   }

@@ -23,7 +23,7 @@ public record RejectReport(
   private static final AlarmType TOTAL_WOULD_RESTART =
       new AlarmType(
           "total_would_restart",
-          "`tally ledger rejects` names the output field. Upgrade the job so that it adds to that field, or declares it with allowOverwrite if it is not a total. Then send the rejects again.");
+          "`tally ledger rejects` names the field. If no total depends on it, upgrade the job to declare it with allowOverwrite (an output) or allowReset (a private field). Otherwise make the job continue from its output. Then send the rejects again.");
 
   static RejectReport createReport(String shardName, List<SiteRejects> sites, long budgetBytes) {
     List<SiteRejects> largestFirst =
@@ -66,7 +66,7 @@ public record RejectReport(
       alarms.add(
           TOTAL_WOULD_RESTART.createAlarm(
               shardName,
-              "The job overwrites an output after expireAfter or clearState: %s has %d open rejects with reason total_would_restart."
+              "The job would restart a total after expireAfter or clearState: %s has %d open rejects with reason total_would_restart."
                   .formatted(shardName, restartCount)));
     }
     return new RejectReport(
