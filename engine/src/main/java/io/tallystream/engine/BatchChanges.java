@@ -10,6 +10,7 @@ import io.tallystream.engine.operator.CallMonitor;
 import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.engine.operator.RowBatch;
+import io.tallystream.engine.operator.RowDigest;
 import io.tallystream.protocol.proto.LookupChange;
 import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
@@ -53,6 +54,9 @@ final class BatchChanges {
   /** The output rows that expiry or a function overwrote in this batch. */
   private final Columns resetOutput;
 
+  /** The rows that the batch both changed and evicted. */
+  private final Columns changedFinalOutput;
+
   private int firstNewRow;
   private boolean keepsFinalOutput;
   private PlanRules rules = PlanRules.VERSION_3;
@@ -74,6 +78,7 @@ final class BatchChanges {
     tombstones = new KeyTombstones(pipeline.keyFields());
     changedOutput = new Columns(layout.outputSchema, 0);
     finalOutput = new Columns(layout.outputSchema, 0);
+    changedFinalOutput = new Columns(layout.outputSchema, 0);
     resetOutput = new Columns(layout.outputSchema, 0);
     stateRow =
         new StateRow(program, new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows());
@@ -93,6 +98,11 @@ final class BatchChanges {
 
   Columns getFinalOutput() {
     return finalOutput;
+  }
+
+  /** Omits the rows of a sweep, whose progress depends on the partition count. */
+  long getChangedFinalDigest() {
+    return RowDigest.computeDigest(changedFinalOutput);
   }
 
   int getResetCount() {
@@ -177,6 +187,7 @@ final class BatchChanges {
     RowStore rows = table.getRows();
     changedOutput.clear();
     finalOutput.clear();
+    changedFinalOutput.clear();
 
     collectResetRows(rows);
     // A new row is untouched if every record for it was rejected.
@@ -221,7 +232,10 @@ final class BatchChanges {
     int count = 0;
     for (int index = 0; index < touchedRows.getSize(); index++) {
       int rowIndex = touchedRows.getMembers()[index];
-      if (!evictIfFinal(state, rowIndex, context) && takeChangedFlag(rows, rowIndex)) {
+      boolean evicted = evictIfFinal(state, rowIndex, context);
+      if (evicted && isOutputChanged(rows, rowIndex)) {
+        rows.exportRows(rowIndex, 1, changedFinalOutput);
+      } else if (!evicted && takeChangedFlag(rows, rowIndex)) {
         selection[count++] = rowIndex;
       }
     }
@@ -229,13 +243,18 @@ final class BatchChanges {
     recorder.recordBatchRows(rows, firstNewRow, selection, count);
   }
 
+  private boolean isOutputChanged(RowStore rows, int rowIndex) {
+    return !layout.hasStatus
+        || (rows.getLong(layout.statusField, rowIndex) & StateLayout.OUTPUT_CHANGED) != 0;
+  }
+
   private boolean takeChangedFlag(RowStore rows, int rowIndex) {
-    if (!layout.hasStatus) {
-      return true;
+    boolean changed = isOutputChanged(rows, rowIndex);
+    if (layout.hasStatus) {
+      rows.getPage(rowIndex)[rows.getOffset(rowIndex) + layout.statusField] &=
+          ~StateLayout.OUTPUT_CHANGED;
     }
-    long status = rows.getLong(layout.statusField, rowIndex);
-    rows.setLong(layout.statusField, rowIndex, status & ~StateLayout.OUTPUT_CHANGED);
-    return (status & StateLayout.OUTPUT_CHANGED) != 0;
+    return changed;
   }
 
   /** Reports each key's last overwritten output as final, unless the key has a newer output. */

@@ -1,9 +1,11 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.Schema;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.PartitionOutput;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ final class BatchSummary {
   long emittedRowCount;
   long consumedRowCount;
   long shuffleChecksum;
+  long rowDigest;
 
   private final Schema rejectSchema;
   private final SortedMap<Long, long[]> filteredCountBySite = new TreeMap<>();
@@ -67,7 +70,17 @@ final class BatchSummary {
     }
   }
 
-  /** The output hash covers a range's encoded summary, so its plan selects the layout. */
+  long computeFilterDigest() {
+    long digest = 0;
+    for (Map.Entry<Long, long[]> site : filteredCountBySite.entrySet()) {
+      digest = KeyHash.combineHash(KeyHash.combineHash(~digest, site.getKey()), site.getValue()[0]);
+    }
+    return digest;
+  }
+
+  /**
+   * From plan version 4, the {@code output_hash} of a range's summary is the digest of its rejects.
+   */
   PartitionOutput.Builder toBuilder(PlanRules rules) {
     PartitionOutput.Builder output =
         PartitionOutput.newBuilder()
@@ -79,10 +92,16 @@ final class BatchSummary {
                     .setConflicts(conflictCount)
                     .setEmittedRows(emittedRowCount)
                     .setConsumedRows(consumedRowCount)
-                    .setShuffleChecksum(shuffleChecksum));
+                    .setShuffleChecksum(shuffleChecksum)
+                    .setRowDigest(rowDigest));
     filteredCountBySite.forEach(
         (siteId, count) -> output.addFilteredSiteIds(siteId).addFilteredCounts(count[0]));
-    return rejects == null ? output : output.setRejects(rejects.encodeRows(rules));
+    if (rejects != null) {
+      output
+          .setRejects(rejects.encodeRows(rules))
+          .setOutputHash(rules.isAtLeast(PlanRules.VERSION_4) ? rejects.computeDigest() : 0);
+    }
+    return output;
   }
 
   private void addFilteredCount(long siteId, long count) {

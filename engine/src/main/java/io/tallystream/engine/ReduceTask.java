@@ -5,7 +5,6 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
-import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.job.BatchContext;
 import io.tallystream.api.job.Window;
@@ -98,14 +97,17 @@ final class ReduceTask {
     }
     reduction.reduceChunk();
     changes.finishBatch(state, reduction);
-    long hash = KeyHash.combineHash(state.outputHash, header.getBatch());
-    hash = KeyHash.combineHash(hash, RowDigest.computeDigest(changes.getChangedOutput()));
-    hash = KeyHash.combineHash(hash, RowDigest.computeDigest(changes.getFinalOutput()));
-    hash = KeyHash.combineHash(hash, reduction.inputHash);
-    hash = KeyHash.combineHash(hash, reduction.summary.processedCount);
-    hash = KeyHash.combineHash(hash, reduction.summary.shuffleChecksum);
-    if (reduction.splitRecords.getRowCount() > 0) {
-      hash = KeyHash.combineHash(hash, RowDigest.computeDigest(reduction.splitRecords));
+    long changedRowDigest = RowDigest.computeDigest(changes.getChangedOutput());
+    long hash =
+        reduction.hasher.computeHash(
+            state.outputHash,
+            header.getBatch(),
+            changedRowDigest,
+            RowDigest.computeDigest(changes.getFinalOutput()),
+            reduction.summary,
+            reduction.splitRecords);
+    if (reduction.getPlanRules().isAtLeast(PlanRules.VERSION_4)) {
+      reduction.summary.rowDigest = changedRowDigest + changes.getChangedFinalDigest();
     }
     PartitionOutput.Builder output =
         PartitionOutput.newBuilder()
@@ -148,13 +150,13 @@ final class ReduceTask {
     final ReducerRejects rejects = new ReducerRejects();
     final Map<String, ByteSlice> bytesByReason = new HashMap<>();
 
-    /** Covers the summaries of ranges and the records that this reducer rejects. */
-    long inputHash;
+    final OutputHasher hasher;
 
     Reduction(StateTables state, BatchHeader header) {
       this.state = state;
       this.header = header;
       context = contexts.createContext(header);
+      hasher = new OutputHasher(getPlanRules());
       lateRecords = new LateRecordIndex(header, state.partition);
       List<FieldHorizon> fieldHorizons =
           state.expiry == null ? List.of() : state.expiry.getFieldHorizonsList();
@@ -226,8 +228,10 @@ final class ReduceTask {
       summary.shuffleChecksum -= ShuffleBlockWriter.computeChecksum(state.partition, encodedRows);
       if (reader.getRemaining() > 0) {
         ByteSlice encodedSummary = reader.readSlice(reader.getRemaining());
-        summary.addSummary(ByteStrings.parseMessage(PartitionOutput.parser(), encodedSummary));
-        inputHash = KeyHash.combineBytes(inputHash, encodedSummary);
+        PartitionOutput rangeSummary =
+            ByteStrings.parseMessage(PartitionOutput.parser(), encodedSummary);
+        summary.addSummary(rangeSummary);
+        hasher.addRangeSummary(encodedSummary, rangeSummary.getOutputHash());
       }
     }
 
@@ -266,6 +270,9 @@ final class ReduceTask {
     void reduceChunk() {
       if (input.getRowCount() == 0) {
         return;
+      }
+      if (program.layout.hasStatus) {
+        hasher.addInputRows(input.getColumns());
       }
       assignOrigins();
       if (windowsPerRow == 1 && !addsStrings) {
@@ -346,8 +353,7 @@ final class ReduceTask {
           bytesByReason.computeIfAbsent(
               reason, text -> ByteSlice.wrap(text.getBytes(StandardCharsets.UTF_8)));
       rejects.addRecord(rangeIndexes[origin], (int) recordIndexes[origin], reason);
-      inputHash =
-          KeyHash.combineBytes(KeyHash.combineHash(inputHash, getRecordKey(origin)), reasonBytes);
+      hasher.addReducerReject(getRecordKey(origin), reasonBytes);
     }
   }
 }

@@ -6,6 +6,7 @@ import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.engine.operator.PlanRules;
+import io.tallystream.engine.operator.RowDigest;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.EncodedRows;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ final class RejectBuffer {
   private final List<Piece> pieces = new ArrayList<>();
   private final Columns pendingRows;
   private final Map<String, Long> pendingCellsByReason = new HashMap<>();
+  private long digest;
 
   RejectBuffer(Schema schema) {
     this.schema = schema;
@@ -84,8 +86,15 @@ final class RejectBuffer {
         .build();
   }
 
+  /** Returns the digest of the rejects that {@link #addRecord} has added. */
+  long computeDigest() {
+    packPendingRows();
+    return digest;
+  }
+
   private void packPendingRows() {
     if (pendingRows.getRowCount() > 0) {
+      digest += RowDigest.computeDigest(pendingRows);
       ByteWriter output = new ByteWriter(0);
       pendingRows.writeRowsWithRepetitions(output);
       pieces.add(new Piece(pendingRows.getRowCount(), output.asSlice()));

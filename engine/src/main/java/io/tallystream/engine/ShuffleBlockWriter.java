@@ -59,7 +59,7 @@ final class ShuffleBlockWriter {
   private boolean writesSiteIds;
   private boolean writesSplits;
 
-  /** The output hash covers the bytes of a shuffle block, so the plan decides their layout. */
+  /** Up to plan version 3, the output hash covers the bytes of a shuffle block. */
   private boolean compact;
 
   private PlanRules planRules = PlanRules.VERSION_3;

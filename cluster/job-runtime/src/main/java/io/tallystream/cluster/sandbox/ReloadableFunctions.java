@@ -67,7 +67,7 @@ final class ReloadableFunctions {
             .map(unused -> row -> getPipeline().finalPredicate().orElseThrow().test(row)),
         getPipeline().restartsFinalKeys(),
         getPipeline().overwritableFields(),
-        pipeline.resettableFields(),
+        getPipeline().resettableFields(),
         getPipeline().fieldExpiry(),
         getPipeline().keyBound());
   }

@@ -19,7 +19,8 @@ public final class ControlTotalsCheck {
           .setConflicts(sum.getConflicts() + part.getConflicts())
           .setEmittedRows(sum.getEmittedRows() + part.getEmittedRows())
           .setConsumedRows(sum.getConsumedRows() + part.getConsumedRows())
-          .setShuffleChecksum(sum.getShuffleChecksum() + part.getShuffleChecksum());
+          .setShuffleChecksum(sum.getShuffleChecksum() + part.getShuffleChecksum())
+          .setRowDigest(sum.getRowDigest() + part.getRowDigest());
     }
     return sum.build();
   }
