@@ -17,10 +17,10 @@ Only messages that need an id from their position are checked. That costs one re
 
 A wrong guess: the restart was expected to add the damaged epoch to the boundaries. A single broker of 3.7.2 or 4.4.0 instead dropped all boundaries before its new epoch, which stops the source too. Only a unit test exercises the check of the next batch.
 
-## Still open
+## A damaged boundary
 
-Two faults together pass: the first or last batch of an epoch flips so that the epochs keep ascending, and the broker then rebuilds its boundaries from that batch.
-`KafkaEpochBoundaryIT` deletes `leader-epoch-checkpoint` and reads again under a new group. It bills 11 records for 10 in either direction, and is expected to fail. An intact log is billed once.
+Two faults together passed that check: the first or last batch of an epoch flips so that the epochs keep ascending, and the broker then rebuilds its boundaries from that batch.
+`KafkaEpochBoundaryIT` deletes `leader-epoch-checkpoint` and reads again under a new group. It billed 11 records for 10 in either direction. An intact log is billed once.
 
 | Option | Why it was not built |
 |---|---|
@@ -28,4 +28,15 @@ Two faults together pass: the first or last batch of an epoch flips so that the 
 | Stop only if the cluster has also accepted a later position | Misses the last billed batch, and stops wrongly when an unclean election returns to an earlier epoch. |
 | Send the message under the accepted id | After a truncation, new messages become `sequence_conflict` rejects, and one with equal values is dropped. |
 
-A fix must log a further fact, such as each truncation, or a checksum of each epoch's first and last batch.
+The source now logs each epoch's first offset in the registry before it sends an id of that epoch (`LoggedEpochs`), and stops at a message outside its epoch's logged bounds.
+
+That alone misses the last billed batch when it moves to an epoch that no source has read yet. So a new epoch is logged as starting after the last accepted offset of a lower one, if its first batch holds that offset.
+If accepted offsets follow that batch too, one damaged header cannot explain it, and it is billed as a truncation.
+
+| Option for the remaining ambiguity: one replaced batch, or one damaged batch | Result |
+|---|---|
+| Log a checksum of the last batch before each send | One published batch, about 1 s, for every poll. |
+| Log that checksum after the send | Still ambiguous after a crash, so it needs the next option too. |
+| **Stop, and let `tally kafka confirm-epoch` log the operator's statement** | Chosen. Nothing is lost, and Kafka has lost acknowledged data in every such case. |
+
+A limit: the accepted offsets omit frames that a paused source has not sent yet. A second bill then needs that pause, the damage of exactly that batch and the rebuild to overlap.

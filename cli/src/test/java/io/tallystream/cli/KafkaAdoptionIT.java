@@ -107,6 +107,22 @@ class KafkaAdoptionIT extends KafkaTestBase {
   }
 
   @Test
+  void returnsToOffsetsThatAreAdmittedAfterTheGroupHasPassedThem() throws Exception {
+    kafka.broker.createTopic("lowered", 1, Map.of());
+    kafka.sendRecords("lowered", "6", 10);
+    kafka.adoptTopic("lowered", "--offsets=0=6").requireSuccess();
+    readTopic("lowered").requireSuccess();
+    kafka.assertRecordCount("6", 4);
+
+    String replacesOption = "--replaces=" + kafka.broker.readTopicId("lowered");
+    kafka
+        .adoptTopic("lowered", "--offsets=0=2", replacesOption, "--end-offsets=0=10")
+        .requireSuccess();
+    readTopic("lowered").requireSuccess();
+    kafka.assertRecordCount("6", 8);
+  }
+
+  @Test
   void readsAPartitionThatIsAddedWhileTheSourceRuns() throws Exception {
     kafka.createAdoptedTopic("extended", 1, Map.of());
     kafka.sendRecords("extended", "5", 1);

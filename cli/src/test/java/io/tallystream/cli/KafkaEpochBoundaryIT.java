@@ -1,11 +1,11 @@
 package io.tallystream.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import io.tallystream.cluster.process.Json;
 import java.nio.file.Files;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,7 +22,6 @@ class KafkaEpochBoundaryIT extends KafkaTestBase {
     kafka.assertRecordCount("1", BATCH_COUNT);
   }
 
-  /** Expected to fail: see journal/bugs/bug-kafka-damaged-leader-epoch.md. */
   @ParameterizedTest
   @CsvSource({"last, 2, 4", "first, 3, 5"})
   void billsABatchOnceThatMovedToTheAdjacentEpoch(String topic, String subscriberId, int offset)
@@ -33,12 +32,40 @@ class KafkaEpochBoundaryIT extends KafkaTestBase {
     flipBatchBits(topic, BATCH_COUNT, offset, LAST_EPOCH_BYTE_INDEX, secondEpoch);
     rebuildBoundaries(topic);
 
-    kafka.runUntilCaughtUp(topic, "--group", "second-" + topic);
-    kafka.cluster.waitForEmptyBacklog();
-    assumeFalse(
-        readRecordCount(subscriberId) == BATCH_COUNT + 1,
-        "failed as expected: the batch at offset=%s is billed twice".formatted(offset));
+    Tally.Result result = kafka.runUntilCaughtUp(topic, "--group", "second-" + topic);
     kafka.assertRecordCount(subscriberId, BATCH_COUNT);
+    assertThat(result.errors()).contains("is stopped at offset=" + offset, "has logged");
+  }
+
+  /** The new batch cannot be told from the billed one with a damaged epoch. */
+  @Test
+  void billsAReplacedLastBatchOnceItsEpochIsConfirmed() throws Exception {
+    kafka.createAdoptedTopic("replaced", 1, Map.of());
+    kafka.sendRecords("replaced", "4", 2);
+    byte[] syncedLog = Files.readAllBytes(getSegment("replaced"));
+    kafka.sendRecords("replaced", "4", 1);
+    readTopic("replaced").requireSuccess();
+    kafka.broker.killBroker();
+    Files.write(getSegment("replaced"), syncedLog);
+    kafka.broker.startBroker();
+    kafka.sendRecords("replaced", "4", 2);
+
+    Matcher advice =
+        Pattern.compile("confirm-epoch (\\d+) (\\d+) (\\d+)")
+            .matcher(readTopic("replaced").errors());
+    assertThat(advice.find()).isTrue();
+    kafka.assertRecordCount("4", 3);
+    Tally.runTally(
+            "kafka",
+            "confirm-epoch",
+            "-d",
+            kafka.cluster.directory,
+            advice.group(1),
+            advice.group(2),
+            advice.group(3))
+        .requireSuccess();
+    readTopic("replaced").requireSuccess();
+    kafka.assertRecordCount("4", 5);
   }
 
   private void billTwoEpochs(String topic, String subscriberId) throws Exception {
@@ -58,11 +85,5 @@ class KafkaEpochBoundaryIT extends KafkaTestBase {
     kafka.broker.killBroker();
     Files.delete(getSegment(topic).resolveSibling("leader-epoch-checkpoint"));
     kafka.broker.startBroker();
-  }
-
-  private long readRecordCount(String subscriberId) throws Exception {
-    String totals =
-        kafka.cluster.getPath("ledger-0", "/v1/totals?subscriber_id=" + subscriberId).body();
-    return Json.parseJson(totals).get("record_count").asLong();
   }
 }

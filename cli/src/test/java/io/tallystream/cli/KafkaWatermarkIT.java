@@ -13,6 +13,8 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -123,7 +125,14 @@ class KafkaWatermarkIT extends KafkaTestBase {
 
       // With a further topic, the source has another hold, which replaces the first.
       fresh.createAdoptedTopic("further", 1, Map.of());
-      fresh.runUntilCaughtUp("words", "--topic=further").requireSuccess();
+      Tally.Result catchUp = fresh.runUntilCaughtUp("words", "--topic=further");
+      catchUp.requireSuccess();
+
+      // The killed source cannot be told from a paused one, so its hold remains.
+      Matcher advice = Pattern.compile("tally time release ([0-9a-f-]+)").matcher(catchUp.errors());
+      assertThat(advice.find()).isTrue();
+      Tally.runTally("time", "release", "-d", fresh.cluster.directory, advice.group(1))
+          .requireSuccess();
       waitUpToTimeout().until(advanceWatermark);
       assertThat(fresh.readRejectReasons("")).isEmpty();
       assertThat(

@@ -205,7 +205,7 @@ final class BatchFetcher implements EpochVerifier.LeaderLog, AutoCloseable {
         .responseBody();
   }
 
-  private Node getLeader(TopicPartition partition) throws IOException {
+  Node getLeader(TopicPartition partition) throws IOException {
     return partitionsByTopic.apply(partition.topic()).stream()
         .filter(info -> info.partition() == partition.partition())
         .findFirst()

@@ -59,6 +59,7 @@ final class ConsumerSession implements AutoCloseable {
       OffsetAuditor auditor,
       TimelineTracker history,
       SourceRegistration registration,
+      EpochLookupQueue epochLookups,
       SourceMetrics metrics) {}
 
   private final Consumer<byte[], byte[]> consumer;
@@ -77,7 +78,7 @@ final class ConsumerSession implements AutoCloseable {
   private final SiteDeferral deferral;
   private final SlowLinkDetector link;
   private final LogProbe probe;
-  private final EpochVerifier epochs;
+  private final EpochGuard epochs;
   private final StallDetector stalls;
   private final boolean compacted;
   private final Metric connectionTotal;
@@ -108,7 +109,7 @@ final class ConsumerSession implements AutoCloseable {
     BatchFetcher fetcher =
         new BatchFetcher(context.options(), link.isSlow(), topicIds, consumer::partitionsFor);
     probe = new LogProbe(fetcher, compacted);
-    epochs = new EpochVerifier(fetcher);
+    epochs = new EpochGuard(fetcher, context.epochLookups());
     Metric throttleMillis = getMetric(consumer, "fetch-throttle-time-max");
     stalls =
         new StallDetector(
@@ -221,6 +222,7 @@ final class ConsumerSession implements AutoCloseable {
     if (count != connectionCount) {
       connectionCount = count;
       partitions.values().forEach(PartitionState::markUnverified);
+      partitions.keySet().forEach(epochs::invalidateBounds);
     }
   }
 
@@ -274,7 +276,9 @@ final class ConsumerSession implements AutoCloseable {
           }
           skipExcludedOffsets(partition);
           // A paused consumer keeps its partitions while the cluster is unavailable.
-          if (deferral.isFull() || state.getCursor().getOffset() >= state.getEndOffset()) {
+          if (deferral.isFull()
+              || epochs.isWaiting(partition)
+              || state.getCursor().getOffset() >= state.getEndOffset()) {
             consumer.pause(List.of(partition));
             stalls.resetPartition(partition);
           } else {
@@ -366,11 +370,13 @@ final class ConsumerSession implements AutoCloseable {
     LogProbe.Extent intact = probe.checkGaps(partition, cursor.getOffset(), records, next.offset());
     long endOffset = Math.min(intact.endOffset(), limitOffset);
     int count = 0;
+    epochs.checkLeader(partition);
     Function<ConsumerRecord<byte[], byte[]>, ComparisonResult> verifyEpoch =
         message ->
             message.leaderEpoch().isEmpty()
                 ? ComparisonResult.VALID
-                : epochs.verifyEpoch(partition, message.offset(), message.leaderEpoch().get());
+                : epochs.verifyEpoch(
+                    partition, cursor.getSiteId(), message.offset(), message.leaderEpoch().get());
     Outcome outcome = Outcome.ADDED;
     for (; count < records.size() && records.get(count).offset() < endOffset; count++) {
       outcome = encoder.addMessage(cursor, records.get(count), verifyEpoch);
@@ -392,10 +398,7 @@ final class ConsumerSession implements AutoCloseable {
           partition,
           "the record has no stream_id and sequence. Give records ids, or choose --missing-ids=reject, or --missing-ids=offset, which bills a record twice if it is produced twice");
     } else if (outcome == Outcome.CORRUPT_EPOCH) {
-      handleCorruption(
-          partition,
-          "leader_epoch=%s contradicts the broker's epoch boundaries or the next batch"
-              .formatted(records.get(count).leaderEpoch().orElseThrow()));
+      handleCorruption(partition, epochs.getRefusalReason());
     } else if (!refused && intact.corrupt() && offset < limitOffset) {
       handleCorruption(
           partition,
@@ -513,6 +516,7 @@ final class ConsumerSession implements AutoCloseable {
   /** Continues at a cursor that has jumped, and drops what was known about the old position. */
   private void followCursor(TopicPartition partition) {
     seekToCursor(partition);
+    epochs.invalidateBounds(partition);
     pendingOffsets.removePartitions(List.of(partition));
     auditor.clearBlock(partition);
   }

@@ -3,6 +3,7 @@ package io.tallystream.kafka;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
@@ -38,7 +39,11 @@ final class EpochVerifier {
     Optional<BatchEpoch> fetchBatchEpoch(TopicPartition partition, long offset) throws IOException;
   }
 
-  private record VerifiedRange(int epoch, long startOffset, long endOffset) {}
+  /** The broker's first offset of an epoch, and the offset after its first verified batch. */
+  record EpochStart(long offset, long batchEndOffset) {}
+
+  private record VerifiedRange(
+      int epoch, long startOffset, long endOffset, EpochStart epochStart) {}
 
   private final LeaderLog log;
   private final Map<TopicPartition, VerifiedRange> ranges = new HashMap<>();
@@ -75,6 +80,11 @@ final class EpochVerifier {
     }
   }
 
+  /** Describes the epoch that {@link #verifyEpoch} has just found valid. */
+  EpochStart getEpochStart(TopicPartition partition) {
+    return Objects.requireNonNull(ranges.get(partition)).epochStart();
+  }
+
   private boolean isVerified(TopicPartition partition, long offset, int epoch) {
     VerifiedRange range = ranges.get(partition);
     return range != null
@@ -94,7 +104,11 @@ final class EpochVerifier {
                     key,
                     (unused, range) ->
                         end.epoch() == range.epoch()
-                            ? new VerifiedRange(end.epoch(), range.startOffset(), end.endOffset())
+                            ? new VerifiedRange(
+                                end.epoch(),
+                                range.startOffset(),
+                                end.endOffset(),
+                                range.epochStart())
                             : null));
   }
 
@@ -116,7 +130,8 @@ final class EpochVerifier {
             .isPresent()) {
       return ComparisonResult.CORRUPT;
     }
-    ranges.put(partition, new VerifiedRange(epoch, offset, end.endOffset()));
+    EpochStart epochStart = new EpochStart(Math.max(0, startOffset), batch.get().nextOffset());
+    ranges.put(partition, new VerifiedRange(epoch, offset, end.endOffset(), epochStart));
     return ComparisonResult.VALID;
   }
 

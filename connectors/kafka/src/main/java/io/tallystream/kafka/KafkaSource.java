@@ -54,6 +54,7 @@ public final class KafkaSource implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration HISTORY_INTERVAL = Duration.ofMillis(250);
+  private static final Duration EPOCH_LOOKUP_INTERVAL = Duration.ofMillis(20);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   /**
@@ -104,10 +105,12 @@ public final class KafkaSource implements AutoCloseable {
   private final BacklogReporter backlog;
   private final GroupHold hold;
   private final SourceRegistration registration;
+  private final EpochLookupQueue epochLookups;
   private volatile List<TopicIdentity> knownTopics;
   private boolean caughtUp;
 
-  private KafkaSource(KafkaOptions options, Target target, TopicInspector inspector) {
+  private KafkaSource(
+      KafkaOptions options, Target target, TopicInspector inspector, boolean continuous) {
     this.options = options;
     this.inspector = inspector;
     checkCredential(target.clientOptions());
@@ -131,7 +134,9 @@ public final class KafkaSource implements AutoCloseable {
             kafkaClusterId,
             options.group(),
             options.topics(),
-            target.hasWindows());
+            target.hasWindows(),
+            continuous);
+    epochLookups = new EpochLookupQueue(target.registry());
     registration =
         new SourceRegistration(
             new TopicAdmission(target.registry(), options.missingIds() == MissingIds.OFFSET),
@@ -143,14 +148,18 @@ public final class KafkaSource implements AutoCloseable {
             ageMillis -> target.backlogSender().apply(hold.getSourceId(), ageMillis));
   }
 
-  /** Checks the topics, and starts the consumers. */
-  public static KafkaSource startSource(KafkaOptions options, Target target)
+  /**
+   * Checks the topics, and starts the consumers.
+   *
+   * @param continuous whether the source keeps running after it has caught up
+   */
+  public static KafkaSource startSource(KafkaOptions options, Target target, boolean continuous)
       throws KafkaSourceException {
     TopicInspector inspector = null;
     KafkaSource source;
     try {
       inspector = new TopicInspector(options);
-      source = new KafkaSource(options, target, inspector);
+      source = new KafkaSource(options, target, inspector, continuous);
     } catch (KafkaException failure) {
       if (inspector != null) {
         inspector.close();
@@ -173,6 +182,10 @@ public final class KafkaSource implements AutoCloseable {
     source.startThread("history", HISTORY_INTERVAL, source.closeSignal, source::contactLeader);
     source.startThread(
         "registry", HISTORY_INTERVAL, source.stopSignal, source::refreshRegistration);
+    source.startThread(
+        "epochs", EPOCH_LOOKUP_INTERVAL, source.stopSignal, source.epochLookups::completeLookups);
+    source.threads.add(
+        source.startThread("hold", Duration.ZERO, source.stopSignal, source::leaveHoldAtStop));
     return source;
   }
 
@@ -313,6 +326,11 @@ public final class KafkaSource implements AutoCloseable {
     }
   }
 
+  private void leaveHoldAtStop() throws InterruptedException {
+    stopSignal.await();
+    hold.removeMember();
+  }
+
   private boolean isStopped() {
     return stopSignal.getCount() == 0;
   }
@@ -437,7 +455,7 @@ public final class KafkaSource implements AutoCloseable {
           ConsumerSession session =
               new ConsumerSession(
                   new ConsumerSession.Context(
-                      options, inspector, auditor, history, registration, metrics),
+                      options, inspector, auditor, history, registration, epochLookups, metrics),
                   createConsumer(consumerIndex, budget, link.isSlow()),
                   budget,
                   deferral,

@@ -94,6 +94,11 @@ final class OffsetAuditor {
       last = null;
     }
     PartitionCursor cursor = new PartitionCursor(topicId, partition.partition());
+    cursor.setExtensionCount(admitted.getExtensionCount());
+    long addedOffset =
+        last == null
+            ? AdmittedOffsets.UNBOUNDED
+            : admitted.findFirstAddedOffset(last.extensionCount());
     if (last == null) {
       file.putPosition(partition, cursor.toStoredPosition(owner, HistoryCheckpoints.EMPTY));
     }
@@ -102,7 +107,7 @@ final class OffsetAuditor {
         && last.startOffset() > 0
         && options.missingIds() == MissingIds.OFFSET) {
       // The offset has expired or was deleted. Earlier messages may be copies of billed ones.
-      cursor.resetTo(last.startOffset(), last);
+      cursor.resetTo(Math.min(last.startOffset(), addedOffset), last);
       return new Start(cursor, HistoryCheckpoints.EMPTY, true, "");
     } else if (commit == null || (stored != null && last == null)) {
       cursor.resetTo(0, last);
@@ -110,6 +115,10 @@ final class OffsetAuditor {
     } else if (last != null && !reset) {
       file.putPosition(partition, last.withOwner(owner));
       cursor.resumeAt(commit, last);
+      if (addedOffset < commit.offset()) {
+        cursor.seekTo(new OffsetAndMetadata(addedOffset));
+        return new Start(cursor, last.checkpoints().limitOffsets(addedOffset), true, "");
+      }
       return new Start(cursor, last.checkpoints(), last.owner().equals(Owner.UNKNOWN), "");
     }
     cursor.resetTo(commit.offset(), last);
@@ -117,7 +126,11 @@ final class OffsetAuditor {
         cursor,
         last == null ? HistoryCheckpoints.EMPTY : last.checkpoints().limitOffsets(commit.offset()),
         true,
-        reportSkip(partition, admitted, last == null ? 0 : last.offset(), commit.offset()));
+        reportSkip(
+            partition,
+            admitted,
+            last == null ? 0 : Math.min(last.offset(), addedOffset),
+            commit.offset()));
   }
 
   synchronized void recordCommits(Map<TopicPartition, OffsetAndMetadata> commits) {

@@ -54,6 +54,7 @@ final class PartitionCursor {
   private long startOffset;
 
   private long version1EndOffset;
+  private int extensionCount;
 
   /** Starts at offset 0. */
   PartitionCursor(Uuid topicId, int partition) {
@@ -69,7 +70,12 @@ final class PartitionCursor {
     copy.lastMessage = lastMessage;
     copy.startOffset = startOffset;
     copy.version1EndOffset = version1EndOffset;
+    copy.extensionCount = extensionCount;
     return copy;
+  }
+
+  void setExtensionCount(int extensionCount) {
+    this.extensionCount = extensionCount;
   }
 
   /** Continues after a source's commit, whose metadata is {@code stored}. */
@@ -290,6 +296,7 @@ final class PartitionCursor {
         lastMessage,
         startOffset,
         version1EndOffset,
+        extensionCount,
         checkpoints);
   }
 }

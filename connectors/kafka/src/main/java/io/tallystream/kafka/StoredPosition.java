@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastMessage the last message that was read, if it is known
  * @param startOffset where an operator had the group start; earlier messages are not its own
  * @param version1EndOffset the offset up to which a source of format version 1 has read
+ * @param extensionCount how many extensions of the admitted offsets {@code offset} accounts for
  */
 record StoredPosition(
     Owner owner,
@@ -23,6 +24,7 @@ record StoredPosition(
     @Nullable MessageFingerprint lastMessage,
     long startOffset,
     long version1EndOffset,
+    int extensionCount,
     HistoryCheckpoints checkpoints) {
   private static final String CURSOR_PATTERN = " (-1|\\d{1,18}) (\\d{1,18})";
   private static final Pattern VERSION_1 = Pattern.compile("tallystream-1 (\\S+)" + CURSOR_PATTERN);
@@ -32,6 +34,7 @@ record StoredPosition(
               + CURSOR_PATTERN
               + "(?: last=(?<last>\\d{1,18})/(?<checksum>\\d{1,10}))?"
               + "(?: start=(?<start>\\d{1,18}) v1=(?<v1>\\d{1,18}))?"
+              + "(?: extensions=(?<extensions>\\d{1,9}))?"
               + "(?<checkpoints>"
               + HistoryCheckpoints.PATTERN
               + ")");
@@ -57,6 +60,7 @@ record StoredPosition(
         null,
         0,
         commit.offset(),
+        0,
         HistoryCheckpoints.EMPTY);
   }
 
@@ -78,11 +82,12 @@ record StoredPosition(
                 Long.parseLong(second.group("last")), Long.parseLong(second.group("checksum"))),
         Long.parseLong(Objects.requireNonNullElse(second.group("start"), "0")),
         Long.parseLong(Objects.requireNonNullElse(second.group("v1"), "0")),
+        Integer.parseInt(Objects.requireNonNullElse(second.group("extensions"), "0")),
         HistoryCheckpoints.parseText(second.group("checkpoints")));
   }
 
   String formatText() {
-    return "tallystream-3 %s %s %s %s %s %s%s start=%s v1=%s%s"
+    return "tallystream-3 %s %s %s %s %s %s%s start=%s v1=%s%s%s"
         .formatted(
             owner.clusterId(),
             owner.kafkaClusterId(),
@@ -95,6 +100,7 @@ record StoredPosition(
                 : " last=" + lastMessage.offset() + "/" + lastMessage.checksum(),
             startOffset,
             version1EndOffset,
+            extensionCount == 0 ? "" : " extensions=" + extensionCount,
             checkpoints.formatText());
   }
 
@@ -108,6 +114,7 @@ record StoredPosition(
         lastMessage,
         startOffset,
         version1EndOffset,
+        extensionCount,
         checkpoints);
   }
 }

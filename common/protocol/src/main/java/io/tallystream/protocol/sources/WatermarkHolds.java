@@ -15,11 +15,6 @@ public final class WatermarkHolds {
 
   private WatermarkHolds() {}
 
-  /** Makes every leader await the backlog reports of {@code id}, without a timeout. */
-  public static void addReportingHold(SourceStore store, UUID id, String description) {
-    addHold(store, id, WatermarkHold.newBuilder().setDescription(description).build());
-  }
-
   /** Adds {@code hold}, unless {@code id} already has one. */
   public static void addHold(SourceStore store, UUID id, WatermarkHold hold) {
     updateValue(store, id, value -> value.isEmpty() ? hold.toByteString() : value);
@@ -41,6 +36,11 @@ public final class WatermarkHolds {
   /** Call it only once all records of the hold {@code id} are acknowledged, or are given up. */
   public static void removeHold(SourceStore store, UUID id) {
     updateValue(store, id, value -> ByteString.EMPTY);
+  }
+
+  /** Atomically replaces the hold {@code id}. An absent hold has only default values. */
+  public static void updateHold(SourceStore store, UUID id, UnaryOperator<WatermarkHold> function) {
+    updateValue(store, id, value -> function.apply(parseHold(value)).toByteString());
   }
 
   /** Returns the description of each hold. */

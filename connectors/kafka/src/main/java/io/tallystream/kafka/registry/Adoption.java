@@ -178,7 +178,25 @@ public final class Adoption {
     } else if (request.replacedTopic() == null && !request.independent()) {
       checkNoOtherKafkaCluster();
     }
-    putEntry(TopicIntervals.openIntervals(current, startOffsets).setAdopted(true).build());
+    KafkaTopic.Builder opened =
+        TopicIntervals.openIntervals(current, startOffsets).setAdopted(true);
+    registered
+        .findTopic(topic.topicId())
+        .ifPresent(previous -> addExtensions(opened, previous, startOffsets));
+    putEntry(opened.build());
+  }
+
+  /** A group may have passed the offsets that {@code previous} excludes, and must return. */
+  private static void addExtensions(
+      KafkaTopic.Builder opened, KafkaTopic previous, List<Long> startOffsets) {
+    for (int partition = 0; partition < startOffsets.size(); partition++) {
+      long offset =
+          new AdmittedOffsets(previous, partition).findNextExcluded(startOffsets.get(partition));
+      if (offset != AdmittedOffsets.UNBOUNDED) {
+        opened.addExtensions(
+            KafkaTopic.Extension.newBuilder().setPartition(partition).setOffset(offset));
+      }
+    }
   }
 
   private void checkRepetition(KafkaTopic current, List<Long> startOffsets) {

@@ -11,8 +11,12 @@ public final class AdmittedOffsets {
   public static final long UNBOUNDED = Long.MAX_VALUE;
 
   private final IntervalSet offsets = new IntervalSet();
+  private final List<KafkaTopic.Extension> extensions;
+  private final int partition;
 
   public AdmittedOffsets(KafkaTopic topic, int partition) {
+    extensions = topic.getExtensionsList();
+    this.partition = partition;
     if (partition < topic.getPartitionsCount()) {
       for (KafkaTopic.Interval interval : topic.getPartitions(partition).getIntervalsList()) {
         offsets.addInterval(interval.getStart(), interval.hasEnd() ? interval.getEnd() : UNBOUNDED);
@@ -46,6 +50,22 @@ public final class AdmittedOffsets {
     return listAdmitted(startOffset, endOffset).stream()
         .mapToLong(interval -> interval.end() - interval.start())
         .sum();
+  }
+
+  public int getExtensionCount() {
+    return extensions.size();
+  }
+
+  /**
+   * Returns the lowest offset that was admitted after the topic's first {@code extensionCount}
+   * extensions, or {@link #UNBOUNDED}.
+   */
+  public long findFirstAddedOffset(int extensionCount) {
+    return extensions.stream()
+        .skip(extensionCount)
+        .filter(extension -> extension.getPartition() == partition)
+        .mapToLong(KafkaTopic.Extension::getOffset)
+        .reduce(UNBOUNDED, Math::min);
   }
 
   private static long getFirstOffset(List<Interval> intervals) {
