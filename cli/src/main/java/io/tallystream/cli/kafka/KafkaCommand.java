@@ -44,7 +44,11 @@ import picocli.CommandLine.Spec;
       "  tally kafka --directory my-cluster --bootstrap-server localhost:9092 --topic usage",
       "  tally kafka -d my-cluster --bootstrap-server kafka:9093 --topic usage --kafka-config tls.properties"
     },
-    subcommands = {KafkaAdoptCommand.class, KafkaStatusCommand.class})
+    subcommands = {
+      KafkaAdoptCommand.class,
+      KafkaConfirmEpochCommand.class,
+      KafkaStatusCommand.class
+    })
 public final class KafkaCommand implements Callable<Integer> {
   private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
 
@@ -129,7 +133,8 @@ public final class KafkaCommand implements Callable<Integer> {
                 new TimelineClient(config, httpClient)::readProgress,
                 new SourceBacklogClient(config, httpClient)::sendReport,
                 new SourceRegistryClient(config, httpClient, REGISTRY_TIMEOUT),
-                JobLoader.loadJob(config.job()).pipeline().window().isPresent()));
+                JobLoader.loadJob(config.job()).pipeline().window().isPresent()),
+            /* continuous= */ !untilCaughtUp);
     KafkaSource.Status status;
     try (source) {
       Runtime.getRuntime().addShutdownHook(new Thread(source::stopConsumers));
