@@ -39,4 +39,6 @@ If accepted offsets follow that batch too, one damaged header cannot explain it,
 | Log that checksum after the send | Still ambiguous after a crash, so it needs the next option too. |
 | **Stop, and let `tally kafka confirm-epoch` log the operator's statement** | Chosen. Nothing is lost, and Kafka has lost acknowledged data in every such case. |
 
+`KafkaFaultsIT` failed on the first version. While it waited for the registry, the source moved past an aborted transaction of the new epoch but kept the old epoch in its position, which Kafka reported as a truncation, endlessly. It now waits directly after the last message that it has read.
+
 A limit: the accepted offsets omit frames that a paused source has not sent yet. A second bill then needs that pause, the damage of exactly that batch and the rebuild to overlap.

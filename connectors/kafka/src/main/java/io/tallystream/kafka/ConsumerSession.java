@@ -386,6 +386,11 @@ final class ConsumerSession implements AutoCloseable {
     }
     boolean refused = outcome != Outcome.ADDED;
     long offset = refused ? records.get(count).offset() : endOffset;
+    if (outcome == Outcome.UNKNOWN_EPOCH) {
+      // The unused offsets before the message may already belong to its epoch. A position among
+      // them with the previous epoch would look like a truncation.
+      offset = count > 0 ? records.get(count - 1).offset() + 1 : cursor.getOffset();
+    }
     Optional<Integer> leaderEpoch = cursor.getPosition().leaderEpoch();
     if (count > 0) {
       cursor.setLastMessage(records.get(count - 1));
