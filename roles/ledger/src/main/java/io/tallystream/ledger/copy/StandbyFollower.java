@@ -19,6 +19,10 @@ import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +54,12 @@ public final class StandbyFollower {
 
   /** The version that is being bootstrapped. */
   private @Nullable CopyPage bootstrapHead;
+
+  /** Only the write of a page advances {@code position}, which is 0 after the last one. */
+  private record PageCursor(int partition, AtomicLong position) {}
+
+  /** That of the partition whose bootstrap was fetched last. */
+  private PageCursor cursor = new PageCursor(0, new AtomicLong());
 
   /** {@code auditedBatch} supplies the last batch of this node's copy of the audit trail. */
   public StandbyFollower(
@@ -141,14 +151,20 @@ public final class StandbyFollower {
           createQuery(ShardQuery.Kind.COPY_HEAD, 0),
           result -> {
             bootstrapHead = result.getCopyPage();
+            cursor = new PageCursor(0, new AtomicLong());
             finishStep(true);
           });
+    } else if (cursor.position().get() != 0
+        && (nextIndex < 0 || head.getCommits(nextIndex).getPartition() > cursor.partition())) {
+      fetchFinalRows(head.getBatch(), cursor);
     } else if (nextIndex >= 0) {
       CopyPage.Commit commit = head.getCommits(nextIndex);
       fetchResult(
           createQuery(ShardQuery.Kind.COPY_TOTALS, head.getBatch())
               .addPartitions(commit.getPartition()),
           result -> {
+            cursor =
+                new PageCursor(commit.getPartition(), new AtomicLong(result.getNextPosition()));
             StateSink.PartitionImage image =
                 new StateSink.PartitionImage(
                     result.getRowsList().stream().map(EncodedRowsCodec::toPacked).toList(),
@@ -169,6 +185,23 @@ public final class StandbyFollower {
     } else {
       busy = false;
     }
+  }
+
+  /** A page that a change of epoch makes the sink store twice changes no total. */
+  private void fetchFinalRows(long batch, PageCursor page) {
+    fetchResult(
+        createQuery(ShardQuery.Kind.COPY_TOTALS, batch)
+            .addPartitions(page.partition())
+            .setPosition(page.position().get()),
+        result -> {
+          List<PackedRows> rows =
+              result.getRowsList().stream().map(EncodedRowsCodec::toPacked).toList();
+          submitWrite(
+              (sink, token) -> {
+                sink.restoreFinalRows(token, new TreeMap<>(Map.of(page.partition(), rows)));
+                page.position().set(result.getNextPosition());
+              });
+        });
   }
 
   private void discardCommits(boolean rebuild) {
@@ -198,7 +231,8 @@ public final class StandbyFollower {
           if (number != stepNumber) {
             return;
           }
-          switch (result.getOutcome()) {
+          boolean isUnsorted = result.getNextPosition() == StateSink.RETRY_POSITION;
+          switch (isUnsorted ? ShardResult.Outcome.UNAVAILABLE : result.getOutcome()) {
             case FOUND -> onFound.accept(result);
             case GONE -> discardCommits(true);
             case UNAVAILABLE, UNRECOGNIZED -> finishStep(advanceRequested);

@@ -1,9 +1,6 @@
 package io.tallystream.ledger.filesink;
 
-import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.Retention;
-import io.tallystream.ledger.store.KeyRange;
-import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.proto.HistoryEntry;
 import io.tallystream.protocol.proto.SinkChange;
@@ -20,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Compactor {
   /** Bounds the index and the number of records that a lookup reads. */
   private static final int MAX_DELTA_COUNT = 1024;
+
+  /** The age at which final rows are sorted, however few they are. */
+  private static final int MAX_UNSORTED_BATCHES = 256;
 
   /** Bounds the index when batches are tiny. */
   private static final int MAX_HISTORY_BATCHES = 250_000;
@@ -41,6 +41,7 @@ final class Compactor {
 
   private final VersionReader reader;
   private final FileCleaner cleaner;
+  private final KeyedRowCompactor keyedRows;
   private final StoreContext context;
   private final FileSink.Options options;
   private final SinkFiles files;
@@ -52,6 +53,8 @@ final class Compactor {
 
   Compactor(StoreContext context, FileSink.Options options, SinkFiles files, VersionReader reader) {
     this.reader = reader;
+    keyedRows =
+        new KeyedRowCompactor(reader, new RunWriter(reader.getSchemas(), files.snapshotLog));
     cleaner = new FileCleaner(files, context.fileBytes());
     this.context = context;
     this.options = options;
@@ -154,60 +157,24 @@ final class Compactor {
             : reader.readContent(version.state())::writeImage);
   }
 
-  /**
-   * Beside a state, keyed rows are final and seldom repeat a key. New ones are put before the
-   * snapshot's chunks, which are rewritten only if that frees a quarter of their rows.
-   */
   private StoredSnapshot mergeKeyedRows(Merge merge) throws IOException {
-    PartitionIndex.Version version = merge.version();
-    List<Layer> chunks = version.keyed().chunks();
-    long rowCount = Layer.countRows(chunks) + Layer.countRows(version.keyed().deltas());
-    long checkedRowCount = merge.snapshot().getCheckedRowCount();
-    boolean rewritesAll = version.state().isEmpty() || cleaner.pinsSnapshotFile(merge.snapshot());
-    if (rewritesAll || rowCount >= 2 * checkedRowCount) {
-      KeyRange range = reader.selectRange(version, 0);
-      List<PackedRows> merged = reader.mergeKeyedRows(version, range);
-      // The first range is a random sample of the keys.
-      long mergedRowCount =
-          Math.round(
-              (double) merged.stream().mapToLong(PackedRows::rowCount).sum() / range.getFraction());
-      // Rows that are merged without a state may be superseded by one later.
-      checkedRowCount = version.state().isEmpty() ? 0 : mergedRowCount;
-      if (rewritesAll || chunks.isEmpty() || 4 * mergedRowCount <= 3 * rowCount) {
-        return writeRanges(version, merge.batch(), range, merged)
-            .setCheckedRowCount(checkedRowCount)
+    return merge.snapshot().getChunksCount() > 0
+        ? keyedRows.sortChunks(merge.snapshot())
+        : keyedRows
+            .mergeRows(
+                merge.version(), merge.snapshot(), cleaner.pinsSnapshotFile(merge.snapshot()))
+            .setBatch(merge.batch())
             .build();
-      }
-    }
-    List<Layer> smallChunks =
-        chunks.stream()
-            .takeWhile(chunk -> chunk.rows.getRowCount() < RowMerger.MIN_CHUNK_ROW_COUNT)
-            .toList();
-    LayerStack.Layers newRows = new LayerStack.Layers(smallChunks, version.keyed().deltas());
-    PartitionIndex.Version newVersion =
-        new PartitionIndex.Version(version.partition(), newRows, LayerStack.Layers.NONE);
-    KeyRange range = reader.selectRange(newVersion, 0);
-    return writeRanges(newVersion, merge.batch(), range, reader.mergeKeyedRows(newVersion, range))
-        .addAllChunks(merge.snapshot().getChunksList().subList(smallChunks.size(), chunks.size()))
-        .setCheckedRowCount(checkedRowCount)
-        .build();
   }
 
-  /** Writes {@code firstRows}, which are those of {@code firstRange}, and then each later range. */
-  private StoredSnapshot.Builder writeRanges(
-      PartitionIndex.Version version, long batch, KeyRange firstRange, List<PackedRows> firstRows)
-      throws IOException {
-    StoredSnapshot.Builder snapshot =
-        files.writeSnapshot(version.partition(), batch, firstRows).toBuilder();
-    KeyRange range = firstRange;
-    while (range.getNextPosition() != 0) {
-      range = reader.selectRange(version, range.getNextPosition());
-      snapshot.addAllChunks(
-          files
-              .writeSnapshot(version.partition(), batch, reader.mergeKeyedRows(version, range))
-              .getChunksList());
-    }
-    return snapshot;
+  /** Lookups keep a filter for each unsorted delta, so their size must not grow with the runs'. */
+  private boolean areFinalRowsDue(PartitionIndex partition, long batch, double stagger) {
+    Layer oldest = partition.keyed.deltas.peekFirst();
+    boolean hasState = partition.state.getSnapshotBytes() + partition.state.getDeltaBytes() > 0;
+    return hasState
+        && oldest != null
+        && (batch - oldest.batch > stagger * MAX_UNSORTED_BATCHES
+            || areDeltasDue(partition.keyed, batch, stagger, 0));
   }
 
   private @Nullable Merge findDueMerge(long batch) {
@@ -215,13 +182,22 @@ final class Compactor {
     for (int step = 0; step < partitions.size(); step++) {
       nextPartitionIndex = (nextPartitionIndex + 1) % partitions.size();
       PartitionIndex partition = partitions.get(nextPartitionIndex);
+      StoredSnapshot keyedSnapshot = partition.keyed.getSnapshot();
+      if (keyedSnapshot.getChunksCount() > 0) {
+        return new Merge(
+            keyedSnapshot.getBatch(),
+            partition.getVersion(keyedSnapshot.getBatch()),
+            keyedSnapshot,
+            false);
+      }
       if (partition.getFirstBatch() > batch) {
         continue;
       }
       // Partitions grow at the same rate, so equal thresholds would make them all due at once.
       double stagger = 0.7 + 0.6 * nextPartitionIndex / partitions.size();
-      StoredSnapshot keyedSnapshot = partition.keyed.getSnapshot();
+
       if (cleaner.pinsSnapshotFile(keyedSnapshot)
+          || areFinalRowsDue(partition, batch, stagger)
           || areDeltasDue(partition.keyed, batch, stagger, options.compactionRatioPercent())) {
         return new Merge(batch, partition.getVersion(batch), keyedSnapshot, false);
       }

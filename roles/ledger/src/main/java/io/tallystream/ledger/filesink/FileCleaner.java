@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Deletes the files that the index does not refer to. Used by the compaction thread only. */
 final class FileCleaner {
@@ -25,15 +26,13 @@ final class FileCleaner {
 
     void addSnapshot(LayerStack stack, boolean movable) {
       byteCount += stack.getSnapshotBytes();
-      long previousFileId = 0;
-      for (RecordReference chunk : stack.getSnapshot().getChunksList()) {
-        if (chunk.getFileId() != previousFileId) {
-          previousFileId = chunk.getFileId();
-          fileIds.add(previousFileId);
-          firstMovableFileId =
-              movable ? Math.min(firstMovableFileId, previousFileId) : firstMovableFileId;
-        }
-      }
+      streamFileIds(stack.getSnapshot())
+          .forEach(
+              fileId -> {
+                fileIds.add(fileId);
+                firstMovableFileId =
+                    movable ? Math.min(firstMovableFileId, fileId) : firstMovableFileId;
+              });
     }
 
     /** Returns the file whose snapshots should be rewritten, if the log is mostly garbage, or 0. */
@@ -101,7 +100,12 @@ final class FileCleaner {
   }
 
   private static boolean usesFile(StoredSnapshot snapshot, long fileId) {
-    return fileId != 0
-        && snapshot.getChunksList().stream().anyMatch(chunk -> chunk.getFileId() == fileId);
+    return fileId != 0 && streamFileIds(snapshot).anyMatch(usedId -> usedId == fileId);
+  }
+
+  private static Stream<Long> streamFileIds(StoredSnapshot snapshot) {
+    return Stream.concat(
+        snapshot.getChunksList().stream().map(RecordReference::getFileId),
+        snapshot.getRunsList().stream().flatMap(run -> run.getFileIdsList().stream()));
   }
 }

@@ -14,6 +14,7 @@ import io.tallystream.api.sink.SinkState;
 import io.tallystream.api.sink.StaleTokenException;
 import io.tallystream.api.sink.WriteToken;
 import io.tallystream.ledger.store.DataLog;
+import io.tallystream.ledger.store.KeyMinimum;
 import io.tallystream.ledger.store.KeyRange;
 import io.tallystream.ledger.store.Resources;
 import io.tallystream.ledger.store.StateCommit;
@@ -285,9 +286,10 @@ public final class FileSink implements StateSink {
 
   @Override
   public Optional<TotalsPage> readTotalsPage(
-      long batch, int partition, KeyFilter filter, long keyPosition) throws IOException {
+      long batch, int partition, KeyFilter filter, KeyMinimum minimum, long keyPosition)
+      throws IOException {
     return readPartition(
-        batch, partition, version -> reader.readTotalsPage(version, filter, keyPosition));
+        batch, partition, version -> reader.readTotalsPage(version, filter, minimum, keyPosition));
   }
 
   @Override
@@ -317,13 +319,19 @@ public final class FileSink implements StateSink {
   }
 
   @Override
-  public Optional<PartitionImage> readImage(long batch, int partition) throws IOException {
+  public Optional<ImagePage> readImage(long batch, int partition, long position)
+      throws IOException {
     return readPartition(
         batch,
         partition,
-        version ->
-            new PartitionImage(
-                reader.readBootstrapRows(version), reader.mergeState(version.state())));
+        version -> {
+          TotalsPage keyed = new BootstrapPager(reader, version).readPage(position);
+          boolean isFirst = position == 0 && keyed.nextKeyPosition() != RETRY_POSITION;
+          return new ImagePage(
+              keyed.rows(),
+              isFirst ? reader.mergeState(version.state()) : List.of(),
+              keyed.nextKeyPosition());
+        });
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tallystream.ledger.filesink;
 
 import io.tallystream.protocol.proto.RecordReference;
+import io.tallystream.protocol.proto.SortedRun;
 import io.tallystream.protocol.proto.StoredDelta;
 import io.tallystream.protocol.proto.StoredLayers;
 import io.tallystream.protocol.proto.StoredSnapshot;
@@ -15,11 +16,27 @@ import java.util.function.Supplier;
 /** A snapshot and the published deltas after it. */
 final class LayerStack {
   /** The records that hold one version. Deltas are in batch order. */
-  record Layers(List<Layer> chunks, List<Layer> deltas) {
+  record Layers(List<Layer> chunks, List<Layer> deltas, List<SortedRun> runs) {
     static final Layers NONE = new Layers(List.of(), List.of());
 
+    Layers(List<Layer> chunks, List<Layer> deltas) {
+      this(chunks, deltas, List.of());
+    }
+
     boolean isEmpty() {
-      return chunks.isEmpty() && deltas.isEmpty();
+      return chunks.isEmpty() && deltas.isEmpty() && runs.isEmpty();
+    }
+
+    long countRows() {
+      return Layer.countRows(chunks)
+          + Layer.countRows(deltas)
+          + runs.stream().mapToLong(SortedRun::getRowCount).sum();
+    }
+
+    long countBytes() {
+      return Layer.sumLengths(chunks)
+          + Layer.sumLengths(deltas)
+          + runs.stream().mapToLong(SortedRun::getByteCount).sum();
     }
   }
 
@@ -71,7 +88,10 @@ final class LayerStack {
   }
 
   Layers getLayers(long batch) {
-    return new Layers(chunks, deltas.stream().takeWhile(delta -> delta.batch <= batch).toList());
+    return new Layers(
+        chunks,
+        deltas.stream().takeWhile(delta -> delta.batch <= batch).toList(),
+        snapshot.getRunsList());
   }
 
   /** Puts the deltas after {@code baseBatch} up to {@code batch} before those in {@code target}. */
@@ -113,7 +133,7 @@ final class LayerStack {
         replacement.getChunksList().stream()
             .map(chunk -> keptChunks.getOrDefault(chunk, new Layer(0, chunk)))
             .toList();
-    snapshotBytes = sumLengths(replacement.getChunksList());
+    snapshotBytes = new Layers(chunks, List.of(), replacement.getRunsList()).countBytes();
     while (!deltas.isEmpty() && deltas.getFirst().batch <= replacement.getBatch()) {
       deltaBytes -= deltas.removeFirst().rows.getLength();
     }

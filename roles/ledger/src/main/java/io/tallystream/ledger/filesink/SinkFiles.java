@@ -12,6 +12,7 @@ import io.tallystream.protocol.proto.HistoryEntry;
 import io.tallystream.protocol.proto.RecordReference;
 import io.tallystream.protocol.proto.SinkChange;
 import io.tallystream.protocol.proto.SinkImage;
+import io.tallystream.protocol.proto.SortedRun;
 import io.tallystream.protocol.proto.StoredCommit;
 import io.tallystream.protocol.proto.StoredSnapshot;
 import io.tallystream.runtime.log.CorruptDataException;
@@ -195,6 +196,11 @@ final class SinkFiles {
 
   private void verifyVersion(PartitionIndex.Version version) throws IOException {
     verifyLayers(version.keyed(), snapshotLog);
+    for (SortedRun run : version.keyed().runs()) {
+      for (RecordReference block : RunReader.listBlocks(snapshotLog, run)) {
+        snapshotLog.readBytes(block);
+      }
+    }
     verifyLayers(version.state(), stateLog);
   }
 
@@ -255,6 +261,9 @@ final class SinkFiles {
           verifyVersion(version);
         } else {
           snapshotLog.checkFilesExist(partition.keyed.getSnapshot().getChunksList());
+          for (SortedRun run : partition.keyed.getSnapshot().getRunsList()) {
+            snapshotLog.checkFileIdsExist(run.getFileIdsList());
+          }
           stateLog.checkFilesExist(partition.state.getSnapshot().getChunksList());
           unverifiedPartitions.add(version.partition());
         }

@@ -7,11 +7,14 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.ledger.filesink.LayerStack.Layers;
+import io.tallystream.ledger.store.KeyMinimum;
 import io.tallystream.ledger.store.KeyRange;
 import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StateSink.TotalsPage;
 import io.tallystream.protocol.changelog.StateContent;
 import io.tallystream.protocol.changelog.StateReplica;
+import io.tallystream.protocol.proto.RecordReference;
+import io.tallystream.protocol.proto.SortedRun;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.table.RowStore;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -37,6 +41,9 @@ final class VersionReader {
   /** A merged key's share of the hash table, beside its fields. */
   private static final int KEY_OVERHEAD_BYTES = 24;
 
+  /** The cached indexes of runs take this fraction of the heap for a merge. */
+  private static final int INDEX_CACHE_DIVISOR = 8;
+
   private interface StateDecoder<T> {
     T decodeState() throws IOException;
   }
@@ -45,6 +52,7 @@ final class VersionReader {
   private final SinkFiles files;
   private final long maxMergeBytes;
   private final KeyFilter everyKey;
+  private final RunReader runs;
   private final Metrics.Metric invalidChangelogs;
 
   VersionReader(JobSchemas schemas, SinkFiles files, Metrics metrics, long maxMergeBytes) {
@@ -55,6 +63,7 @@ final class VersionReader {
             "Reads of intact changes that did not fit their state or its digest.");
     this.schemas = schemas;
     this.files = files;
+    runs = new RunReader(files.snapshotLog, maxMergeBytes / INDEX_CACHE_DIVISOR);
     everyKey = new KeyFilter(List.of(), new Columns(schemas.outputSchema(), 0));
   }
 
@@ -64,10 +73,16 @@ final class VersionReader {
    */
   KeyRange selectRange(PartitionIndex.Version version, long position) {
     Layers keyed = version.keyed();
-    long rowCount = Layer.countRows(keyed.chunks()) + Layer.countRows(keyed.deltas());
-    long storedBytes = Layer.sumLengths(keyed.chunks()) + Layer.sumLengths(keyed.deltas());
     return KeyRange.createPart(
-        position, 1 + estimateHeapBytes(rowCount, storedBytes) / maxMergeBytes);
+        position, 1 + estimateHeapBytes(keyed.countRows(), keyed.countBytes()) / maxMergeBytes);
+  }
+
+  boolean fitsInMerge(long rowCount, long storedBytes) {
+    return estimateHeapBytes(rowCount, storedBytes) <= maxMergeBytes;
+  }
+
+  JobSchemas getSchemas() {
+    return schemas;
   }
 
   private long estimateHeapBytes(long rowCount, long storedBytes) {
@@ -79,8 +94,19 @@ final class VersionReader {
    * Returns all matches of {@code filter} as one page if they fit in {@code maxMergeBytes}, and
    * otherwise those of the range from {@code position}.
    */
-  TotalsPage readTotalsPage(PartitionIndex.Version version, KeyFilter filter, long position)
+  TotalsPage readTotalsPage(
+      PartitionIndex.Version stored, KeyFilter filter, KeyMinimum minimum, long position)
       throws IOException {
+    List<SortedRun> matchingRuns = new ArrayList<>(stored.keyed().runs());
+    matchingRuns.removeIf(
+        run ->
+            run.getMaximums(minimum.fieldIndex()) < minimum.value()
+                || !RunReader.mayMatch(run, filter));
+    PartitionIndex.Version version =
+        new PartitionIndex.Version(
+            stored.partition(),
+            new Layers(stored.keyed().chunks(), stored.keyed().deltas(), matchingRuns),
+            stored.state());
     KeyRange range =
         filter.bindsPrefix(schemas.partitionFieldCount())
             ? KeyRange.ALL
@@ -143,22 +169,6 @@ final class VersionReader {
     readStateRows(version.state(), everyKey, rows -> merger.excludeKeys(rows, everyKey));
     addKeyedRows(version.keyed(), everyKey, merger, Long.MAX_VALUE);
     return merger.encodeChunks();
-  }
-
-  /** Returns the keyed rows for a copy's snapshot, in which the first row of a key counts. */
-  List<PackedRows> readBootstrapRows(PartitionIndex.Version version) throws IOException {
-    if (version.state().isEmpty() || selectRange(version, 0).equals(KeyRange.ALL)) {
-      return mergeKeyedRows(version, KeyRange.ALL);
-    }
-    // Final rows seldom repeat a key, and take far less heap than the keys of a merge.
-    List<PackedRows> rows = new ArrayList<>();
-    for (Layer delta : version.keyed().deltas()) {
-      rows.add(0, files.commitLog.readRows(delta.rows));
-    }
-    for (Layer chunk : version.keyed().chunks()) {
-      rows.add(files.snapshotLog.readRows(chunk.rows));
-    }
-    return rows;
   }
 
   /** Returns an image of a state; none if {@code layers} hold no state. */
@@ -274,28 +284,42 @@ final class VersionReader {
       throws IOException {
     boolean lookup = filter.bindsPrefix(schemas.partitionFieldCount());
     boolean singleKey = filter.bindsPrefix(schemas.keyFieldCount());
+    BooleanSupplier isComplete =
+        () -> (singleKey && !merger.isEmpty()) || exceedsHeapBytes(merger, maxHeapBytes);
     long hash =
         lookup ? BloomFilter.hashKeys(filter.values(), schemas.partitionFieldCount())[0] : 0;
-    int deltaCount = layers.deltas().size();
-    for (int age = 0;
-        age < deltaCount + layers.chunks().size()
-            && (!singleKey || merger.isEmpty())
-            && !exceedsHeapBytes(merger, maxHeapBytes);
-        age++) {
-      boolean delta = age < deltaCount;
-      Layer layer =
-          delta ? layers.deltas().get(deltaCount - 1 - age) : layers.chunks().get(age - deltaCount);
-      BloomFilter keys = layer.keys;
-      if (lookup && keys != null && !keys.mayContain(hash)) {
-        continue;
+    for (int index = layers.deltas().size() - 1;
+        index >= 0 && !isComplete.getAsBoolean();
+        index--) {
+      Layer delta = layers.deltas().get(index);
+      BloomFilter keys = delta.keys;
+      if (!lookup || keys == null || keys.mayContain(hash)) {
+        Columns deltaKeys = merger.addOlderRows(files.commitLog.readRows(delta.rows), filter);
+        if (lookup && keys == null) {
+          delta.keys =
+              new BloomFilter(BloomFilter.hashKeys(deltaKeys, schemas.partitionFieldCount()));
+        }
       }
-      Columns layerKeys =
-          merger.addOlderRows(
-              (delta ? files.commitLog : files.snapshotLog).readRows(layer.rows), filter);
-      if (lookup && keys == null) {
-        layer.keys =
-            new BloomFilter(BloomFilter.hashKeys(layerKeys, schemas.partitionFieldCount()));
-      }
+    }
+    int sortHash =
+        lookup ? RunReader.hashPartitionKeys(filter.values(), schemas.partitionFieldCount())[0] : 0;
+    for (int index = 0; index < layers.runs().size() && !isComplete.getAsBoolean(); index++) {
+      SortedRun run = layers.runs().get(index);
+      addBlocks(
+          lookup ? runs.findBlocks(run, sortHash) : RunReader.listBlocks(files.snapshotLog, run),
+          filter,
+          merger,
+          isComplete);
+    }
+    addBlocks(
+        layers.chunks().stream().map(chunk -> chunk.rows).toList(), filter, merger, isComplete);
+  }
+
+  private void addBlocks(
+      List<RecordReference> blocks, KeyFilter filter, RowMerger merger, BooleanSupplier isComplete)
+      throws IOException {
+    for (int index = 0; index < blocks.size() && !isComplete.getAsBoolean(); index++) {
+      merger.addOlderRows(files.snapshotLog.readRows(blocks.get(index)), filter);
     }
   }
 
@@ -311,8 +335,9 @@ final class VersionReader {
 
   /** Before the first snapshot, most rows of the deltas are new keys. */
   private static int estimateKeyCount(Layers layers, KeyRange range) {
-    return layers.chunks().isEmpty()
+    long snapshotRowCount = layers.countRows() - Layer.countRows(layers.deltas());
+    return snapshotRowCount == 0
         ? (int) Math.min(MAX_FIRST_MERGE_KEY_ESTIMATE, Layer.countRows(layers.deltas()))
-        : (int) (range.getFraction() * (double) Layer.countRows(layers.chunks()));
+        : (int) (range.getFraction() * (double) snapshotRowCount);
   }
 }

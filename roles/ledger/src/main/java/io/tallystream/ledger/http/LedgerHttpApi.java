@@ -1,7 +1,11 @@
 package io.tallystream.ledger.http;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.formats.FieldValues;
@@ -192,7 +196,7 @@ public final class LedgerHttpApi {
   private Runnable prepareTotals(QueryParameters parameters, HttpResponder responder) {
     SinkSpec spec = reader.getSpec();
     KeyFilter filter = parseFilter(parameters, spec.schemas());
-    RowQuery query = applyBatch(RowQuery.selectTotals(), parameters);
+    RowQuery query = applyBatch(selectTotals(parameters, spec.schemas()), parameters);
     query =
         parameters
             .findInteger("partition", spec.partitionCount() - 1L)
@@ -239,6 +243,27 @@ public final class LedgerHttpApi {
                 new RowStream(environment.getEventLoop(), scan, format, responder, onFailure)
                     .startStream(),
             onFailure);
+  }
+
+  private static RowQuery selectTotals(QueryParameters parameters, JobSchemas schemas) {
+    RowQuery query = RowQuery.selectTotals();
+    for (int fieldIndex = 0; fieldIndex < schemas.keyFieldCount(); fieldIndex++) {
+      Field field = schemas.outputSchema().getField(fieldIndex);
+      Optional<String> text = parameters.findMinimum(field.name());
+      if (text.isPresent()) {
+        if (field.type() == FieldType.STRING
+            || field.type() == FieldType.DIGITS
+            || query.template().hasMinimumValue()) {
+          throw new MalformedDataException(
+              "min.%s must be the only minimum, and name an integer, date or timestamp field"
+                  .formatted(field.name()));
+        }
+        Columns cell = new Columns(Schema.of(field), 1);
+        FieldValues.parseCell(cell, 0, cell.addRows(1), text.get());
+        query = query.withMinimum(fieldIndex, cell.getLong(0, 0));
+      }
+    }
+    return query;
   }
 
   private static KeyFilter parseFilter(QueryParameters parameters, JobSchemas schemas) {

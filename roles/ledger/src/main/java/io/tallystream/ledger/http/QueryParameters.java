@@ -49,6 +49,11 @@ final class QueryParameters {
     return claimParameter("key.", name);
   }
 
+  /** Returns the lower bound on the key field {@code name}. Call it after {@link #findKey}. */
+  Optional<String> findMinimum(String name) {
+    return claimParameter("min.", name);
+  }
+
   /** Returns the value of {@code name}, unless a key field has claimed that name. */
   Optional<String> findText(String name) {
     return claimParameter("read.", name);

@@ -10,6 +10,7 @@ import io.tallystream.ledger.audit.AuditTrail;
 import io.tallystream.ledger.contract.ContractMetrics;
 import io.tallystream.ledger.contract.DurableShardState;
 import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.ledger.store.KeyMinimum;
 import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StorageTasks;
@@ -180,6 +181,10 @@ public final class QueryExecutor {
     Columns values =
         EncodedRowsCodec.decodeRows(query.getFilterRow(), spec.schemas().outputSchema());
     KeyFilter filter = new KeyFilter(query.getFilterFieldsList(), values);
+    KeyMinimum minimum =
+        query.hasMinimumValue()
+            ? new KeyMinimum(query.getMinimumField(), query.getMinimumValue())
+            : KeyMinimum.NONE;
     ShardResult.Builder result = createFound();
     long byteCount = 0;
     for (int partition : query.getPartitionsList()) {
@@ -190,7 +195,11 @@ public final class QueryExecutor {
       Optional<StateSink.TotalsPage> page =
           sources.sink() instanceof StateSink sink
               ? sink.readTotalsPage(
-                  query.getBatch(), partition, filter, query.getKeyPositionsOrDefault(partition, 0))
+                  query.getBatch(),
+                  partition,
+                  filter,
+                  minimum,
+                  query.getKeyPositionsOrDefault(partition, 0))
               : sources
                   .sink()
                   .readTotals(query.getBatch(), partition, filter)
@@ -198,7 +207,7 @@ public final class QueryExecutor {
       if (page.isEmpty()) {
         return GONE;
       }
-      addRows(result, page.get().rows());
+      addRows(result, minimum.selectRows(values.getSchema(), page.get().rows()));
       byteCount += page.get().rows().stream().mapToLong(chunk -> chunk.bytes().length()).sum();
       if (page.get().nextKeyPosition() != 0) {
         result

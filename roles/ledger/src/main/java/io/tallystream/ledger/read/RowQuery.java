@@ -55,6 +55,13 @@ public record RowQuery(ShardQuery template, OptionalLong batch, OptionalInt part
     return new RowQuery(template, batch, OptionalInt.of(newPartition));
   }
 
+  public RowQuery withMinimum(int fieldIndex, long value) {
+    return new RowQuery(
+        template.toBuilder().setMinimumField(fieldIndex).setMinimumValue(value).build(),
+        batch,
+        partition);
+  }
+
   /** Restricts totals to {@code filter}, and to one partition if the filter determines it. */
   public RowQuery withFilter(KeyFilter filter, JobSchemas schemas, int partitionCount) {
     ShardQuery filtered =

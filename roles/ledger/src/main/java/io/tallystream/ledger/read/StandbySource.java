@@ -84,10 +84,11 @@ public record StandbySource(SinkSpec spec, StateSink sink) {
 
   /** Answers a COPY_TOTALS query. The result is empty if the version is gone. */
   public Optional<ShardResult.Builder> readImage(ShardQuery query) throws IOException {
-    return sink.readImage(query.getBatch(), query.getPartitions(0))
+    return sink.readImage(query.getBatch(), query.getPartitions(0), query.getPosition())
         .map(
             image ->
                 ShardResult.newBuilder()
+                    .setNextPosition(image.nextPosition())
                     .addAllRows(image.rows().stream().map(EncodedRowsCodec::toEncoded).toList())
                     .addAllStateChunks(
                         image.state().stream().map(ByteStrings::wrapSlice).toList()));

@@ -70,11 +70,15 @@ public final class DataLog implements Closeable {
 
   /** Call it before the first append, since the id of a lost last file is used again. */
   public void checkFilesExist(List<RecordReference> references) throws CorruptDataException {
+    checkFileIdsExist(references.stream().map(RecordReference::getFileId).toList());
+  }
+
+  /** See {@link #checkFilesExist}. */
+  public void checkFileIdsExist(List<Long> expectedIds) throws CorruptDataException {
     List<Long> fileIds = listFileIds();
-    for (RecordReference reference : references) {
-      if (Collections.binarySearch(fileIds, reference.getFileId()) < 0
-          || reference.getFileId() == getActiveFileId()) {
-        throw new CorruptDataException("fileId=%d is missing".formatted(reference.getFileId()));
+    for (long fileId : expectedIds) {
+      if (Collections.binarySearch(fileIds, fileId) < 0 || fileId == getActiveFileId()) {
+        throw new CorruptDataException("fileId=%d is missing".formatted(fileId));
       }
     }
   }

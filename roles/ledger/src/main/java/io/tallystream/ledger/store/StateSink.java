@@ -31,8 +31,11 @@ public interface StateSink extends Sink {
 
   /**
    * As {@link #readTotals}, for a {@link KeyRange} from {@code keyPosition} that fits in memory.
+   *
+   * <p>It may omit the rows below {@code minimum}.
    */
-  Optional<TotalsPage> readTotalsPage(long batch, int partition, KeyFilter filter, long keyPosition)
+  Optional<TotalsPage> readTotalsPage(
+      long batch, int partition, KeyFilter filter, KeyMinimum minimum, long keyPosition)
       throws IOException;
 
   /** As {@link #commitPartitions}. */
@@ -49,8 +52,14 @@ public interface StateSink extends Sink {
   Optional<List<StateCommit>> readCommits(long batch, int firstIndex, long maxBytes)
       throws IOException;
 
-  /** Returns what bootstraps a copy, or empty if that version has been compacted away. */
-  Optional<PartitionImage> readImage(long batch, int partition) throws IOException;
+  /** The next position of an empty page, if the sink has yet to sort the partition's rows. */
+  long RETRY_POSITION = -1;
+
+  /** Only the first page has the state, and only the last has the {@code nextPosition} 0. */
+  record ImagePage(List<PackedRows> rows, List<ByteSlice> state, long nextPosition) {}
+
+  /** Returns a page of what bootstraps a copy, or empty if that version has been compacted away. */
+  Optional<ImagePage> readImage(long batch, int partition, long position) throws IOException;
 
   /** Returns a state, or empty unless the sink has recently published that batch and plan. */
   Optional<PublishedState> readState(long batch, long planHash, int partition) throws IOException;

@@ -16,6 +16,7 @@ import io.tallystream.api.sink.SinkManifest;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.api.sink.WriteToken;
 import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.ledger.store.KeyMinimum;
 import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StoreContext;
@@ -74,7 +75,8 @@ class FilteredScanTest {
       long keyPosition = 0;
       do {
         StateSink.TotalsPage page =
-            sink.readTotalsPage(BATCH_COUNT, 0, new KeyFilter(List.of(1), values), keyPosition)
+            sink.readTotalsPage(
+                    BATCH_COUNT, 0, new KeyFilter(List.of(1), values), KeyMinimum.NONE, keyPosition)
                 .orElseThrow();
         rowCounts.add(page.rows().stream().mapToInt(PackedRows::rowCount).sum());
         keyPosition = page.nextKeyPosition();

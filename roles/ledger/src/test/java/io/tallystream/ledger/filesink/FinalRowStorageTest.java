@@ -17,6 +17,7 @@ import io.tallystream.api.sink.SinkManifest;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.api.sink.WriteToken;
 import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.ledger.store.KeyMinimum;
 import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StoreContext;
@@ -55,11 +56,11 @@ class FinalRowStorageTest {
   private long batchBytes;
 
   @Test
-  void writesRowsOfDistinctKeysOnce() throws IOException {
+  void rewritesRowsOfOneMonthLogarithmicallyOften() throws IOException {
     assertThat(publishFinalRows(/* distinct= */ true)).isEqualTo(BATCH_COUNT * ROWS_PER_BATCH);
 
     assertThat(measureSnapshotLog())
-        .isBetween((BATCH_COUNT - 2) * batchBytes * 9 / 10, BATCH_COUNT * batchBytes * 11 / 10);
+        .isBetween((BATCH_COUNT - 2) * batchBytes * 9 / 10, BATCH_COUNT * batchBytes * 5);
   }
 
   @Test
@@ -101,15 +102,25 @@ class FinalRowStorageTest {
       do {
         StateSink.TotalsPage page =
             sink.readTotalsPage(
-                    BATCH_COUNT, 0, new KeyFilter(List.of(), new Columns(SCHEMA, 0)), keyPosition)
+                    BATCH_COUNT,
+                    0,
+                    new KeyFilter(List.of(), new Columns(SCHEMA, 0)),
+                    KeyMinimum.NONE,
+                    keyPosition)
                 .orElseThrow();
         chunks.addAll(page.rows());
         pageRowCounts.add(page.rows().stream().mapToInt(PackedRows::rowCount).sum());
         keyPosition = page.nextKeyPosition();
       } while (keyPosition != 0);
       assertThat(collectFirstTotals(chunks)).isEqualTo(expectedTotals);
-      assertThat(collectFirstTotals(sink.readImage(BATCH_COUNT, 0).orElseThrow().rows()))
-          .isEqualTo(expectedTotals);
+      List<PackedRows> imageRows = new ArrayList<>();
+      long position = 0;
+      do {
+        StateSink.ImagePage page = sink.readImage(BATCH_COUNT, 0, position).orElseThrow();
+        imageRows.addAll(page.rows());
+        position = page.nextPosition();
+      } while (position != 0);
+      assertThat(collectFirstTotals(imageRows)).isEqualTo(expectedTotals);
       return chunks.stream().mapToInt(PackedRows::rowCount).sum();
     }
   }
