@@ -1,0 +1,66 @@
+package io.tallystream.archive.parquet;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Schema;
+import io.tallystream.archive.parquet.RowWriteSupport.Row;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.conf.ParquetConfiguration;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.api.WriteSupport;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+
+/** Writes one Parquet file, and holds one compressed row group in memory. Not thread-safe. */
+public final class ParquetRowWriter {
+  private static final long ROW_GROUP_BYTES = 16 << 20;
+
+  private final ParquetWriter<Row> writer;
+
+  private static final class Builder extends ParquetWriter.Builder<Row, Builder> {
+    private final RowWriteSupport support;
+
+    Builder(OutputStream output, RowWriteSupport support) {
+      super(new StreamOutputFile(output));
+      this.support = support;
+    }
+
+    @Override
+    protected Builder self() {
+      return this;
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // The superclass requires it.
+    protected WriteSupport<Row> getWriteSupport(Configuration configuration) {
+      return support;
+    }
+
+    @Override
+    protected WriteSupport<Row> getWriteSupport(ParquetConfiguration configuration) {
+      return support;
+    }
+  }
+
+  /** {@code metadata} goes into the file's footer. The caller closes {@code output}. */
+  public ParquetRowWriter(Schema schema, Map<String, String> metadata, OutputStream output)
+      throws IOException {
+    writer =
+        new Builder(output, new RowWriteSupport(schema, metadata))
+            .withCompressionCodec(CompressionCodecName.ZSTD)
+            .withRowGroupSize(ROW_GROUP_BYTES)
+            .build();
+  }
+
+  public void writeRows(Columns rows) throws IOException {
+    for (int index = 0; index < rows.getRowCount(); index++) {
+      writer.write(new Row(rows, index));
+    }
+  }
+
+  /** Writes the footer. Without it no reader accepts the file, so do not call it after a failure. */
+  public void finishFile() throws IOException {
+    writer.close();
+  }
+}
