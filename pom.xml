@@ -30,6 +30,7 @@
     <module>testing/sink-conformance</module>
     <module>roles/ledger</module>
     <module>archive/object-store</module>
+    <module>archive/parquet</module>
     <module>connectors/postgresql</module>
     <module>connectors/kafka</module>
     <module>metering/jobs</module>
@@ -94,6 +95,11 @@
         <groupId>it.unimi.dsi</groupId>
         <artifactId>fastutil-core</artifactId>
         <version>8.5.18</version>
+      </dependency>
+      <dependency>
+        <groupId>org.duckdb</groupId>
+        <artifactId>duckdb_jdbc</artifactId>
+        <version>1.5.6.0</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

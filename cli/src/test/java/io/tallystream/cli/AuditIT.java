@@ -10,6 +10,10 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +26,27 @@ import org.junit.jupiter.api.Test;
 /** The ledger's read API and the commands on it, with two shards. Each test has its own site. */
 class AuditIT extends SharedClusterTestBase {
   private static final String TOO_LARGE = "9000000000000000000";
+
+  @Test
+  void duckDbReadsAParquetExport() throws Exception {
+    cluster.postCsvRows("worker-0", "91,1,0,0091,1700000001000,3,4\n");
+    cluster.waitForTotals("0091", 3, 4, 1);
+    Path file = scratchDirectory.resolve("totals.parquet");
+
+    runCommand("ledger", "export", "--format", "parquet", "--output", file).requireSuccess();
+
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT string_agg(uplink_bytes || ',' || downlink_bytes) FROM '%s' WHERE subscriber_id = '0091'"
+                    .formatted(file))) {
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getString(1)).isEqualTo("3,4");
+    }
+    assertThat(runCommand("ledger", "follow", "--format", "parquet").exitCode())
+        .isEqualTo(ExitCode.USAGE);
+  }
 
   @Test
   void correctionsAreBilledOnceAndEveryRecordIsAccountedFor() throws Exception {

@@ -57,6 +57,9 @@ final class LedgerFollowCommand extends ReadCommand {
 
   @Override
   int runCommand(LedgerConnection ledger) throws IOException, InterruptedException {
+    if (getFormat() == RowPrinter.Format.PARQUET) {
+      throw createUsageError("--format=parquet needs an output that ends; use csv, jsonl or json");
+    }
     if (cursorFile != null && !Files.isRegularFile(STANDARD_OUTPUT)) {
       throw createUsageError(
           "--cursor needs a file as standard output, because it cannot tell which rows another program has stored; append the output to a file with >>, or resume with --from-batch and the highest stored "

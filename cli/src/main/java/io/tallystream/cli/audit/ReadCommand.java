@@ -28,7 +28,7 @@ abstract class ReadCommand implements Callable<Integer> {
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
-      description = "table, csv, jsonl (an object per row) or json (one object).")
+      description = "table, csv, jsonl (an object per row), json (one object) or parquet.")
   private RowPrinter.@Nullable Format format;
 
   @Option(names = "--json", description = "The same as --format json.")

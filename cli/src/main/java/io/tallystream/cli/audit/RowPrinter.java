@@ -2,6 +2,7 @@ package io.tallystream.cli.audit;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
+import io.tallystream.archive.parquet.ParquetRowWriter;
 import io.tallystream.formats.RowWriter;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.formats.TextTable;
@@ -9,15 +10,21 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Prints pages of rows in one of the output formats, holding at most one page in memory. */
+/**
+ * Prints pages of rows in one of the output formats, holding at most one page or row group in
+ * memory.
+ */
 final class RowPrinter {
   /** {@code JSON} is one object with the rows in an array, and {@code JSONL} one object per row. */
   enum Format {
     TABLE,
     CSV,
     JSONL,
-    JSON
+    JSON,
+    PARQUET
   }
 
   private final Format format;
@@ -25,15 +32,21 @@ final class RowPrinter {
   private final OutputStream output;
   private final ByteArrayOutputStream page = new ByteArrayOutputStream();
   private final RowWriter pageWriter;
+  private final @Nullable ParquetRowWriter parquetWriter;
   private long rowCount;
 
-  /** Starts the output. Only {@code JSON} includes {@code batch}. */
+  /** Starts the output. Only {@code JSON} and {@code PARQUET} include {@code batch}. */
   RowPrinter(Format format, Schema schema, long batch, OutputStream output) throws IOException {
     this.format = format;
     this.schema = schema;
     this.output = output;
     pageWriter =
         (format == Format.CSV ? TextFormat.CSV : TextFormat.JSON_LINES).openWriter(page, schema);
+    parquetWriter =
+        format == Format.PARQUET
+            ? new ParquetRowWriter(
+                schema, Map.of("tallystream.batch", Long.toString(batch)), output)
+            : null;
     if (format == Format.JSON) {
       writeText("{\"batch\":" + batch + ",\"rows\":[");
     }
@@ -49,7 +62,9 @@ final class RowPrinter {
     if (rows.getRowCount() == 0) {
       return;
     }
-    if (format == Format.TABLE) {
+    if (parquetWriter != null) {
+      parquetWriter.writeRows(rows);
+    } else if (format == Format.TABLE) {
       writeText((rowCount == 0 ? "" : "\n") + TextTable.fromColumns(rows).formatTable());
     } else {
       page.reset();
@@ -68,7 +83,9 @@ final class RowPrinter {
   }
 
   void finishOutput() throws IOException {
-    if (format == Format.JSON) {
+    if (parquetWriter != null) {
+      parquetWriter.finishFile();
+    } else if (format == Format.JSON) {
       writeText("]}\n");
     } else if (format == Format.TABLE && rowCount == 0) {
       writeText(TextTable.fromColumns(new Columns(schema, 0)).formatTable());

@@ -59,7 +59,9 @@ public final class ParquetRowWriter {
     }
   }
 
-  /** Writes the footer. Without it no reader accepts the file, so do not call it after a failure. */
+  /**
+   * Writes the footer. Without it no reader accepts the file, so do not call it after a failure.
+   */
   public void finishFile() throws IOException {
     writer.close();
   }

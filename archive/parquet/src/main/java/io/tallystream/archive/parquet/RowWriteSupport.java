@@ -6,6 +6,7 @@ import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.conf.ParquetConfiguration;
 import org.apache.parquet.hadoop.api.WriteSupport;
@@ -17,7 +18,6 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Types;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Maps a schema and its rows to Parquet's types and values. */
@@ -30,16 +30,26 @@ final class RowWriteSupport extends WriteSupport<RowWriteSupport.Row> {
 
   RowWriteSupport(Schema schema, Map<String, String> metadata) {
     this.schema = schema;
-    context = new WriteContext(new MessageType("row", schema.fields().stream().map(RowWriteSupport::convertField).toList()), metadata);
+    context =
+        new WriteContext(
+            new MessageType(
+                "row", schema.fields().stream().map(RowWriteSupport::convertField).toList()),
+            metadata);
   }
 
   private static Type convertField(Field field) {
     return (switch (field.type()) {
           case INTEGER -> Types.required(PrimitiveTypeName.INT64);
-          case TIMESTAMP -> Types.required(PrimitiveTypeName.INT64).as(LogicalTypeAnnotation.timestampType(/* isAdjustedToUTC= */ true, TimeUnit.MILLIS));
+          case TIMESTAMP ->
+              Types.required(PrimitiveTypeName.INT64)
+                  .as(
+                      LogicalTypeAnnotation.timestampType(
+                          /* isAdjustedToUTC= */ true, TimeUnit.MILLIS));
           case DATE -> Types.required(PrimitiveTypeName.INT32).as(LogicalTypeAnnotation.dateType());
-          case DIGITS, STRING -> Types.required(PrimitiveTypeName.BINARY).as(LogicalTypeAnnotation.stringType());
-        }).named(field.name());
+          case DIGITS, STRING ->
+              Types.required(PrimitiveTypeName.BINARY).as(LogicalTypeAnnotation.stringType());
+        })
+        .named(field.name());
   }
 
   @Override
@@ -72,7 +82,8 @@ final class RowWriteSupport extends WriteSupport<RowWriteSupport.Row> {
         case DIGITS -> consumer.addBinary(Binary.fromString(Digits.decodeDigits(value)));
         case STRING -> {
           ByteSlice text = row.columns().getUtf8(fieldIndex, row.index());
-          consumer.addBinary(Binary.fromReusedByteArray(text.array(), text.offset(), text.length()));
+          consumer.addBinary(
+              Binary.fromReusedByteArray(text.array(), text.offset(), text.length()));
         }
       }
       consumer.endField(field.name(), fieldIndex);

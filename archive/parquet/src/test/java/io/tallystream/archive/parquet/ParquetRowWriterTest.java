@@ -27,7 +27,12 @@ import org.junit.jupiter.api.io.TempDir;
 /** DuckDB, an independent implementation of Parquet, reads the files. */
 class ParquetRowWriterTest {
   private static final Schema SCHEMA =
-      Schema.of(Field.ofDigits("subscriber_id"), Field.ofInteger("amount"), Field.ofDate("day"), Field.ofTimestamp("time"), Field.ofString("note"));
+      Schema.of(
+          Field.ofDigits("subscriber_id"),
+          Field.ofInteger("amount"),
+          Field.ofDate("day"),
+          Field.ofTimestamp("time"),
+          Field.ofString("note"));
 
   @TempDir Path directory;
 
@@ -39,7 +44,9 @@ class ParquetRowWriterTest {
     List<String> lines = new ArrayList<>();
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery(query.replace("FILE", "'" + directory.resolve("rows.parquet") + "'"))) {
+        ResultSet rows =
+            statement.executeQuery(
+                query.replace("FILE", "'" + directory.resolve("rows.parquet") + "'"))) {
       while (rows.next()) {
         StringJoiner line = new StringJoiner("|");
         for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
@@ -51,7 +58,8 @@ class ParquetRowWriterTest {
     return lines;
   }
 
-  private static void addRow(Columns rows, String id, long amount, long day, long timeMillis, String note) {
+  private static void addRow(
+      Columns rows, String id, long amount, long day, long timeMillis, String note) {
     int index = rows.addRows(1);
     rows.setLong(0, index, Digits.encodeDigits(id));
     rows.setLong(1, index, amount);
@@ -77,7 +85,8 @@ class ParquetRowWriterTest {
         .containsExactly(
             "007|-9223372036854775808|1969-12-31|-1|",
             "999999999999999999|9223372036854775807|2026-01-01|1767225600001|=\"Ö\"\n");
-    assertThat(runQuery("SELECT decode(key), decode(value) FROM parquet_kv_metadata(FILE)")).contains("batch|12");
+    assertThat(runQuery("SELECT decode(key), decode(value) FROM parquet_kv_metadata(FILE)"))
+        .contains("batch|12");
   }
 
   @Test
@@ -92,16 +101,25 @@ class ParquetRowWriterTest {
         for (int index = 0; index < 10_000; index++) {
           long amount = random.nextLong(1L << 40);
           expectedSum += amount;
-          addRow(page, Long.toString(random.nextLong(1L << 59)), amount, 0, pageIndex, "page " + pageIndex);
+          addRow(
+              page,
+              Long.toString(random.nextLong(1L << 59)),
+              amount,
+              0,
+              pageIndex,
+              "page " + pageIndex);
         }
         writer.writeRows(page);
       }
       writer.finishFile();
     }
 
-    assertThat(runQuery("SELECT count(*), sum(amount) FROM FILE WHERE note = 'page ' || epoch_ms(time)"))
+    assertThat(
+            runQuery(
+                "SELECT count(*), sum(amount) FROM FILE WHERE note = 'page ' || epoch_ms(time)"))
         .containsExactly("1500000|" + expectedSum);
-    assertThat(runQuery("SELECT num_row_groups > 1 FROM parquet_file_metadata(FILE)")).containsExactly("true");
+    assertThat(runQuery("SELECT num_row_groups > 1 FROM parquet_file_metadata(FILE)"))
+        .containsExactly("true");
   }
 
   @Test
