@@ -10,12 +10,16 @@ public final class EvictingJob implements Job {
 
   @Override
   public Pipeline definePipeline(JobParameters parameters) {
-    Pipeline counts = Pipeline.readFrom(Schema.of(KEY)).keyBy(KEY).aggregate(Aggregate.count("count"));
+    Pipeline counts =
+        Pipeline.readFrom(Schema.of(KEY)).keyBy(KEY).aggregate(Aggregate.count("count"));
     long reopenMillis = Long.parseLong(parameters.values().getOrDefault("reopen_millis", "0"));
     return switch (parameters.values().getOrDefault("eviction", "none")) {
       case "expired" -> counts.expireAfter(Duration.ofSeconds(1));
       case "final" -> counts.finalizeWhen(row -> row.getLong(KEY) == 1);
-      case "reopened" -> counts.finalizeWhen(row -> row.getLong(KEY) == 1 && row.getBatchContext().planTimeMillis() < reopenMillis);
+      case "reopened" ->
+          counts.finalizeWhen(
+              row ->
+                  row.getLong(KEY) == 1 && row.getBatchContext().planTimeMillis() < reopenMillis);
       case "unmatched" -> counts.finalizeWhen(row -> row.getLong(KEY) == 9);
       default -> counts;
     };

@@ -4,10 +4,13 @@ import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.admin.local.NodeCommand;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.node.NodeMain;
+import io.tallystream.runtime.net.Sockets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -36,15 +39,30 @@ final class RunNodeCommand implements Callable<Integer> {
       description = "The node's name in it.")
   private String nodeName;
 
+  @Option(
+      names = "--listen-address",
+      paramLabel = "ADDRESS",
+      description =
+          "Bind this address, such as 0.0.0.0, instead of the node's host, which peers and clients still use.")
+  private @Nullable String listenAddress;
+
   @Override
   public Integer call() throws IOException {
     String execFile = System.getProperty(EXEC_FILE_PROPERTY);
+    Map<String, String> properties =
+        listenAddress == null ? Map.of() : Map.of(Sockets.LISTEN_ADDRESS_PROPERTY, listenAddress);
     if (execFile == null) {
+      properties.forEach(System::setProperty);
       NodeMain.main(new String[] {configFile.toString(), nodeName});
     } else {
       Files.write(
           Path.of(execFile),
-          NodeCommand.createForHost(ClusterConfig.readFile(configFile), nodeName));
+          NodeCommand.createForHost(
+              ClusterConfig.readFile(configFile),
+              nodeName,
+              properties.entrySet().stream()
+                  .map(entry -> "-D" + entry.getKey() + "=" + entry.getValue())
+                  .toList()));
     }
     return ExitCode.SUCCESS;
   }

@@ -11,6 +11,7 @@ import io.tallystream.cluster.admin.local.Ports;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.CredentialStore;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Credential;
 import io.tallystream.runtime.security.Identity;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +33,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -79,6 +82,42 @@ class SecurityIT {
   @AfterAll
   void stopCluster() {
     HOSTS.forEach(host -> openHost(host).stopCluster());
+  }
+
+  @Test
+  void runningNodeAdoptsItsRenewedCredentialAndNoOther() throws Exception {
+    Path host = directory.resolve("hosts/127.0.0.2");
+    Path installed = host.resolve("credentials/nodes/ledger-0.pem");
+    Credential original = Credential.readFile(installed);
+
+    Files.write(installed, Files.readAllBytes(getCredentialFile("nodes/coordinator-0")));
+    waitUpToTimeout()
+        .untilAsserted(
+            () ->
+                assertThat(host.resolve("logs/ledger-0.log"))
+                    .content()
+                    .contains("Keeping the previous credential", "it was issued to"));
+    assertThat(fetchCertificate("ledger-0")).isEqualTo(original.certificate());
+
+    runTally("credentials", "issue", "-d", directory, "--node", "ledger-0").requireSuccess();
+    Files.write(installed, Files.readAllBytes(getCredentialFile("nodes/ledger-0")));
+    waitUpToTimeout()
+        .untilAsserted(
+            () ->
+                assertThat(fetchCertificate("ledger-0"))
+                    .isEqualTo(readCredential("nodes/ledger-0").certificate())
+                    .isNotEqualTo(original.certificate()));
+  }
+
+  private Certificate fetchCertificate(String nodeName) throws Exception {
+    Endpoint endpoint = config.getNode(nodeName).getHttpEndpoint();
+    try (SSLSocket socket =
+        (SSLSocket)
+            createAnonymousContext()
+                .getSocketFactory()
+                .createSocket(endpoint.host(), endpoint.port())) {
+      return socket.getSession().getPeerCertificates()[0];
+    }
   }
 
   @Test

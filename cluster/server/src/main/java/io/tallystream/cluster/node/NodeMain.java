@@ -12,6 +12,7 @@ import io.tallystream.cluster.process.ChildJvm;
 import io.tallystream.cluster.process.JvmDefaults;
 import io.tallystream.cluster.routes.HealthRoutes;
 import io.tallystream.cluster.security.CertificateMonitor;
+import io.tallystream.cluster.security.CredentialReloader;
 import io.tallystream.cluster.security.RevocationService;
 import io.tallystream.http.HttpRoutes;
 import io.tallystream.http.HttpServer;
@@ -34,7 +35,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,7 +118,7 @@ public final class NodeMain {
       environment.requireNodeSecret(prepareSecret(config));
     }
     HttpRoutes routes = new HttpRoutes();
-    environment.callOnEventLoop(() -> startRole(config, node, environment, routes, credential));
+    environment.callOnEventLoop(() -> startRole(config, node, environment, routes));
     // Started last, so that no route is missing while the node recovers.
     HttpServer.startServer(environment, node.getHttpEndpoint(), routes, config.getAdminSecret());
     LOGGER.info("Started {} with pid={}", node, ProcessHandle.current().pid());
@@ -151,11 +151,7 @@ public final class NodeMain {
   }
 
   private static NodeContext startRole(
-      ClusterConfig config,
-      NodeSpec node,
-      ProcessEnvironment environment,
-      HttpRoutes routes,
-      @Nullable Credential credential)
+      ClusterConfig config, NodeSpec node, ProcessEnvironment environment, HttpRoutes routes)
       throws IOException {
     NodeContext context =
         new NodeContext(
@@ -166,12 +162,14 @@ public final class NodeMain {
             routes,
             ShutdownHook.registerHook(environment));
     TlsContext tls = environment.getTlsContext();
-    if (tls != null && credential != null) {
-      CertificateMonitor certificates =
-          new CertificateMonitor(node.name(), credential, tls.getExpiringPeers());
+    if (tls != null) {
+      CredentialReloader reloader = new CredentialReloader(node, tls);
       NodeAlarmReporter.startChecks(
           context,
-          () -> certificates.listAlarms(Instant.ofEpochMilli(environment.getWallClockMillis())));
+          () ->
+              new CertificateMonitor(
+                      node.name(), reloader.reloadCredential(), tls.getExpiringPeers())
+                  .listAlarms(Instant.ofEpochMilli(environment.getWallClockMillis())));
       RevocationService.start(environment, tls, config, context.messenger()).addRoutes(routes);
     }
     if (node.role() != Role.WORKER) { // A worker refuses input before its disk is full.

@@ -19,7 +19,7 @@ public record CertificateMonitor(String nodeName, Credential credential, Expirin
   private static final AlarmType NODE_EXPIRY =
       new AlarmType(
           "certificate_expiring",
-          "Run 'tally credentials issue --node NAME', copy the file to the node and restart it.");
+          "Run 'tally credentials issue --node NAME', and copy the file to the node.");
   private static final AlarmType AUTHORITY_EXPIRY =
       new AlarmType(
           "authority_expiring",

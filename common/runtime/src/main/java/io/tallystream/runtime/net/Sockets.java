@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
 /** Creates loops and sockets: on epoll where it is available, and on NIO elsewhere. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes its channel.
 public final class Sockets {
+  /** The address to which this process binds its ports, if that is not the advertised host. */
+  public static final String LISTEN_ADDRESS_PROPERTY = "tallystream.listenAddress";
+
   private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
   private static final int ACCEPT_BACKLOG = 65_535;
   private static final long ACCEPT_RETRY_MILLIS = 500;
@@ -106,13 +109,17 @@ public final class Sockets {
   }
 
   /**
-   * Listens on {@code endpoint} and passes each accepted, unregistered channel to {@code acceptor}.
+   * Listens for connections to {@code advertised}, and passes each accepted, unregistered channel
+   * to {@code acceptor}.
    *
    * @param encrypted whether the acceptor requires TLS, without which only loopback is allowed
    * @throws UncheckedIOException if the endpoint cannot be bound
    */
   public static void listen(
-      EventLoop loop, Endpoint endpoint, boolean encrypted, Consumer<Channel> acceptor) {
+      EventLoop loop, Endpoint advertised, boolean encrypted, Consumer<Channel> acceptor) {
+    Endpoint endpoint =
+        new Endpoint(
+            System.getProperty(LISTEN_ADDRESS_PROPERTY, advertised.host()), advertised.port());
     InetSocketAddress address = new InetSocketAddress(endpoint.host(), endpoint.port());
     if (address.isUnresolved()) {
       throw createListenFailure(endpoint, "the host name is unknown");

@@ -46,9 +46,16 @@ public final class TlsContext {
     }
   }
 
+  /** Refuses a credential that must not replace the current one. */
+  public interface ReplacementCheck {
+    void checkReplacement(Credential replacement) throws IOException;
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(TlsContext.class);
 
   private volatile Credential credential;
+
+  private final Object fileLock = new Object();
 
   /** Identifies the version of the credential's file that was last read. */
   private List<Object> fileVersion = List.of();
@@ -59,6 +66,10 @@ public final class TlsContext {
 
   public TlsContext(Credential credential) {
     this.credential = credential;
+  }
+
+  public Credential getCredential() {
+    return credential;
   }
 
   public X509Certificate getAuthorityCertificate() {
@@ -99,7 +110,7 @@ public final class TlsContext {
    */
   public SSLEngine createClientEngine(Side side, Endpoint peer) {
     if (side == Side.SITE_CLIENT) {
-      reloadCredential();
+      reloadCredential(replacement -> {});
     }
     return getContext(side).newEngine(ByteBufAllocator.DEFAULT, peer.host(), peer.port());
   }
@@ -129,8 +140,23 @@ public final class TlsContext {
     return identity;
   }
 
-  /** Keeps the current credential while its file is missing or invalid, as during a copy. */
-  private synchronized void reloadCredential() {
+  /**
+   * Reads the credential's file for later connections, if it has changed. The current credential
+   * stays while the file is missing or invalid, as during a copy, or {@code check} refuses it.
+   */
+  public void reloadCredential(ReplacementCheck check) {
+    // Not the lock of getContext, so that a slow disk delays no handshake.
+    synchronized (fileLock) {
+      readChangedFile(check);
+    }
+  }
+
+  private synchronized void replaceCredential(Credential replacement) {
+    credential = replacement;
+    contexts.clear();
+  }
+
+  private void readChangedFile(ReplacementCheck check) {
     Path file = credential.file();
     if (file == null) {
       return;
@@ -144,12 +170,12 @@ public final class TlsContext {
               String.valueOf(attributes.fileKey()));
       if (!version.equals(fileVersion)) {
         Credential current = Credential.readFile(file);
-        fileVersion = version;
         if (!current.equals(credential)) {
-          credential = current;
-          contexts.remove(Side.SITE_CLIENT);
+          check.checkReplacement(current);
+          replaceCredential(current);
           LOG.info("Using the new credential in {}", file);
         }
+        fileVersion = version;
       }
     } catch (IOException failure) {
       if (!fileVersion.equals(List.of(failure.toString()))) {

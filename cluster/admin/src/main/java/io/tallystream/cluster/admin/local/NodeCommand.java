@@ -25,13 +25,14 @@ public final class NodeCommand {
   private NodeCommand() {}
 
   /** Returns the command for {@code nodeName}, which shares this machine with its host's nodes. */
-  public static List<String> createForHost(ClusterConfig config, String nodeName) {
+  public static List<String> createForHost(
+      ClusterConfig config, String nodeName, List<String> extraOptions) {
     NodeSpec node = config.getNode(nodeName);
     List<NodeSpec> localNodes =
         config.spec().nodes().stream().filter(other -> other.host().equals(node.host())).toList();
     JvmSizing sizing = new JvmSizing(MachineLimits.readLimits(), localNodes);
     sizing.checkLimits(config.spec().nodes().size());
-    return createCommand(config, node, sizing, List.of());
+    return createCommand(config, node, sizing, extraOptions);
   }
 
   static List<String> createCommand(

@@ -1,0 +1,35 @@
+package io.tallystream.cluster.security;
+
+import io.tallystream.cluster.config.CredentialStore;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.runtime.security.Credential;
+import io.tallystream.runtime.security.TlsContext;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+
+/** Replaces a running node's credential when its file changes. */
+public record CredentialReloader(NodeSpec node, TlsContext tls) {
+  /** Reads the file, which blocks, and returns the credential that is then in use. */
+  public Credential reloadCredential() {
+    tls.reloadCredential(this::checkReplacement);
+    return tls.getCredential();
+  }
+
+  private void checkReplacement(Credential replacement) throws IOException {
+    try {
+      replacement.certificate().checkValidity();
+      if (!replacement.authorityCertificate().equals(tls.getAuthorityCertificate())) {
+        throw new GeneralSecurityException("another authority issued it");
+      }
+      if (!replacement.getPrincipal().equals(CredentialStore.getPrincipal(node))) {
+        throw new GeneralSecurityException("it was issued to " + replacement.getPrincipal());
+      }
+      if (!CredentialStore.namesHost(replacement, node.host())) {
+        throw new GeneralSecurityException("it does not name host=" + node.host());
+      }
+    } catch (GeneralSecurityException invalid) {
+      throw new IOException(
+          "cannot use %s: %s".formatted(replacement.file(), invalid.getMessage()), invalid);
+    }
+  }
+}
