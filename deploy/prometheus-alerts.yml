@@ -81,13 +81,13 @@ groups:
 
       - alert: TallystreamKafkaDataLost
         expr: tallystream_kafka_expired_offsets_total + tallystream_kafka_skipped_offsets_total + tallystream_kafka_deleted_topics_total > 0
-        labels: { severity: critical }
+        labels: { severity: page }
         annotations:
           summary: Kafka messages were deleted or skipped, and may not be billed. Restarting the source clears this alert.
 
       - alert: TallystreamKafkaPartitionStopped
         expr: tallystream_kafka_blocked_partitions > 0 or tallystream_kafka_refused_topics > 0
-        labels: { severity: critical }
+        labels: { severity: page }
         annotations:
           summary: A Kafka partition or topic is not being read. The source's log has the cause.
 
@@ -105,6 +105,6 @@ groups:
       - alert: TallystreamKafkaSourceDown
         # A lost host's series becomes stale, so this uses its last value for a day.
         expr: time() - last_over_time(tallystream_kafka_status_time_seconds[1d]) > 120
-        labels: { severity: critical }
+        labels: { severity: page }
         annotations:
           summary: "The Kafka source on {{ $labels.instance }} has stopped writing its metrics file."
