@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.tallystream</groupId>
+      <artifactId>tallystream-object-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tallystream</groupId>
       <artifactId>tallystream-job-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>

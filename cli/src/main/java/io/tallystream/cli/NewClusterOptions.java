@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParseResult;
@@ -78,10 +79,22 @@ final class NewClusterOptions {
       description = "Allow tally bench and tally feed to write generated usage into the cluster.")
   private boolean forTests;
 
+  @Option(
+      names = "--archive",
+      paramLabel = "URL",
+      description =
+          "Archive each batch before it is published, in a directory or at s3://BUCKET/PREFIX.")
+  private @Nullable String archiveUrl;
+
   @Mixin private LedgerOptions ledgerOptions;
 
   int getPartitionCount() {
     return partitionCount;
+  }
+
+  /** Returns the normalized URL of {@code --archive}, or an empty string. */
+  String getArchiveUrl() {
+    return archiveUrl == null ? "" : ArchiveCommand.parseUrl(archiveUrl);
   }
 
   ClusterTemplate createTemplate() {
@@ -103,6 +116,7 @@ final class NewClusterOptions {
         .setBasePort(basePort)
         .setJob(new JobConfig(jobName, jobOptions, jobClasspath))
         .setLedgerDatabase(ledgerOptions.getDatabase())
+        .setArchiveUrl(getArchiveUrl())
         .putSettings(settings)
         .setForTests(forTests)
         .setSingleCopy(singleCopy);
@@ -125,6 +139,10 @@ final class NewClusterOptions {
           given,
           "--ledger",
           database == null ? "built-in ledger" : database.url().text());
+    }
+    if (archiveUrl != null && !getArchiveUrl().equals(existing.archiveUrl())) {
+      throw new ConfigurationException(
+          "--archive applies only to a new cluster; start this one without it, and run 'tally archive enable'");
     }
     if (!conflicts.isEmpty()) {
       throw new ConfigurationException(

@@ -53,6 +53,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       KafkaCommand.class,
       LedgerCommand.class,
       AuditCommand.class,
+      ArchiveCommand.class,
       JobCommand.class,
       PeriodCommand.class,
       TimeCommand.class,

@@ -47,7 +47,8 @@ class LedgerConnectionTest {
             template.dataRoot(),
             Map.of(),
             null,
-            null);
+            null,
+            "");
 
     assertThat(new LedgerConnection(config, Duration.ofSeconds(60)).waitForBatch(0)).isEqualTo(7);
     assertThat(unansweredPaths).doesNotContain("/v1/status");

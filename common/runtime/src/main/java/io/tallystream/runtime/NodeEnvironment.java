@@ -1,6 +1,5 @@
 package io.tallystream.runtime;
 
-import io.tallystream.runtime.store.AsyncObjectStores;
 import java.util.random.RandomGenerator;
 
 /**

@@ -1,7 +1,9 @@
 package io.tallystream.coordinator;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.coordinator.config.ArchiveConfig;
 import io.tallystream.coordinator.leader.Leader;
+import io.tallystream.coordinator.leader.archive.ArchiveController;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.sources.SourceController;
 import io.tallystream.coordinator.log.LogTimeline;
@@ -49,6 +51,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
   private final MembershipTracker membership;
   private final LinkMonitor links;
   private final String nodeName;
+  private final ArchiveConfig archiveConfig;
   private final ServiceContext context;
   private final TimeService time;
   private final JobService jobs;
@@ -59,7 +62,12 @@ public final class Coordinator implements MetadataLog.StateMachine {
   private long leadingTerm;
 
   private Coordinator(
-      NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
+      NodeEnvironment environment,
+      ClusterSpec cluster,
+      String nodeName,
+      Messenger messenger,
+      ArchiveConfig archiveConfig) {
+    this.archiveConfig = archiveConfig;
     this.environment = environment;
     this.cluster = cluster;
     this.nodeName = nodeName;
@@ -76,7 +84,17 @@ public final class Coordinator implements MetadataLog.StateMachine {
 
   public static Coordinator start(
       NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger messenger) {
-    Coordinator coordinator = new Coordinator(environment, cluster, nodeName, messenger);
+    return start(environment, cluster, nodeName, messenger, ArchiveConfig.NONE);
+  }
+
+  public static Coordinator start(
+      NodeEnvironment environment,
+      ClusterSpec cluster,
+      String nodeName,
+      Messenger messenger,
+      ArchiveConfig archiveConfig) {
+    Coordinator coordinator =
+        new Coordinator(environment, cluster, nodeName, messenger, archiveConfig);
     coordinator.startServices();
     return coordinator;
   }
@@ -126,6 +144,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
   /** Returns the access to the source registry, if this node leads. */
   public Optional<SourceController> findSources() {
     return getLeader().map(Leader::getSources);
+  }
+
+  /** Returns the access to the archive, if this node leads. */
+  public Optional<ArchiveController> findArchive() {
+    return getLeader().map(Leader::getArchive);
   }
 
   /** Returns the applied metadata, which the caller must not modify. */
@@ -202,6 +225,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
                 epoch),
             nodeName,
             time.getSteadyTime(),
+            archiveConfig,
             links::getSilenceMillis);
   }
 

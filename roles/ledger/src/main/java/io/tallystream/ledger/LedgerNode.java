@@ -3,6 +3,7 @@ package io.tallystream.ledger;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.ledger.archive.BlockUploader;
 import io.tallystream.ledger.logcopy.LogCopy;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.QueryExecutor;
@@ -72,6 +73,7 @@ public final class LedgerNode {
             externalSinks,
             environment.getEventLoop().getMonotonicMillis());
     sharesSink = externalSinks != null && nodeNames.size() > 1;
+    BlockUploader.start(environment, messenger);
     logCopy = LogCopy.start(environment, messenger, context::sendStorageAlarm);
     specs.forEach(spec -> shards.add(new HostedShard(context, spec, this::handlePublished)));
     for (Envelope.BodyCase type :

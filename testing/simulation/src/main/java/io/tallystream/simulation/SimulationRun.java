@@ -48,6 +48,7 @@ public final class SimulationRun {
   /** A fault at any earlier time justifies these alarms, so they must also end without one. */
   private static final List<String> FAULT_ALARM_CODES =
       List.of(
+          "archive_unavailable",
           "blocks_missing",
           "checkpoint_missing",
           "disk_unreadable",
@@ -121,6 +122,8 @@ public final class SimulationRun {
     workload.enableSpools();
     FaultInjector injector = new FaultInjector(cluster, faults, checker::auditRepairedState);
     operator.startDismissals();
+    ArchivePhase archive = new ArchivePhase(this);
+    archive.startFaults();
     long faultCount = simulator.drawLogUniform(MIN_FAULT_COUNT, 4L * MIN_FAULT_COUNT);
     simulator.runAtMost(
         MAX_FAULT_PHASE_MILLIS,
@@ -129,6 +132,7 @@ public final class SimulationRun {
     waitUntil("the minimum number of faults", () -> injector.getFaultCount() >= MIN_FAULT_COUNT);
     simulator.writeTrace(() -> "liveness phase");
     injector.stopFaults();
+    archive.stopFaults();
     waitUntil("the minimum number of batches", () -> getPublishedBatch() >= MIN_BATCH_COUNT);
     if (simulator.drawChance(FORK_PROBABILITY)) {
       new ForkPhase(this).runPhase();
@@ -148,6 +152,7 @@ public final class SimulationRun {
         0, () -> new WatermarkFollowsSenders(history).checkBatchAfterPause(batchAfterPause));
     simulator.runFor(0);
     waitUntil("the end of the alarms about faults", () -> !hasFaultAlarm());
+    archive.finishPhase();
   }
 
   /**

@@ -2,6 +2,7 @@ package io.tallystream.archive.store;
 
 import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
+import io.tallystream.runtime.store.StoreUrls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -14,23 +15,17 @@ import java.util.regex.Pattern;
  * AWS_ENDPOINT_URL_S3}, {@code AWS_REGION} and {@code AWS_PROFILE}.
  */
 public final class ObjectStores {
-  private static final Pattern S3_URL =
-      Pattern.compile("s3://([a-z0-9][a-z0-9.-]{2,62})/((?:[^/?#]+/)*)");
+  private static final Pattern S3_URL = Pattern.compile("s3://([^/]+)/(.*)", Pattern.DOTALL);
   private static final ObjectKey PROBES = new ObjectKey("probes");
 
   private ObjectStores() {}
 
   /** Opens a store without accessing it, so read permission suffices. */
   public static ObjectStore openStore(String url) throws IOException {
-    Matcher matcher = S3_URL.matcher(url.endsWith("/") ? url : url + "/");
-    if (matcher.matches()) {
-      return new S3ObjectStore(matcher.group(1), matcher.group(2));
-    }
-    if (!Path.of(url).isAbsolute()) {
-      throw new IllegalArgumentException(
-          "url=%s must be an absolute path or s3://BUCKET/PREFIX".formatted(url));
-    }
-    return new DirectoryObjectStore(Path.of(url));
+    Matcher matcher = S3_URL.matcher(StoreUrls.normalizeUrl(url) + "/");
+    return matcher.matches()
+        ? new S3ObjectStore(matcher.group(1), matcher.group(2))
+        : new DirectoryObjectStore(Path.of(url));
   }
 
   /**

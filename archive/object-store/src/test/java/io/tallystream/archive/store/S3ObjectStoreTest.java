@@ -39,10 +39,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
 
   @Override
   String createStoreUrl() {
-    System.setProperty("aws.region", "us-east-1");
-    System.setProperty("aws.endpointUrlS3", server.endpoint().toString());
-    System.setProperty("aws.accessKeyId", S3Server.ACCESS_KEY);
-    System.setProperty("aws.secretAccessKey", S3Server.SECRET_KEY);
+    server.configureClients();
     return "s3://" + S3Server.BUCKET + "/Billing records/" + UUID.randomUUID();
   }
 

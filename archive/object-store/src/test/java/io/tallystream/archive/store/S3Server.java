@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -20,8 +21,8 @@ import software.amazon.awssdk.services.s3.S3Client;
  * A SeaweedFS server on the loopback address, with one bucket and a credential that cannot create
  * others.
  */
-record S3Server(Process process, URI endpoint) {
-  static final String BUCKET = "archive";
+public record S3Server(Process process, URI endpoint) {
+  public static final String BUCKET = "archive";
   static final String ACCESS_KEY = "writer";
   static final String SECRET_KEY = "secret";
 
@@ -32,7 +33,7 @@ record S3Server(Process process, URI endpoint) {
         {"name": "writer", "credentials": [{"accessKey": "writer", "secretKey": "secret"}], "actions": ["Read", "Write", "List"]}]}
       """;
 
-  static S3Server startServer(Path executable, Path directory) throws IOException {
+  public static S3Server startServer(Path executable, Path directory) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -66,7 +67,31 @@ record S3Server(Process process, URI endpoint) {
     return new S3Server(process, URI.create("http://127.0.0.1:" + s3Port));
   }
 
-  void createBucket() {
+  /** Directs this JVM's S3 clients to the server. */
+  public void configureClients() {
+    System.setProperty("aws.disableEc2Metadata", "true");
+    System.setProperty("aws.region", "us-east-1");
+    System.setProperty("aws.endpointUrlS3", endpoint.toString());
+    System.setProperty("aws.accessKeyId", ACCESS_KEY);
+    System.setProperty("aws.secretAccessKey", SECRET_KEY);
+  }
+
+  /** Returns the variables that direct another process to the server. */
+  public Map<String, String> getClientEnvironment() {
+    return Map.of(
+        "AWS_EC2_METADATA_DISABLED",
+        "true",
+        "AWS_REGION",
+        "us-east-1",
+        "AWS_ENDPOINT_URL_S3",
+        endpoint.toString(),
+        "AWS_ACCESS_KEY_ID",
+        ACCESS_KEY,
+        "AWS_SECRET_ACCESS_KEY",
+        SECRET_KEY);
+  }
+
+  public void createBucket() {
     try (S3Client client =
         S3Client.builder()
             .endpointOverride(endpoint)
@@ -86,7 +111,7 @@ record S3Server(Process process, URI endpoint) {
     }
   }
 
-  void stopServer() throws InterruptedException {
+  public void stopServer() throws InterruptedException {
     process.destroyForcibly().waitFor();
   }
 }

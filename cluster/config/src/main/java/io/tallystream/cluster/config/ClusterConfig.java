@@ -8,6 +8,7 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.AdminSecret;
 import io.tallystream.runtime.security.Credential;
+import io.tallystream.runtime.store.StoreUrls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param jvmOptions by role, options that follow and so override the computed ones
  * @param credentialsDirectory null for a cluster without TLS, which listens on loopback only
  * @param ledgerDatabase null for the built-in ledger
+ * @param archiveUrl the archive that a cluster without one starts, or empty
  */
 public record ClusterConfig(
     Path file,
@@ -34,7 +36,8 @@ public record ClusterConfig(
     Path dataRoot,
     Map<Role, List<String>> jvmOptions,
     @Nullable Path credentialsDirectory,
-    @Nullable Database ledgerDatabase) {
+    @Nullable Database ledgerDatabase,
+    String archiveUrl) {
   public static final String FILE_NAME = "cluster.conf";
 
   /** The mark is part of the id because no edit can give existing data another id. */
@@ -51,6 +54,15 @@ public record ClusterConfig(
       return new Database(new DatabaseUrl(url), passwordFile);
     } catch (IllegalArgumentException invalid) {
       throw new ConfigurationException(String.valueOf(invalid.getMessage()), invalid);
+    }
+  }
+
+  /** Returns the normalized URL of an archive, or throws {@link ConfigurationException}. */
+  public static String parseArchiveUrl(String url) {
+    try {
+      return StoreUrls.normalizeUrl(url);
+    } catch (IllegalArgumentException invalid) {
+      throw new ConfigurationException("archive: " + invalid.getMessage(), invalid);
     }
   }
 
@@ -107,12 +119,20 @@ public record ClusterConfig(
         dataRoot,
         jvmOptions,
         credentialsDirectory,
-        ledgerDatabase);
+        ledgerDatabase,
+        archiveUrl);
   }
 
   public ClusterConfig withJob(JobConfig replacement) {
     return new ClusterConfig(
-        file, spec, replacement, dataRoot, jvmOptions, credentialsDirectory, ledgerDatabase);
+        file,
+        spec,
+        replacement,
+        dataRoot,
+        jvmOptions,
+        credentialsDirectory,
+        ledgerDatabase,
+        archiveUrl);
   }
 
   /** Returns the secret for admin requests without TLS. Its file may not exist yet. */

@@ -32,6 +32,7 @@ public final class ClusterTemplate {
   private boolean singleCopy;
   private boolean tls;
   private boolean forTests;
+  private String archiveUrl = "";
   private @Nullable Path baseDirectory;
   private @Nullable Database ledgerDatabase;
   private JobConfig job = new JobConfig(JobConfig.DEFAULT_NAME, Map.of(), List.of());
@@ -96,6 +97,12 @@ public final class ClusterTemplate {
     return this;
   }
 
+  /** Sets the archive; an empty URL selects none. */
+  public ClusterTemplate setArchiveUrl(String url) {
+    archiveUrl = url;
+    return this;
+  }
+
   public ClusterTemplate setJob(JobConfig newJob) {
     job = newJob;
     return this;
@@ -154,6 +161,9 @@ public final class ClusterTemplate {
       if (ledgerDatabase.passwordFile() != null) {
         lines.add("ledger.password_file = " + formatPath(ledgerDatabase.passwordFile()));
       }
+    }
+    if (!archiveUrl.isEmpty()) {
+      lines.add("archive = " + quoteString(archiveUrl));
     }
     lines.add(formatObject("settings", settings));
     lines.add("nodes = [");

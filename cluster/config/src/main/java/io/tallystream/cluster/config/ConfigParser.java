@@ -38,6 +38,7 @@ final class ConfigParser {
           "data_root",
           "credentials",
           "ledger",
+          "archive",
           "jvm_options",
           "settings",
           "nodes");
@@ -112,7 +113,8 @@ final class ConfigParser {
         root.hasPath("credentials")
             ? file.resolveSibling(root.getString("credentials")).normalize()
             : null,
-        database);
+        database,
+        root.hasPath("archive") ? ClusterConfig.parseArchiveUrl(root.getString("archive")) : "");
   }
 
   private static Database parseLedger(Path file, Config ledger) {

@@ -1,5 +1,6 @@
 package io.tallystream.cluster.config;
 
+import io.tallystream.coordinator.config.ArchiveConfig;
 import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.log.MetadataLogSettings;
 import io.tallystream.ledger.config.LedgerSettings;
@@ -18,6 +19,7 @@ public final class KnownSettings {
   /** Every setting and test-only limit, ordered by name. */
   public static final List<Setting> DECLARED =
       Stream.of(
+              List.of(ArchiveConfig.RETENTION_MILLIS),
               CoordinatorSettings.ALL,
               LedgerSettings.ALL,
               MessengerSettings.ALL,

@@ -66,6 +66,14 @@ public final class JobFiles {
     return job.name() + "-" + computeFingerprint(parts.toString().getBytes(StandardCharsets.UTF_8));
   }
 
+  public static List<byte[]> readJars(JobConfig job) throws IOException {
+    List<byte[]> contents = new ArrayList<>();
+    for (Path file : job.classpath()) {
+      contents.add(readJar(file));
+    }
+    return contents;
+  }
+
   private static byte[] readJar(Path file) throws IOException {
     if (!Files.isRegularFile(file)) {
       throw new ConfigurationException("job_classpath: %s is not a file".formatted(file));

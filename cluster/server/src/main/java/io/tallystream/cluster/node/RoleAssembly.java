@@ -4,10 +4,12 @@ import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.cluster.context.NodeContext;
 import io.tallystream.cluster.context.Readiness;
+import io.tallystream.cluster.job.JobFiles;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.monitor.CoordinatorMonitor;
 import io.tallystream.cluster.monitor.DashboardAssets;
 import io.tallystream.cluster.routes.AcceptedIdsRoute;
+import io.tallystream.cluster.routes.ArchiveRoutes;
 import io.tallystream.cluster.routes.DiskRoutes;
 import io.tallystream.cluster.routes.DismissalRoute;
 import io.tallystream.cluster.routes.JobRoutes;
@@ -18,6 +20,7 @@ import io.tallystream.cluster.routes.TimeRoutes;
 import io.tallystream.cluster.routes.TimelineRoutes;
 import io.tallystream.cluster.sandbox.ProcessSandbox;
 import io.tallystream.coordinator.Coordinator;
+import io.tallystream.coordinator.config.ArchiveConfig;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.ledger.AuditReplicaHost;
@@ -53,7 +56,9 @@ final class RoleAssembly {
             context.environment(),
             context.config().spec(),
             context.node().name(),
-            context.messenger());
+            context.messenger(),
+            new ArchiveConfig(
+                context.config().archiveUrl(), () -> JobFiles.readJars(context.config().job())));
     AuditReplicaHost.start(
         context.environment(), context.config().spec(), context.node().name(), context.messenger());
     CoordinatorMonitor.start(context, coordinator);
@@ -64,6 +69,7 @@ final class RoleAssembly {
     DismissalRoute.addRoute(context, coordinator);
     MembershipRoutes.addRoutes(context, coordinator);
     DiskRoutes.addRoutes(context, coordinator);
+    ArchiveRoutes.addRoutes(context, coordinator);
     JobRoutes.addRoutes(context, coordinator);
     TimelineRoutes.addRoutes(context, coordinator);
     TimeRoutes.addRoutes(context, coordinator);

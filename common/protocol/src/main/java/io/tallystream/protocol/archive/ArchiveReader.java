@@ -150,13 +150,17 @@ public record ArchiveReader(ObjectStore store) {
     }
   }
 
-  /** Checks that the store holds no archive, other than the first claim of {@code clusterId}. */
-  public void checkUnused(String clusterId) throws IOException {
+  /** Checks that the store holds no archive of another cluster. */
+  public void checkOwner(String clusterId) throws IOException {
     String owner = findManifest(0).map(ArchiveManifest::getClusterId).orElse(clusterId);
     if (!owner.equals(clusterId)) {
-      throw createFailure(
-          0, "belongs to cluster %s. Choose an empty directory or prefix".formatted(owner));
+      throw createFailure(0, "belongs to cluster %s, expected %s".formatted(owner, clusterId));
     }
+  }
+
+  /** Checks that the store holds no archive, other than the first claim of {@code clusterId}. */
+  public void checkUnused(String clusterId) throws IOException {
+    checkOwner(clusterId);
     long lastIndex = findLastIndex();
     if (lastIndex > 0) {
       throw createFailure(lastIndex, "exists already. Choose an empty directory or prefix");

@@ -1,8 +1,11 @@
 package io.tallystream.coordinator.leader;
 
+import io.tallystream.coordinator.config.ArchiveConfig;
 import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.admission.AdmissionController;
 import io.tallystream.coordinator.leader.admission.IndexGuard;
+import io.tallystream.coordinator.leader.archive.ArchiveContext;
+import io.tallystream.coordinator.leader.archive.ArchiveController;
 import io.tallystream.coordinator.leader.balancing.LoadSharePolicy;
 import io.tallystream.coordinator.leader.balancing.MoveCompletionPolicy;
 import io.tallystream.coordinator.leader.balancing.PartitionMovePolicy;
@@ -77,6 +80,7 @@ public final class Leader {
   private final LogCopier logCopier;
 
   private final ShardRegistry shardRegistry;
+  private final ArchiveController archive;
   private final Publisher publisher;
   private final MapLauncher mapLauncher;
   private final MemoryGuard memory;
@@ -98,7 +102,8 @@ public final class Leader {
   private boolean reconcileScheduled;
   private boolean reportsChanged;
 
-  private Leader(LeaderContext context, String nodeName, SteadyTime steadyTime) {
+  private Leader(
+      LeaderContext context, String nodeName, SteadyTime steadyTime, ArchiveConfig archiveConfig) {
     this.context = context;
     state =
         new ClusterState(
@@ -109,7 +114,21 @@ public final class Leader {
             context.getMonotonicMillis());
     forks = new ForkDetector(context, state);
     context.setHaltCondition(forks::isHalted);
-    logCopier = new LogCopier(context, forks);
+    archive =
+        new ArchiveController(
+            new ArchiveContext(
+                context.environment,
+                context.getRequests(),
+                context.metadata,
+                state,
+                context.alarms,
+                context::appendEntry,
+                context::isLeading,
+                this::advancePublication),
+            archiveConfig,
+            forks::isHalted,
+            this::hasCopiedIntent);
+    logCopier = new LogCopier(context, forks, archive::advanceArchive);
     timelines =
         new TimelineController(
             context.cluster,
@@ -118,7 +137,7 @@ public final class Leader {
             new ForkResolver(context, state.shards, forks, logCopier));
 
     shardRegistry = new ShardRegistry(context, state, forks);
-    publisher = new Publisher(context, state);
+    publisher = new Publisher(context, state, archive::addToIntent);
     mapLauncher = new MapLauncher(context, state);
     memory = new MemoryGuard(context, state);
     executor = new CommandExecutor(context, state, mapLauncher, publisher, memory, this::reconcile);
@@ -144,6 +163,7 @@ public final class Leader {
                 admission::addToPoll,
                 health::addToPoll,
                 inventories::addToPoll,
+                (worker, poll) -> archive.addToPoll(poll),
                 (worker, poll) -> memory.addToPoll(poll),
                 (worker, poll) -> index.addToPoll(poll),
                 (worker, poll) -> poisonSearch.addToPoll(poll),
@@ -173,8 +193,9 @@ public final class Leader {
       LeaderContext context,
       String nodeName,
       SteadyTime steadyTime,
+      ArchiveConfig archiveConfig,
       ToLongFunction<String> silenceMillis) {
-    Leader leader = new Leader(context, nodeName, steadyTime);
+    Leader leader = new Leader(context, nodeName, steadyTime, archiveConfig);
     leader.state.workers.adoptSilence(silenceMillis);
     leader.state.shards.adoptSilence(silenceMillis);
     context.getMetric("epochs_led_total", "Times that this node became the leader.").increment();
@@ -198,6 +219,10 @@ public final class Leader {
 
   public SourceController getSources() {
     return sources;
+  }
+
+  public ArchiveController getArchive() {
+    return archive;
   }
 
   public TimePlanner getTime() {
@@ -328,6 +353,7 @@ public final class Leader {
     admission.updateLimits();
     forks.reportFork();
     logCopier.advanceCopies();
+    archive.runTick();
     health.evaluateIfDue();
     shardRegistry.fenceIfDue();
     if (nowMillis - state.checkpointProgress.getRoundMillis() >= BACKGROUND_ROUND_MILLIS) {
@@ -355,9 +381,15 @@ public final class Leader {
       executor.applyPolicy(RepairPolicy::new);
     }
     new DiskAlarmPolicy(state).planCommands().forEach(executor::executeCommand);
-    executor.applyPolicy(CheckpointPolicy::new);
+    // Checkpoints that no release can name would only fill the disks.
+    boolean releaseHeld = state.publication.isReleaseHeld();
+    if (!releaseHeld) {
+      executor.applyPolicy(CheckpointPolicy::new);
+    }
     state.checkpointProgress.finishRound(
-        context.metadata.getReleasedBatch(), state.publication.getPublishedBatch(), nowMillis);
+        context.metadata.getReleasedBatch(),
+        releaseHeld ? 0 : state.publication.getPublishedBatch(),
+        nowMillis);
     executor.applyPolicy(ReleasePolicy::new);
     // Every other round, so that the targets of one group of moves can replay before the next.
     if (++backgroundRoundCount % 2 == 0 && state.isLedgerCaughtUp(nowMillis)) {
@@ -404,8 +436,14 @@ public final class Leader {
     planner.planBatchIfDue(this::reconcile);
   }
 
+  private boolean hasCopiedIntent(long batch) {
+    return logCopier.hasCopiedIntent(
+        state.shards.getShards().stream().map(shard -> shard.name), batch);
+  }
+
   private void advancePublication() {
     if (publisher.updateProgress(forks.isForked())) {
+      archive.advanceArchive();
       executor.applyPolicy(PublicationPolicy::new);
     }
     sources.completePublished();

@@ -5,6 +5,7 @@ import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.membership.ConfigurationPolicy;
 import io.tallystream.coordinator.leader.replication.ReleasePolicy;
 import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
+import io.tallystream.coordinator.leader.state.ArchiveLimits;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.ShardView;
@@ -254,6 +255,11 @@ record StatusReporter(
             .filter(partition -> state.shards.getCommittedBatch(partition) < batch)
             .boxed()
             .toList();
+    ArchiveLimits archive = state.publication.getArchiveLimits();
+    if (uncommitted.isEmpty()
+        && (archive.blocked() || archive.publicationBatch() < context.metadata.getIntentBatch())) {
+      return "Batch %d is waiting for the archive.".formatted(batch);
+    }
     return uncommitted.isEmpty()
         ? "Batch %d is waiting for the ledger to publish it.".formatted(batch)
         : "Batch %d is waiting for %d of %d partitions; partition %d %s."

@@ -2,6 +2,7 @@ package io.tallystream.coordinator.metadata;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.coordinator.metadata.archive.ArchiveState;
 import io.tallystream.coordinator.metadata.disks.WorkerDiskState;
 import io.tallystream.coordinator.metadata.ids.AcceptedIdState;
 import io.tallystream.coordinator.metadata.ids.SequenceIndex;
@@ -65,6 +66,7 @@ public final class Metadata {
   private final PlannedCommands commands = new PlannedCommands();
   private final MembershipState members = new MembershipState();
   private final WorkerDiskState disks = new WorkerDiskState();
+  private final ArchiveState archive = new ArchiveState(plans);
   private final PlacementState placement = new PlacementState();
   private final TimelineState timeline = new TimelineState();
   private final SourceRegistry sources = new SourceRegistry(ids::findLastSequences);
@@ -118,6 +120,7 @@ public final class Metadata {
       return;
     }
     sources.applyFormatVersion(entry.getFormatVersion());
+    long previousIntentBatch = getIntentBatch();
     switch (entry.getBodyCase()) {
       case ALLOCATION ->
           applyAllocation(entry.getAllocation(), entry.getFormatVersion(), computeHash(encoded));
@@ -133,6 +136,7 @@ public final class Metadata {
       case MEMBERSHIP -> members.applyMembership(entry.getMembership());
       case LEDGER_PROCESS -> placement.applyProcess(entry.getLedgerProcess());
       case SHARD_PRIMARY -> placement.applyPrimary(entry.getShardPrimary());
+      case ARCHIVE_CHANGE -> archive.applyChange(entry.getArchiveChange());
       case WORKER_FENCE -> {}
       case FORK_EVIDENCE -> timeline.applyEvidence(entry.getForkEvidence());
       case FORK_RESOLUTION -> applyResolution(entry.getForkResolution());
@@ -143,6 +147,7 @@ public final class Metadata {
 
       case BODY_NOT_SET -> throw new MalformedDataException("metadata entry has no known body");
     }
+    archive.recordEntry(entry, encoded, previousIntentBatch);
   }
 
   public PlanState getPlans() {
@@ -211,6 +216,10 @@ public final class Metadata {
     return sources;
   }
 
+  public ArchiveState getArchive() {
+    return archive;
+  }
+
   public JobRegistry getJobRegistry() {
     return jobRegistry;
   }
@@ -264,6 +273,7 @@ public final class Metadata {
     disks.writeSnapshot(snapshot);
     placement.writeSnapshot(snapshot);
     timeline.writeSnapshot(snapshot);
+    archive.writeSnapshot(snapshot);
     List<FrameRange> pending = new ArrayList<>(excludedRecords.getPending().getRanges());
     return () -> {
       time.writeStreamTimes(snapshot);
@@ -301,6 +311,7 @@ public final class Metadata {
     members.readSnapshot(snapshot);
     disks.readSnapshot(snapshot);
     placement.readSnapshot(snapshot);
+    archive.readSnapshot(snapshot);
     timeline.readSnapshot(snapshot, getPlannedBatch());
   }
 

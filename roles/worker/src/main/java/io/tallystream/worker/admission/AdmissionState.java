@@ -24,6 +24,7 @@ public final class AdmissionState {
 
   private final Map<Long, LimitedSite> limitedSites = new LinkedHashMap<>();
   private boolean stateMemoryFull;
+  private boolean archiveFenced;
   private long newIntervalsPerHour;
 
   /** Initially true, because the previous process may have deferred input during the same alarm. */
@@ -35,6 +36,12 @@ public final class AdmissionState {
       mayHaveDeferredInput &= stateMemoryFull;
     }
     newIntervalsPerHour = poll.getNewIntervalsPerHour();
+    archiveFenced = poll.getArchiveFenced();
+  }
+
+  /** Returns whether another timeline has taken the archive over. */
+  public boolean isArchiveFenced() {
+    return archiveFenced;
   }
 
   public boolean isStateMemoryFull() {

@@ -23,6 +23,11 @@ record Deferral(int delayMillis, boolean switchReceiver, boolean limitsOneSite, 
           "the cluster gets more input than it can publish");
   static final Deferral FORKED =
       new Deferral(1_000, false, "the cluster's history has forked; see tally cluster status");
+  static final Deferral ARCHIVE_FENCED =
+      new Deferral(
+          1_000,
+          true,
+          "another cluster has taken over this cluster's archive; see tally cluster status");
   static final Deferral UNVERIFIED = new Deferral(100, true, TimelineStore.UNVERIFIED);
   static final Deferral STATE_MEMORY_FULL =
       new Deferral(

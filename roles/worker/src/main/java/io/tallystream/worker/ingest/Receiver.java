@@ -122,6 +122,9 @@ public final class Receiver {
     if (context.timeline().isForked()) {
       return Deferral.FORKED;
     }
+    if (context.admission().isArchiveFenced()) {
+      return Deferral.ARCHIVE_FENCED;
+    }
     if (!context.timeline().allowsInput()) {
       return Deferral.UNVERIFIED;
     }

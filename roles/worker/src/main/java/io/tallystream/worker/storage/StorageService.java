@@ -7,6 +7,7 @@ import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.FetchRequest;
 import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.StorageMessage;
@@ -78,6 +79,11 @@ public final class StorageService implements WorkerStorage {
         .setHandler(
             Envelope.BodyCase.STORAGE,
             (sender, envelope) -> service.handleMessage(sender, envelope));
+    context
+        .messenger()
+        .setHandler(
+            Envelope.BodyCase.ARCHIVE_FETCH,
+            (sender, envelope) -> service.serveFetch(sender, envelope, envelope.getArchiveFetch()));
     context
         .getEventLoop()
         .scheduleRepeating(
@@ -239,15 +245,18 @@ public final class StorageService implements WorkerStorage {
               .ifPresent(
                   responder ->
                       fetchOffer(sender, message.getCheckpointOffer().getCheckpoint(), responder));
-      case FETCH_REQUEST ->
-          requests
-              .acceptRequest(sender, envelope)
-              .ifPresent(
-                  responder ->
-                      fetchServer.handleRequest(sender, message.getFetchRequest(), responder));
+      case FETCH_REQUEST -> serveFetch(sender, envelope, message.getFetchRequest());
       // A late response, or a message type of a later version.
       case CHECKPOINT_STORED, FETCH_RESPONSE, BODY_NOT_SET -> {}
     }
+  }
+
+  private void serveFetch(String sender, Envelope envelope, FetchRequest request) {
+    context
+        .messenger()
+        .getRequests()
+        .acceptRequest(sender, envelope)
+        .ifPresent(responder -> fetchServer.handleRequest(sender, request, responder));
   }
 
   private void fetchOffer(String source, CheckpointRef checkpoint, Requests.Responder responder) {

@@ -15,10 +15,12 @@ import java.util.TreeMap;
 
 /** Object stores in memory, which outlive every host. Nodes reach them through injected faults. */
 public final class SimulatedObjectStores implements ObjectStoreProvider {
+  public static final long DEFAULT_MAX_LATENCY_MICROS = 30_000;
+
   private final Simulator simulator;
   private final Map<String, NavigableMap<String, byte[]>> objectsByUrl = new HashMap<>();
   private double failureProbability;
-  private long maxLatencyMicros = 30_000;
+  private long maxLatencyMicros = DEFAULT_MAX_LATENCY_MICROS;
 
   SimulatedObjectStores(Simulator simulator) {
     this.simulator = simulator;

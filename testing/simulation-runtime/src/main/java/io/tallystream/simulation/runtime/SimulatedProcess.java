@@ -1,11 +1,11 @@
 package io.tallystream.simulation.runtime;
 
 import io.tallystream.runtime.AbstractNodeEnvironment;
+import io.tallystream.runtime.AsyncObjectStores;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.MachineCpuTime;
 import io.tallystream.runtime.Network;
 import io.tallystream.runtime.TaskExecutor;
-import io.tallystream.runtime.store.AsyncObjectStores;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -70,6 +70,10 @@ public final class Simulator {
     return host;
   }
 
+  public long getSeed() {
+    return seed;
+  }
+
   public SimulatedObjectStores getObjectStores() {
     return objectStores;
   }

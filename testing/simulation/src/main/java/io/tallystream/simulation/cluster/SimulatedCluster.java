@@ -42,6 +42,7 @@ public final class SimulatedCluster {
   private final ClusterSpec spec;
   private final JobSchemas schemas;
   private final JobModel model;
+  private final SimulatedArchive archive;
   private final MessageFaults messageFaults;
   private final Map<String, SimulatedNode> nodesByName = new LinkedHashMap<>();
   private final Set<String> damagedDomains = new LinkedHashSet<>();
@@ -57,6 +58,7 @@ public final class SimulatedCluster {
     this.spec = spec;
     this.schemas = model.getJob().getSchemas();
     this.model = model;
+    this.archive = new SimulatedArchive(simulator);
     this.messageFaults = new MessageFaults(simulator);
     spec.nodes().forEach(node -> nodesByName.put(node.name(), new SimulatedNode(this, node, spec)));
   }
@@ -101,6 +103,10 @@ public final class SimulatedCluster {
 
   public ClusterSpec getSpec() {
     return spec;
+  }
+
+  public SimulatedArchive getArchive() {
+    return archive;
   }
 
   public boolean canJobFail() {

@@ -265,7 +265,9 @@ public final class SimulatedNode {
                   new SimulatedSandbox(simulator, cluster.compileJob()))
               .addRoutes(routes);
       case COORDINATOR -> {
-        coordinator = Coordinator.start(environment, clusterSpec, name, messenger);
+        coordinator =
+            Coordinator.start(
+                environment, clusterSpec, name, messenger, cluster.getArchive().getConfig());
         AuditReplicaHost.start(environment, clusterSpec, name, messenger);
       }
       case LEDGER -> {

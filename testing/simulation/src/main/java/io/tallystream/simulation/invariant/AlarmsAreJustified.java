@@ -93,6 +93,18 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
               .count()
           >= cluster.getSpec().getDurableDomainCount();
     }
+    if (alarm.startsWith("Publication waits for the archive")) {
+      return hasOccurred(List.of("archive_fault"))
+          || hasOccurred(LINK_FAULTS)
+          || hasOccurred(NODE_FAULTS)
+          || cluster.hasHadFileError();
+    }
+    if (alarm.startsWith("The archive is paused")) {
+      return hasOccurred(List.of("archive_pause"));
+    }
+    if (alarm.startsWith("The object manifests/")) {
+      return hasOccurred(List.of("archive_claim"));
+    }
     if (alarm.startsWith("Reads fail on")) {
       return hasOccurred(List.of("read_failure"));
     }

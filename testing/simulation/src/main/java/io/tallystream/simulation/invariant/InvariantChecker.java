@@ -52,6 +52,7 @@ public final class InvariantChecker {
             new StoredChangelogsApply(cluster),
             new ForksStopTheCluster(cluster),
             new PublishedPlansNeverChange(),
+            new PublishedBatchesAreArchived(cluster, history),
             new LineageIsRetained(history, partitionCount),
             new RepairRestoresAllCopies(cluster, history),
             new SavedRecordsAreBilledOnce(history),

@@ -4,6 +4,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.node.NodeMain;
 import io.tallystream.cluster.process.JvmDefaults;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.security.OwnerOnlyFiles;
 import java.io.File;
 import java.io.IOException;
@@ -54,7 +55,7 @@ public final class NodeCommand {
     command.addAll(listClassArchiveOptions());
     command.addAll(userOptions);
     command.add(JvmDefaults.CHARSET_OPTION);
-    command.addAll(List.of("-cp", getClasspath(), NodeMain.class.getName()));
+    command.addAll(List.of("-cp", getClasspath(node.role()), NodeMain.class.getName()));
     command.addAll(List.of(config.file().toString(), node.name()));
     return command;
   }
@@ -84,9 +85,12 @@ public final class NodeCommand {
         .toList();
   }
 
-  private static String getClasspath() {
+  private static String getClasspath(Role role) {
     String classpath =
         System.getProperty("tallystream.nodeClasspath", System.getProperty("java.class.path"));
+    if (role != Role.WORKER) {
+      classpath += File.pathSeparator + System.getProperty("tallystream.archiveClasspath", "");
+    }
     return Arrays.stream(classpath.split(File.pathSeparator, -1))
         .filter(entry -> !entry.isEmpty())
         .map(entry -> Path.of(entry).toAbsolutePath().toString())

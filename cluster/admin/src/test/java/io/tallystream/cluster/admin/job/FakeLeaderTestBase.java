@@ -80,7 +80,8 @@ public abstract class FakeLeaderTestBase {
             template.dataRoot(),
             Map.of(),
             null,
-            null);
+            null,
+            "");
     client = new JobClient(config, Duration.ofSeconds(30));
   }
 

@@ -288,6 +288,7 @@ public final class AdmissionController {
       lastActivityMillis = nowMillis;
     }
     return !state.publication.hasFencedAll()
+        || state.publication.getArchiveLimits().blocked()
         || new HoldView(metadata).isBillingHeld()
         || !state.isLedgerCaughtUp(context.getMonotonicMillis())
         || (context.alarms.findJobAlarm().isPresent()

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader.commit;
 
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.coordinator.leader.state.ArchiveLimits;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.Command.DiscardCommits;
@@ -148,12 +149,16 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
         totals.isEmpty()
             ? Optional.empty()
             : findImbalance(metadata.getPlan(batch).getManifest(), totals);
+    ArchiveLimits archive = state.publication.getArchiveLimits();
     if (imbalance.isPresent()) {
       commands.add(new RaiseAlarm(JobAlarms.CONTROL_TOTALS, "", imbalance.get()));
       pending.forEach(shard -> discardIfDue(shard, commands));
     } else if (batch > metadata.getIntentBatch()) {
-      commands.add(planIntent(batch));
-    } else {
+      if (batch <= archive.intentBatch()) {
+        commands.add(planIntent(batch));
+      }
+    } else if (totals.isEmpty()
+        || batch <= Math.max(archive.publicationBatch(), state.publication.getPublishedBatch())) {
       pending.forEach(shard -> publishIfChecked(shard, batch, totals, commands));
     }
   }

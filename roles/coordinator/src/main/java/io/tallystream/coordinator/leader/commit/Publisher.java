@@ -49,9 +49,13 @@ public final class Publisher {
   private final Metadata metadata;
   private final ClusterState state;
   private final SampleGate sampleGate = new SampleGate();
+  private final Consumer<MetadataEntry.Builder> intentDecorator;
   private boolean loggingIntent;
 
-  public Publisher(LeaderContext context, ClusterState state) {
+  /** {@code intentDecorator} adds other features' fields to each publish intent. */
+  public Publisher(
+      LeaderContext context, ClusterState state, Consumer<MetadataEntry.Builder> intentDecorator) {
+    this.intentDecorator = intentDecorator;
     this.context = context;
     this.state = state;
     metadata = context.metadata;
@@ -128,13 +132,15 @@ public final class Publisher {
               .setIntentPlanHash(metadata.getHeader(batch).getPlanHash());
       collectOutputs(
           batch,
-          digests ->
-              context.appendEntry(
-                  intent.setOutputDigests(digests),
-                  () -> {
-                    loggingIntent = false;
-                    onProgress.run();
-                  }));
+          digests -> {
+            intentDecorator.accept(intent);
+            context.appendEntry(
+                intent.setOutputDigests(digests),
+                () -> {
+                  loggingIntent = false;
+                  onProgress.run();
+                });
+          });
     }
   }
 
@@ -154,6 +160,8 @@ public final class Publisher {
         .forEach(
             shard ->
                 digests
+                    .setRowDigest(
+                        digests.getRowDigest() + shard.getStatus().getNextTotals().getRowDigest())
                     .addDigests(shard.getStatus().getNextDigest())
                     .addWinners(shard.getStatus().getNextWinners()));
     List<EncodedRows> parts =

@@ -65,6 +65,15 @@ public final class LeaderContext {
     stopped = true;
   }
 
+  public boolean isLeading() {
+    return !stopped;
+  }
+
+  /** Returns the node's requests, whose callbacks also run after the epoch has ended. */
+  public Requests getRequests() {
+    return messenger.getRequests();
+  }
+
   public long getMonotonicMillis() {
     return environment.getEventLoop().getMonotonicMillis();
   }

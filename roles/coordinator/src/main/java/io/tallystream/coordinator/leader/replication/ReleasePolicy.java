@@ -64,7 +64,7 @@ public record ReleasePolicy(ClusterState state, Metadata metadata, long nowMilli
     long maxBatch =
         Math.min(
             Math.min(state.publication.getPublishedBatch(), state.shards.getStandbyBatch()),
-            replicatedAuditBatch);
+            Math.min(replicatedAuditBatch, state.publication.getArchiveLimits().releaseBatch()));
     Release.Builder release = Release.newBuilder();
     boolean advanced = false;
     for (int partition = 0; partition < state.cluster.partitionCount(); partition++) {

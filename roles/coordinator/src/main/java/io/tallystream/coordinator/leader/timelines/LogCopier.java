@@ -3,6 +3,7 @@ package io.tallystream.coordinator.leader.timelines;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.log.MetadataLogSettings;
 import io.tallystream.coordinator.logcopy.CommittedLog;
+import io.tallystream.coordinator.metadata.TimelineView;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.LogCopyRequest;
@@ -17,6 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +33,10 @@ public final class LogCopier {
   private final ForkDetector forks;
   private final CommittedLog log;
   private final List<Replica> replicas;
+  private final Runnable onResponse;
 
-  public LogCopier(LeaderContext context, ForkDetector forks) {
+  public LogCopier(LeaderContext context, ForkDetector forks, Runnable onResponse) {
+    this.onResponse = onResponse;
     this.context = context;
     this.forks = forks;
     log = context.committedLog;
@@ -45,6 +49,20 @@ public final class LogCopier {
   /** Sends each idle copy what it lacks, or asks for its status if that is due. */
   public void advanceCopies() {
     replicas.forEach(Replica::advanceCopy);
+  }
+
+  /**
+   * Returns whether the copy on each of {@code nodeNames} has synced the intent of {@code batch}.
+   */
+  public boolean hasCopiedIntent(Stream<String> nodeNames, long batch) {
+    Map<String, LogCopyStatus> statuses = getStatuses();
+    TimelineView logTimeline = new TimelineView(context.metadata);
+    return nodeNames
+        .map(name -> statuses.getOrDefault(name, LogCopyStatus.getDefaultInstance()).getEnd())
+        .allMatch(
+            end ->
+                end.getIntentMark().getBatch() >= batch
+                    && logTimeline.containsEntry(end.getMark()));
   }
 
   /** Returns the latest status of each ledger node that answers. */
@@ -118,6 +136,7 @@ public final class LogCopier {
               sentMark = null;
             }
             advanceCopy();
+            onResponse.run();
           });
     }
 

@@ -1,6 +1,7 @@
-package io.tallystream.runtime.store;
+package io.tallystream.runtime;
 
-import io.tallystream.runtime.TaskExecutor;
+import io.tallystream.runtime.store.ObjectStore;
+import io.tallystream.runtime.store.ObjectStoreProvider;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.HashMap;

@@ -1,0 +1,51 @@
+package io.tallystream.coordinator.leader.archive;
+
+import io.tallystream.coordinator.config.ArchiveConfig;
+import io.tallystream.protocol.archive.ArchiveLayout;
+import io.tallystream.protocol.archive.ArchiveObjects;
+import io.tallystream.protocol.archive.ArchiveReader;
+import io.tallystream.protocol.archive.ManifestChain;
+import io.tallystream.protocol.config.ClusterDefinition;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.proto.ArchiveClaim;
+import io.tallystream.protocol.proto.ArchiveManifest;
+import io.tallystream.protocol.proto.ArchivePosition;
+import io.tallystream.runtime.store.ObjectStore;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** Checks a new archive's store, and creates its first claim. Every step can be repeated. */
+record ArchiveClaimer(ArchiveContext context, ArchiveConfig config) {
+  void claimArchive(String url, Consumer<ArchivePosition> onSuccess, Consumer<String> onFailure) {
+    ClusterSpec cluster = context.state().cluster;
+    long timeMillis = context.environment().getWallClockMillis();
+    context.prepareStore(
+        url,
+        () ->
+            context.submitTask(
+                url, store -> createClaim(store, cluster, timeMillis), onSuccess, onFailure),
+        onFailure);
+  }
+
+  private ArchivePosition createClaim(ObjectStore store, ClusterSpec cluster, long timeMillis)
+      throws IOException {
+    ArchiveReader reader = new ArchiveReader(store);
+    reader.checkUnused(cluster.clusterId());
+    ArchiveClaim.Builder claim =
+        ArchiveClaim.newBuilder().putAllDefinition(ClusterDefinition.fromSpec(cluster).values());
+    for (byte[] content : config.jobFiles().readJobFiles()) {
+      claim.addJobFiles(ArchiveObjects.writeFile(store, ArchiveLayout.getJobFilePrefix(), content));
+    }
+    ArchiveManifest first =
+        ManifestChain.createManifest(
+            store,
+            ArchiveManifest.newBuilder()
+                .setClusterId(cluster.clusterId())
+                .setTimeMillis(timeMillis)
+                .setClaim(claim)
+                .build());
+    // Another cluster may have created its claim first.
+    reader.checkUnused(cluster.clusterId());
+    return ManifestChain.getPosition(first);
+  }
+}

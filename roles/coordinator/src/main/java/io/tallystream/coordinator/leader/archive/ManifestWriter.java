@@ -1,0 +1,155 @@
+package io.tallystream.coordinator.leader.archive;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.coordinator.metadata.TimelineView;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.archive.ArchiveLayout;
+import io.tallystream.protocol.archive.ArchiveReader;
+import io.tallystream.protocol.archive.ManifestChain;
+import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.ArchiveManifest;
+import io.tallystream.protocol.proto.ArchivePosition;
+import io.tallystream.protocol.proto.ArchivedBatch;
+import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.TimelineLink;
+import io.tallystream.protocol.proto.TimelineMark;
+import io.tallystream.runtime.AsyncObjectStores;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Extends one archive's chain, a manifest at a time. Whatever holds the next index, after a write
+ * or a read, either stems from this cluster's log and is adopted, or fences the cluster.
+ */
+final class ManifestWriter {
+  /** An idle cluster looks for a claim this often, so that it stops accepting input. */
+  private static final long PROBE_INTERVAL_MILLIS = Timeouts.SETTLE_MILLIS;
+
+  private record ChainEnd(Optional<ArchiveManifest> nextManifest, boolean expired) {}
+
+  private final ArchiveContext context;
+  private final String url;
+  private ArchivePosition position;
+  private String error = "";
+  private String fenceReason = "";
+  private long nextProbeMillis = Long.MIN_VALUE;
+  private boolean busy;
+
+  /** Whether the archive has shown, since the last error, that its chain includes the position. */
+  private boolean verified;
+
+  ManifestWriter(ArchiveContext context) {
+    this.context = context;
+    url = context.getArchive().getUrl();
+    position = context.getArchive().getPosition();
+  }
+
+  ArchivePosition getPosition() {
+    return position;
+  }
+
+  /** Returns the error of the latest request, or an empty string. */
+  String getError() {
+    return error;
+  }
+
+  /** Returns why this writer has stopped for good, or an empty string. */
+  String getFenceReason() {
+    return fenceReason;
+  }
+
+  boolean canWrite() {
+    return verified && !busy && fenceReason.isEmpty();
+  }
+
+  void writeManifest(long batch, ArchivedBatch.Builder content) {
+    ArchiveManifest manifest =
+        ManifestChain.startManifest(
+                position,
+                context.state().cluster.clusterId(),
+                context.environment().getWallClockMillis())
+            .setBatch(batch)
+            .setArchivedBatch(content)
+            .build();
+    submitTask(
+        store -> new ChainEnd(Optional.of(ManifestChain.createManifest(store, manifest)), false));
+  }
+
+  void probeIfDue() {
+    if (busy || !fenceReason.isEmpty() || context.getMonotonicMillis() < nextProbeMillis) {
+      return;
+    }
+    ArchivePosition end = position;
+    boolean skipsCheck = verified;
+    submitTask(
+        store -> {
+          ArchiveReader reader = new ArchiveReader(store);
+          Optional<ArchiveManifest> next = reader.findManifest(end.getIndex() + 1);
+          if (next.isPresent() || skipsCheck) {
+            return new ChainEnd(next, false);
+          }
+          // Retention frees old indexes, which a cluster on old disks could otherwise take again.
+          boolean expired = reader.findFirstIndex() > end.getIndex();
+          if (!expired) {
+            reader.checkPosition(end);
+          }
+          return new ChainEnd(next, expired);
+        });
+  }
+
+  private void submitTask(AsyncObjectStores.Task<ChainEnd> task) {
+    busy = true;
+    context.submitTask(
+        url,
+        task,
+        end -> {
+          finishTask("", PROBE_INTERVAL_MILLIS);
+          end.nextManifest().ifPresent(this::adoptManifest);
+          if (end.expired()) {
+            fence("was written by a later state of this cluster, and has expired");
+          }
+        },
+        message -> finishTask(message, Timeouts.RETRY_MILLIS));
+  }
+
+  private void finishTask(String message, long probeDelayMillis) {
+    busy = false;
+    error = message;
+    verified = message.isEmpty();
+    nextProbeMillis = context.getMonotonicMillis() + probeDelayMillis;
+  }
+
+  private void adoptManifest(ArchiveManifest next) {
+    if (next.hasClaim()) {
+      fence("is the claim of a restore, which started timeline " + next.getTimeline());
+    } else if (next.getPreviousHash().equals(position.getHash()) && hasLoggedIntent(next)) {
+      position = ManifestChain.getPosition(next);
+    } else {
+      fence(
+          "holds a batch %d that is not in this cluster's metadata log".formatted(next.getBatch()));
+    }
+  }
+
+  /** A manifest's last entry is its intent, whose link identifies it and every earlier entry. */
+  private boolean hasLoggedIntent(ArchiveManifest manifest) {
+    List<ByteString> entries = manifest.getArchivedBatch().getEntriesList();
+    TimelineLink link =
+        ByteStrings.parseMessage(
+                MetadataEntry.parser(), ByteStrings.toSlice(entries.get(entries.size() - 1)))
+            .getLink();
+    boolean startsBranch = link.getBranchId() != link.getPreviousBranchId();
+    return new TimelineView(context.metadata())
+        .containsEntry(
+            TimelineMark.newBuilder()
+                .setBranchId(link.getBranchId())
+                .setEntryCount(startsBranch ? 1 : link.getPreviousEntryCount() + 1)
+                .build());
+  }
+
+  private void fence(String predicate) {
+    fenceReason =
+        "The object %s of archive %s %s"
+            .formatted(
+                ArchiveLayout.getManifestKey(position.getIndex() + 1).path(), url, predicate);
+  }
+}

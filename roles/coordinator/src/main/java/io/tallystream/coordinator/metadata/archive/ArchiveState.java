@@ -1,0 +1,168 @@
+package io.tallystream.coordinator.metadata.archive;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.coordinator.metadata.plans.PlanState;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.ArchiveChange;
+import io.tallystream.protocol.proto.ArchivePosition;
+import io.tallystream.protocol.proto.ArchiveSnapshot;
+import io.tallystream.protocol.proto.ArchivedBatch;
+import io.tallystream.protocol.proto.LogPage;
+import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.MetadataSnapshot;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The archive's URL, the logged end of its chain, and the metadata entries that it still lacks. Any
+ * leader can therefore write the next manifest, also after the log was compacted.
+ */
+public final class ArchiveState {
+  private final PlanState plans;
+  private final NavigableMap<Long, ArchivedBatch> pendingBatches = new TreeMap<>();
+  private ArchivedBatch.Builder nextBatch = ArchivedBatch.newBuilder();
+  private ArchivePosition position = ArchivePosition.getDefaultInstance();
+  private String url = "";
+  private String fenceReason = "";
+  private boolean paused;
+  private long firstBatch;
+
+  public ArchiveState(PlanState plans) {
+    this.plans = plans;
+  }
+
+  public boolean isEnabled() {
+    return !url.isEmpty();
+  }
+
+  /** Returns the URL, which is empty if the cluster has no archive. */
+  public String getUrl() {
+    return url;
+  }
+
+  /** Returns the logged end of the chain. The archive may have further manifests. */
+  public ArchivePosition getPosition() {
+    return position;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  /** Describes how another timeline has taken the archive over; empty if none has. */
+  public String getFenceReason() {
+    return fenceReason;
+  }
+
+  /** Returns the first batch after the latest start or gap. */
+  public long getFirstBatch() {
+    return firstBatch;
+  }
+
+  /**
+   * Returns the first batch after {@code batch} that is neither logged as archived nor given up.
+   */
+  public long getNextBatch(long batch) {
+    return Objects.requireNonNullElse(pendingBatches.higherKey(batch), plans.getIntentBatch() + 1);
+  }
+
+  /** Returns the manifest's content without its files, if {@code batch} awaits a manifest. */
+  public Optional<ArchivedBatch.Builder> findPendingBatch(long batch) {
+    return Optional.ofNullable(pendingBatches.get(batch))
+        .map(pending -> pending.toBuilder().setPlan(plans.getPlan(batch)));
+  }
+
+  public void applyChange(ArchiveChange change) {
+    switch (change.getBodyCase()) {
+      case START -> applyStart(change.getStart());
+      case PAUSED -> paused = change.getPaused();
+      case FENCE_REASON -> fenceReason = change.getFenceReason();
+      case POSITION -> applyPosition(change.getPosition());
+      case SKIPPED_BATCH -> skipBatches(change.getSkippedBatch());
+      case BODY_NOT_SET -> throw new MalformedDataException("archive change has no known body");
+    }
+  }
+
+  /** Keeps an entry for the next manifest, once every other feature has applied it. */
+  public void recordEntry(MetadataEntry entry, ByteSlice encoded, long previousIntentBatch) {
+    if (!isEnabled()) {
+      return;
+    }
+    // As in a log copy, only the link of a staged page matters.
+    nextBatch.addEntries(
+        entry.hasStagedPage()
+            ? entry.toBuilder().setStagedPage(LogPage.getDefaultInstance()).build().toByteString()
+            : ByteStrings.wrapSlice(encoded));
+    if (plans.getIntentBatch() > previousIntentBatch) {
+      pendingBatches.put(
+          plans.getIntentBatch(), nextBatch.setOutputDigests(entry.getOutputDigests()).build());
+      nextBatch = ArchivedBatch.newBuilder();
+    }
+    if (entry.hasArchivePosition()) {
+      applyPosition(entry.getArchivePosition());
+    }
+    // Only a release that was proposed during a pause passes a pending batch.
+    skipBatches(plans.getReleasedBatch());
+  }
+
+  public void writeSnapshot(MetadataSnapshot.Builder snapshot) {
+    if (isEnabled() || paused) {
+      snapshot.setArchive(
+          ArchiveSnapshot.newBuilder()
+              .setUrl(url)
+              .setPosition(position)
+              .setPaused(paused)
+              .setFenceReason(fenceReason)
+              .addAllPendingBatches(pendingBatches.values())
+              .setNextBatch(nextBatch)
+              .setFirstBatch(firstBatch));
+    }
+  }
+
+  public void readSnapshot(MetadataSnapshot metadataSnapshot) {
+    ArchiveSnapshot snapshot = metadataSnapshot.getArchive();
+    url = snapshot.getUrl();
+    position = snapshot.getPosition();
+    paused = snapshot.getPaused();
+    fenceReason = snapshot.getFenceReason();
+    snapshot
+        .getPendingBatchesList()
+        .forEach(pending -> pendingBatches.put(pending.getOutputDigests().getBatch(), pending));
+    nextBatch = snapshot.getNextBatch().toBuilder();
+    firstBatch = snapshot.getFirstBatch();
+  }
+
+  private void applyStart(ArchiveChange.Start start) {
+    url = start.getUrl();
+    position = start.getPosition();
+    paused = false;
+    fenceReason = "";
+    pendingBatches.clear();
+    firstBatch = plans.getIntentBatch() + 1;
+    nextBatch = ArchivedBatch.newBuilder().setFollowsGap(firstBatch != position.getBatch() + 1);
+  }
+
+  private void applyPosition(ArchivePosition next) {
+    if (next.getIndex() > position.getIndex()) {
+      position = next;
+      pendingBatches.headMap(next.getBatch(), true).clear();
+    }
+  }
+
+  private void skipBatches(long lastBatch) {
+    if (pendingBatches.floorKey(lastBatch) == null) {
+      return;
+    }
+    pendingBatches.headMap(lastBatch, true).clear();
+    firstBatch = lastBatch + 1;
+    ArchivedBatch first = pendingBatches.get(firstBatch);
+    if (first == null) {
+      nextBatch.setFollowsGap(true);
+    } else {
+      pendingBatches.put(firstBatch, first.toBuilder().setFollowsGap(true).build());
+    }
+  }
+}
