@@ -13,7 +13,7 @@ import java.util.List;
 /** Cuts the records of a workload with one site into batches of equal ranges. */
 final class RangeGenerator {
   private static final long EVENT_TIME_START_MILLIS = 1_799_000_000_000L;
-  private static final int FRAME_RECORD_COUNT = 50;
+  
 
   private final RecordGenerator generator;
   private final SubscriberIds subscriberIds;
@@ -25,7 +25,7 @@ final class RangeGenerator {
     subscriberIds = new SubscriberIds(traffic);
   }
 
-  List<TestRange> generateBatch(int recordCount, int rangeCount) {
+  List<TestRange> generateBatch(int recordCount, int rangeCount, int frameRecordCount) {
     List<TestRange> ranges = new ArrayList<>();
     int rangeRecordCount = recordCount / rangeCount;
     for (int rangeIndex = 0; rangeIndex < rangeCount; rangeIndex++) {
@@ -33,7 +33,7 @@ final class RangeGenerator {
       generator.generateRecords(
           0, nextRecordIndex, nextRecordIndex + rangeRecordCount, this::appendRecord);
       ranges.add(
-          TestRange.encodeRange(rangeIndex, 0, nextRecordIndex, records, FRAME_RECORD_COUNT));
+          TestRange.encodeRange(rangeIndex, 0, nextRecordIndex, records, frameRecordCount));
       nextRecordIndex += rangeRecordCount;
     }
     return ranges;
