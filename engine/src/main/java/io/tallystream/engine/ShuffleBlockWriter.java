@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
@@ -35,16 +36,18 @@ final class ShuffleBlockWriter {
   private final int[] sourceFields;
   private final Columns rows;
 
-  /** Element p + 1 counts the rows of partition p; after sorting, element p is their end. */
-  private final int[] boundaries;
+  private final PartitionPages pages;
 
   private final ByteWriter output = new ByteWriter(0);
   private final RowSet recordPartitions = new RowSet();
-  private int[] targets = new int[0];
+  private int[] positions = new int[0];
   private long[] recordIndexes = new long[0];
   private long[] siteIds = new long[0];
   private long[] splits = new long[0];
-  private long[] sorted = new long[0];
+  private long[] chunkValues = new long[0]; private int rowCount;
+
+/** False while every count of {@link #ranks} is 0, and none is stored. */
+private boolean hasRecordIndexes;
 
   /** By partition, the encoded pieces of a range with splits. */
   private ByteWriter[] pieces = new ByteWriter[0];
@@ -70,7 +73,7 @@ final class ShuffleBlockWriter {
     sourceFields =
         Program.getFieldIndexes(source.getColumns().getSchema(), program.shuffleSchema.fields());
     rows = new Columns(program.shuffleSchema, 0);
-    boundaries = new int[program.partitionCount + 1];
+    pages = new PartitionPages(program.partitionCount);
   }
 
   /** {@code inputRanks} is present if the program partitions by input fields. */
@@ -92,42 +95,24 @@ final class ShuffleBlockWriter {
     Arrays.setAll(pieces, partition -> new ByteWriter(0));
     pieceRowCount = 0;
     pieceByteCount = 0;
-    rows.clear();
-    output.clear();
-    Arrays.fill(boundaries, 0);
+    hasRecordIndexes = ranks == null; output.clear(); clearRows();
   }
 
   /** Appends the source's rows, which derive from the current chunk of {@code reader}. */
   void appendRows(int[] partitions, RangeReader reader) {
-    int firstRow = rows.getRowCount();
     int count = source.getRowCount();
-    RowBatch.appendProjection(source.getColumns(), sourceFields, rows);
-    targets = RowBatch.ensureLength(targets, firstRow + count);
-    recordIndexes = RowBatch.ensureLength(recordIndexes, firstRow + count);
-    System.arraycopy(partitions, 0, targets, firstRow, count);
-    int[] origins = source.getOrigins();
-    int firstRecordIndex = reader.getFirstRecordIndex();
-    for (int index = 0; index < count; index++) {
-      boundaries[partitions[index] + 1]++;
-    }
-    if (ranks != null) {
-      ranks.countDropped(source, recordIndexes, firstRow);
-    } else {
-      for (int index = 0; index < count; index++) {
-        recordIndexes[firstRow + index] = (long) firstRecordIndex + origins[index];
-      }
-    }
-    if (writesSplits) {
-      appendSplits(partitions, firstRow);
-    }
-    if (writesSiteIds) {
-      siteIds = RowBatch.ensureLength(siteIds, firstRow + count);
-      for (int index = 0; index < count; index++) {
-        siteIds[firstRow + index] = reader.getSiteId(origins[index]);
-      }
-    }
+positions = RowBatch.ensureLength(positions, count);
+chunkValues = RowBatch.ensureLength(chunkValues, count);
+pages.assignPositions(partitions, count, positions);
+reservePositions(pages.getPositionLimit());
+rowCount += count;
+for (int fieldIndex = 0; fieldIndex < sourceFields.length; fieldIndex++) { appendField(fieldIndex); }
+appendRecordIndexes(reader.getFirstRecordIndex());
+if (writesSplits) { appendSplits(partitions); }
+if (writesSiteIds) { int[] origins = source.getOrigins();
+for (int index = 0; index < count; index++) { siteIds[positions[index]] = reader.getSiteId(origins[index]); } }
     if (writesSplits
-        && (rows.getRowCount() >= TARGET_PIECE_ROWS
+        && (rowCount >= TARGET_PIECE_ROWS
             || rows.getStringByteCount() >= TARGET_PIECE_STRING_BYTES)) {
       writePieces();
     }
@@ -150,7 +135,6 @@ final class ShuffleBlockWriter {
     if (writesSplits) {
       return finishPieces(requested, homePartition, summary);
     }
-    sortRows();
     int partitionCount = program.partitionCount;
     int[] starts = new int[partitionCount];
     int[] ends = new int[partitionCount];
@@ -158,17 +142,16 @@ final class ShuffleBlockWriter {
     for (int step = 1; step <= partitionCount; step++) {
       int partition =
           homePartition + step - (homePartition + step < partitionCount ? 0 : partitionCount);
-      int firstRow = partition == 0 ? 0 : boundaries[partition - 1];
-      int count = boundaries[partition] - firstRow;
+      int count = pages.getRowCount(partition);
       if (count == 0 && partition != homePartition) {
         continue;
       }
       int start = output.getLength();
-      writeRows(firstRow, count, output);
+      writeRows(partition, output);
       summary.shuffleChecksum +=
           computeChecksum(partition, output.asSlice(start, output.getLength() - start));
       if (partition == homePartition) {
-        summary.emittedRowCount = rows.getRowCount();
+        summary.emittedRowCount = rowCount;
         writeSummary(summary, output);
       }
       if (requested.get(partition)) {
@@ -193,9 +176,19 @@ final class ShuffleBlockWriter {
     return Integer.toUnsignedLong(Checksums.computeCrc32c(encodedRows) * (2 * partition + 1));
   }
 
-  private void appendSplits(int[] partitions, int firstRow) {
-    int count = source.getRowCount();
-    splits = RowBatch.ensureLength(splits, firstRow + count);
+  private void appendField(int fieldIndex) {
+Columns columns = source.getColumns();
+if (rows.getSchema().getField(fieldIndex).type() != FieldType.STRING) { scatterColumn(columns.getColumn(sourceFields[fieldIndex]), rows.getColumn(fieldIndex)); return; }
+for (int index = 0; index < columns.getRowCount(); index++) { rows.copyCell(fieldIndex, positions[index], columns, sourceFields[fieldIndex], index); } }
+
+private void appendRecordIndexes(long firstRecordIndex) {
+if (ranks == null) { int[] origins = source.getOrigins();
+for (int index = 0; index < source.getRowCount(); index++) { chunkValues[index] = firstRecordIndex + origins[index]; }
+} else if (!ranks.countDropped(source, chunkValues)) { return; }
+if (!hasRecordIndexes) { hasRecordIndexes = true; Arrays.fill(recordIndexes, 0, pages.getPositionLimit(), 0); }
+scatterColumn(chunkValues, recordIndexes); }
+
+private void appendSplits(int[] partitions) { int count = source.getRowCount();
     recordPartitions.reserveRows(program.partitionCount, program.partitionCount);
     for (int start = 0, end; start < count; start = end) {
       end = source.findOriginEnd(start);
@@ -204,24 +197,18 @@ final class ShuffleBlockWriter {
       }
       long partCount = recordPartitions.getSize();
       long split = partCount == 1 ? 0 : partCount;
-      Arrays.fill(splits, firstRow + start, firstRow + end, split);
-      recordPartitions.clear();
-    }
+      Arrays.fill(chunkValues, start, end, split); recordPartitions.clear(); } scatterColumn(chunkValues, splits);
   }
 
   private void writePieces() {
-    sortRows();
     for (int partition = 0; partition < pieces.length; partition++) {
-      int firstRow = partition == 0 ? 0 : boundaries[partition - 1];
-      if (boundaries[partition] > firstRow) {
+      if (pages.getRowCount(partition) > 0) {
         pieceByteCount -= pieces[partition].getLength();
-        writeRows(firstRow, boundaries[partition] - firstRow, pieces[partition]);
+        writeRows(partition, pieces[partition]);
         pieceByteCount += pieces[partition].getLength();
       }
     }
-    pieceRowCount += rows.getRowCount();
-    rows.clear();
-    Arrays.fill(boundaries, 0);
+    pieceRowCount += rowCount; clearRows();
   }
 
   private ByteSlice[] finishPieces(BitSet requested, int homePartition, BatchSummary summary) {
@@ -247,49 +234,32 @@ final class ShuffleBlockWriter {
     target.writeBytes(ByteSlice.wrap(summary.toBuilder(planRules).build().toByteArray()));
   }
 
-  private void writeRows(int firstRow, int count, ByteWriter target) {
-    target.writeVarLong(count);
-    if (count > 0) {
-      rows.writeRows(firstRow, count, compact, target);
-      if (mayWriteRanks) {
-        target.writeByte(ranks != null ? 1 : 0);
-      }
-      BitPacking.writeColumn(recordIndexes, firstRow, count, target);
-      if (writesSiteIds) {
-        BitPacking.writeColumn(siteIds, firstRow, count, target);
-      }
-      if (writesSplits) {
-        BitPacking.writeColumn(splits, firstRow, count, target);
-      }
-    }
-  }
+  private void writeRows(int partition, ByteWriter target) {
+int count = pages.getRowCount(partition);
+target.writeVarLong(count);
+if (count == 0) { return; }
+int firstRow = pages.getJoinedPosition(partition);
+reservePositions(firstRow + count);
+for (int fieldIndex = 0; fieldIndex < sourceFields.length; fieldIndex++) { pages.joinPages(partition, rows.getColumn(fieldIndex)); }
+rows.writeRows(firstRow, count, compact, target);
+if (mayWriteRanks) { target.writeByte(ranks != null ? 1 : 0); }
+if (hasRecordIndexes) { writeColumn(partition, recordIndexes, target); } else { BitPacking.writeZeroColumn(target); }
+if (writesSiteIds) { writeColumn(partition, siteIds, target); }
+if (writesSplits) { writeColumn(partition, splits, target); } }
 
-  /** A stable counting sort by partition. */
-  private void sortRows() {
-    int rowCount = rows.getRowCount();
-    for (int partition = 1; partition < boundaries.length; partition++) {
-      boundaries[partition] += boundaries[partition - 1];
-    }
-    for (int index = 0; index < rowCount; index++) {
-      targets[index] = boundaries[targets[index]]++;
-    }
-    sorted = RowBatch.ensureLength(sorted, rowCount);
-    for (int fieldIndex = 0; fieldIndex < sourceFields.length; fieldIndex++) {
-      permuteColumn(rows.getColumn(fieldIndex), rowCount);
-    }
-    permuteColumn(recordIndexes, rowCount);
-    if (writesSiteIds) {
-      permuteColumn(siteIds, rowCount);
-    }
-    if (writesSplits) {
-      permuteColumn(splits, rowCount);
-    }
-  }
+private void writeColumn(int partition, long[] column, ByteWriter target) {
+pages.joinPages(partition, column);
+BitPacking.writeColumn(column, pages.getJoinedPosition(partition), pages.getRowCount(partition), target); }
 
-  private void permuteColumn(long[] column, int rowCount) {
-    for (int index = 0; index < rowCount; index++) {
-      sorted[targets[index]] = column[index];
-    }
-    System.arraycopy(sorted, 0, column, 0, rowCount);
-  }
+private void scatterColumn(long[] values, long[] column) {
+int[] targets = positions; int count = source.getRowCount();
+for (int index = 0; index < count; index++) { column[targets[index]] = values[index]; } }
+
+private void reservePositions(int limit) {
+if (limit > rows.getRowCount()) { rows.addRows(limit - rows.getRowCount());
+recordIndexes = RowBatch.ensureLength(recordIndexes, limit);
+siteIds = RowBatch.ensureLength(siteIds, writesSiteIds ? limit : 0);
+splits = RowBatch.ensureLength(splits, writesSplits ? limit : 0); } }
+
+private void clearRows() { rows.clear(); pages.clear(); rowCount = 0; }
 }

@@ -38,14 +38,14 @@ class RestartedTotalsTest {
 
   /** The output is the part of the private sum above {@code allowance}. */
   @ParameterizedTest
-  @CsvSource({"120, 130, 30", "200, 50, 0"})
-  void keepsAPrivateTotalAfterClearState(long allowance, long expectedTotal, long restartedTotal) {
+  @CsvSource({"120, 130", "200, 50"})
+  void keepsAPrivateTotalAfterClearState(long allowance, long expectedTotal) {
     Outcome expected = new Outcome(expectedTotal, 0);
     assertThat(runOverageJob(allowance, /* clearsState= */ false)).isEqualTo(expected);
 
     Outcome actual = runOverageJob(allowance, /* clearsState= */ true);
 
-    assumeNotRestarted(actual, restartedTotal);
+    
     assertThat(actual).isIn(expected, new Outcome(0, 1));
   }
 
