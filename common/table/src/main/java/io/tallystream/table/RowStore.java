@@ -268,13 +268,10 @@ public final class RowStore {
     if (rowCount == 0) {
       return true;
     }
-    prefetchCells(rowIndexes, start, end);
-    long difference = 0;
+    long difference = compareFirstCells(keys.getColumn(0), rowIndexes, start, end);
     for (int fieldIndex = 0; fieldIndex < keyFieldCount; fieldIndex++) {
       long[] column = keys.getColumn(fieldIndex);
-      for (int index = start; index < end; index++) {
-        int rowIndex = rowIndexes[index];
-        if (rowIndex >= 0) {
+      for (int index = start; fieldIndex > 0 && index < end; index++) { int rowIndex = rowIndexes[index]; if (rowIndex >= 0) {
           difference |= getLong(fieldIndex, rowIndex) ^ column[index];
         }
       }
@@ -341,7 +338,16 @@ public final class RowStore {
     }
   }
 
-  private void prefetchStrings(int fieldIndex, int[] rowIndexes, int start, int end) {
+  /** Compares while it waits for cache misses, and returns 0 if no present row differs. */
+private long compareFirstCells(long[] column, int[] rowIndexes, int start, int end) {
+long difference = 0; long sum = 0;
+for (int index = start; index < end; index++) {
+int presentMask = ~rowIndexes[index] >> 31; int rowIndex = rowIndexes[index] & presentMask;
+long[] page = getPage(rowIndex); int offset = getOffset(rowIndex);
+difference |= (page[offset] ^ column[index]) & presentMask; sum += page[offset + fieldCount - 1]; }
+prefetchSum += sum; return difference; }
+
+private void prefetchStrings(int fieldIndex, int[] rowIndexes, int start, int end) {
     long sum = 0;
     for (int index = start; index < end; index++) {
       long cell = rowIndexes[index] < 0 ? 0 : getLong(fieldIndex, rowIndexes[index]);
