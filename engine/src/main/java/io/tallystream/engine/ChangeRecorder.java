@@ -39,7 +39,7 @@ final class ChangeRecorder {
   /** The rows that the batch has looked up, and in the same order their values before it. */
   private final RowSet savedRows = new RowSet();
 
-  private long[] savedValues = new long[0];
+  private final Columns savedValues;
   private final RowSet reportedRows = new RowSet();
   private int[] slots = new int[0];
   private int[] savedIndexes = new int[0];
@@ -53,7 +53,7 @@ final class ChangeRecorder {
     this.layout = layout;
     keyFieldCount = layout.keyFieldCount;
     values = new Columns(TableLayouts.getValueSchema(layout.tableSchema, keyFieldCount), 0);
-    appendedRows = new Columns(layout.tableSchema, 0);
+    savedValues = new Columns(values.getSchema(), 0); appendedRows = new Columns(layout.tableSchema, 0);
     valueCount = values.getSchema().getFieldCount();
   }
 
@@ -97,18 +97,8 @@ final class ChangeRecorder {
     }
     int firstIndex = savedRows.getSize();
     savedRows.reserveRows(rows.getRowCount(), count);
-    for (int index = 0; index < count; index++) {
-      savedRows.addRow(rowIndexes[index]);
-    }
-    savedValues = RowBatch.ensureLength(savedValues, savedRows.getSize() * valueCount);
-    int[] members = savedRows.getMembers();
-    for (int index = firstIndex; index < savedRows.getSize(); index++) {
-      long[] page = rows.getPage(members[index]);
-      int offset = rows.getOffset(members[index]) + keyFieldCount;
-      for (int column = 0; column < valueCount; column++) {
-        savedValues[index * valueCount + column] = page[offset + column];
-      }
-    }
+    savedRows.addRows(rowIndexes, count);
+    savedValues.truncateRows(firstIndex); rows.gatherCells(savedRows.getMembers(), firstIndex, savedRows.getSize(), keyFieldCount, savedValues);
   }
 
   /**
@@ -257,6 +247,6 @@ final class ChangeRecorder {
   }
 
   private long getSavedValue(int slotIndex, int column) {
-    return savedValues[savedIndexes[slotIndex] * valueCount + column];
+    return savedValues.getLong(column, savedIndexes[slotIndex]);
   }
 }

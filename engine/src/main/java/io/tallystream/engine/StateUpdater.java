@@ -104,9 +104,7 @@ final class StateUpdater {
     finalRows.clear();
     changes.findFinalRows(state, keys, rowIndexes, context, finalRows);
     if (!layout.hasStatus && finalRows.getSize() == 0 && builtIns.tryUpdateAll(rows, rowIndexes)) {
-      for (int index = 0; index < rowCount; index++) {
-        touchedRows.addRow(rowIndexes[index]);
-      }
+      touchedRows.addRows(rowIndexes, rowCount);
     } else if (rowCount > 0) {
       CallMonitor monitor = CallMonitor.getCurrent();
       monitor.startStep(STEP_NAME, inputRow, input, context);
