@@ -160,6 +160,7 @@ public final class RowHashTable {
     for (int start = 0; start < keyCount; start += GROUP_SIZE) {
       int count = Math.min(GROUP_SIZE, keyCount - start);
       KeyHash.hashRows(keys, keyFieldCount, start, count, SEED, hashes);
+      prefetchSlots(hashes, count);
       probeTags(hashes, count, pending, rowIndexes, start);
       boolean verified = rows.verifyKeys(keys, keyFieldCount, rowIndexes, start, start + count);
       for (int index = 0; index < count && (addAbsent || !verified); index++) {
@@ -192,28 +193,24 @@ public final class RowHashTable {
   private void probeTags(long[] hashes, int count, int[] pending, int[] rowIndexes, int start) {
     int[] table = slots;
     int mask = table.length - 1;
-    // The first round only loads, so that its cache misses overlap.
-for (int index = 0; index < count; index++) { long hash = hashes[index]; int entry = table[(int) hash & mask];
-rowIndexes[start + index] = (entry & mask) - 1; pending[index] = countCollision(entry, hash, mask); }
-int remaining = 0;
-for (int index = 0; index < count; index++) { int collisionCount = pending[index]; pending[remaining] = index; remaining += collisionCount; }
-for (int distance = 1; remaining > 0; distance++) {
+    for (int index = 0; index < count; index++) {
+      pending[index] = index;
+    }
+    for (int distance = 0, remaining = count; remaining > 0; distance++) {
       int roundCount = remaining;
       remaining = 0;
       for (int position = 0; position < roundCount; position++) {
         int index = pending[position];
         long hash = hashes[index];
         int entry = table[((int) hash + distance) & mask];
-        
+        int tagDifference = (entry ^ (int) (hash >>> 32)) & ~mask;
         rowIndexes[start + index] = (entry & mask) - 1;
         pending[remaining] = index;
-        remaining += countCollision(entry, hash, mask); } } }
-
-/** Returns 1 if {@code entry} is occupied and has another tag than {@code hash}, and otherwise 0. */
-private static int countCollision(int entry, long hash, int mask) {
-int tagDifference = (entry ^ (int) (hash >>> 32)) & ~mask;
-// The sign bit of (x | -x) is set unless x is 0.
-return ((tagDifference | -tagDifference) & (entry | -entry)) >>> 31; }
+        // The sign bit of (x | -x) is set unless x is 0.
+        remaining += ((tagDifference | -tagDifference) & (entry | -entry)) >>> 31;
+      }
+    }
+  }
 
   private int probeKey(long hash, Columns keys, int keyRow) {
     int mask = slots.length - 1;

@@ -255,10 +255,13 @@ for (int index = 0; stringFields[firstField + column] && index < count; index++)
     if (rowCount == 0) {
       return true;
     }
-    long difference = compareFirstCells(keys.getColumn(0), rowIndexes, start, end);
+    prefetchCells(rowIndexes, start, end);
+    long difference = 0;
     for (int fieldIndex = 0; fieldIndex < keyFieldCount; fieldIndex++) {
       long[] column = keys.getColumn(fieldIndex);
-      for (int index = start; fieldIndex > 0 && index < end; index++) { int rowIndex = rowIndexes[index]; if (rowIndex >= 0) {
+      for (int index = start; index < end; index++) {
+        int rowIndex = rowIndexes[index];
+        if (rowIndex >= 0) {
           difference |= getLong(fieldIndex, rowIndex) ^ column[index];
         }
       }
@@ -325,16 +328,7 @@ for (int index = 0; stringFields[firstField + column] && index < count; index++)
     }
   }
 
-  /** Compares while it waits for cache misses, and returns 0 if no present row differs. */
-private long compareFirstCells(long[] column, int[] rowIndexes, int start, int end) {
-long difference = 0; long sum = 0;
-for (int index = start; index < end; index++) {
-int presentMask = ~rowIndexes[index] >> 31; int rowIndex = rowIndexes[index] & presentMask;
-long[] page = getPage(rowIndex); int offset = getOffset(rowIndex);
-difference |= (page[offset] ^ column[index]) & presentMask; sum += page[offset + fieldCount - 1]; }
-prefetchSum += sum; return difference; }
-
-private void prefetchStrings(int fieldIndex, int[] rowIndexes, int start, int end) {
+  private void prefetchStrings(int fieldIndex, int[] rowIndexes, int start, int end) {
     long sum = 0;
     for (int index = start; index < end; index++) {
       long cell = rowIndexes[index] < 0 ? 0 : getLong(fieldIndex, rowIndexes[index]);
