@@ -86,7 +86,7 @@ final class ReduceTask {
     recorder.recordLookupChanges(state.updateLookups(program, header));
     Reduction reduction = new Reduction(state, header);
     changes.startBatch(state, reduction, reduction.getEvictionExpiry());
-    state.table.prefetchIndex(countLeadingRows(shuffleBlocks)); for (int rangeIndex = 0; rangeIndex < shuffleBlocks.size(); rangeIndex++) {
+    for (int rangeIndex = 0; rangeIndex < shuffleBlocks.size(); rangeIndex++) {
       ByteSlice shuffleBlock = shuffleBlocks.get(rangeIndex);
       if (shuffleBlock.length() > 0) {
         reduction.readShuffleBlock(rangeIndex, shuffleBlock);
@@ -134,12 +134,7 @@ final class ReduceTask {
     return new PendingOutput(output.build(), reduction.summary, reduction.rejects);
   }
 
-  /** Returns the rows in the first piece of each shuffle block. */
-private static long countLeadingRows(List<ByteSlice> shuffleBlocks) { long rowCount = 0;
-for (ByteSlice shuffleBlock : shuffleBlocks) { rowCount += shuffleBlock.length() == 0 ? 0 : new ByteReader(shuffleBlock).readVarLong(); }
-return rowCount; }
-
-/** The progress of one call. */
+  /** The progress of one call. */
   private final class Reduction implements OperatorContext {
     final StateTables state;
     final BatchHeader header;

@@ -103,11 +103,10 @@ private boolean hasRecordIndexes;
     int count = source.getRowCount();
 positions = RowBatch.ensureLength(positions, count);
 chunkValues = RowBatch.ensureLength(chunkValues, count);
-int firstNewPosition = pages.getPositionLimit(); pages.assignPositions(partitions, count, positions);
+pages.assignPositions(partitions, count, positions);
 reservePositions(pages.getPositionLimit());
 rowCount += count;
-for (int fieldIndex = 0; fieldIndex < sourceFields.length; fieldIndex++) { // Sequential stores load the new pages into the cache faster than scattered ones.
-Arrays.fill(rows.getColumn(fieldIndex), firstNewPosition, pages.getPositionLimit(), 0); appendField(fieldIndex); }
+for (int fieldIndex = 0; fieldIndex < sourceFields.length; fieldIndex++) { appendField(fieldIndex); }
 appendRecordIndexes(reader.getFirstRecordIndex());
 if (writesSplits) { appendSplits(partitions); }
 if (writesSiteIds) { int[] origins = source.getOrigins();

@@ -22,7 +22,7 @@ public final class RowHashTable {
   /** The number of lookups whose cache misses are issued together. */
   private static final int GROUP_SIZE = 256;
 
-  private static final int SLOTS_PER_CACHE_LINE = 16; private static final int MIN_SLOT_COUNT = 4;
+  private static final int MIN_SLOT_COUNT = 4;
   private static final int MAX_SLOT_COUNT = 1 << 30;
 
   private final Schema schema;
@@ -87,15 +87,7 @@ public final class RowHashTable {
     resolveRows(keys, rowIndexes, true);
   }
 
-  /** Loads the index in order if {@code lookupCount} lookups would load much of it at random. */
-public void prefetchIndex(long lookupCount) {
-int[] table = slots;
-if (2 * lookupCount * SLOTS_PER_CACHE_LINE < table.length) { return; }
-int sum = 0;
-for (int slot = 0; slot < table.length; slot += SLOTS_PER_CACHE_LINE) { sum += table[slot]; }
-prefetchSum += sum; }
-
-/** Inserts or replaces all rows of {@code source} and stores their indexes in rowIndexes. */
+  /** Inserts or replaces all rows of {@code source} and stores their indexes in rowIndexes. */
   public void putRows(Columns source, int[] rowIndexes) {
     findOrAddRows(source, rowIndexes);
     int fieldCount = schema.getFieldCount();
