@@ -16,13 +16,13 @@ final class BuiltInAggregates {
   private final Columns input;
   private final Binding[] bindings;
 
-/** The sums and counts. */
-private final Binding[] sums;
+  /** The sums and counts. */
+  private final Binding[] sums;
 
-/** The amounts of a count. */
-private long[] ones = new long[0];
+  /** The amounts of a count. */
+  private long[] ones = new long[0];
 
-private long[] zeros = new long[0];
+  private long[] zeros = new long[0];
 
   BuiltInAggregates(List<Aggregate> aggregates, StateLayout layout, Columns input) {
     this.input = input;
@@ -30,7 +30,13 @@ private long[] zeros = new long[0];
         aggregates.stream()
             .filter(Aggregate.BuiltIn.class::isInstance)
             .map(aggregate -> bindFields((Aggregate.BuiltIn) aggregate, layout, input))
-            .toArray(Binding[]::new); sums = Arrays.stream(bindings).filter(binding -> binding.operation() == Operation.SUM || binding.operation() == Operation.COUNT).toArray(Binding[]::new);
+            .toArray(Binding[]::new);
+    sums =
+        Arrays.stream(bindings)
+            .filter(
+                binding ->
+                    binding.operation() == Operation.SUM || binding.operation() == Operation.COUNT)
+            .toArray(Binding[]::new);
   }
 
   /** Sets the fields of a row of zeros to each operation's identity. */
@@ -59,12 +65,25 @@ private long[] zeros = new long[0];
 
   /** Applies all input rows and returns true or, if any step overflows, changes nothing. */
   boolean tryUpdateAll(RowStore rows, int[] rowIndexes) {
-    if (ones.length < input.getRowCount()) { ones = new long[2 * input.getRowCount()]; zeros = new long[ones.length]; Arrays.fill(ones, 1); }
-long overflowBits = 0;
-for (int first = 0; first < sums.length; first += 3) { overflowBits |= addThreeColumns(first, rows, rowIndexes); }
-if (overflowBits < 0) { undoSums(rows, rowIndexes); return false; }
-for (Binding binding : bindings) { if (binding.operation() == Operation.MIN || binding.operation() == Operation.MAX) { updateExtremes(binding, rows, rowIndexes); } }
-return true;
+    if (ones.length < input.getRowCount()) {
+      ones = new long[2 * input.getRowCount()];
+      zeros = new long[ones.length];
+      Arrays.fill(ones, 1);
+    }
+    long overflowBits = 0;
+    for (int first = 0; first < sums.length; first += 3) {
+      overflowBits |= addThreeColumns(first, rows, rowIndexes);
+    }
+    if (overflowBits < 0) {
+      undoSums(rows, rowIndexes);
+      return false;
+    }
+    for (Binding binding : bindings) {
+      if (binding.operation() == Operation.MIN || binding.operation() == Operation.MAX) {
+        updateExtremes(binding, rows, rowIndexes);
+      }
+    }
+    return true;
   }
 
   static long addOrReject(long total, long amount) {
@@ -76,30 +95,51 @@ return true;
   }
 
   /** Updates the sums from index {@code first} in one pass. The result is negative on overflow. */
-private long addThreeColumns(int first, RowStore rows, int[] rowIndexes) {
-int rowCount = input.getRowCount();
-int field0 = sums[first].stateField();
-int field1 = sums[Math.min(first + 1, sums.length - 1)].stateField();
-int field2 = sums[Math.min(first + 2, sums.length - 1)].stateField();
-long[] amounts0 = getAmounts(first); long[] amounts1 = getAmounts(first + 1); long[] amounts2 = getAmounts(first + 2);
-long overflowBits = 0;
-for (int index = 0; index < rowCount; index++) {
-long[] page = rows.getPage(rowIndexes[index]); int offset = rows.getOffset(rowIndexes[index]);
-overflowBits |= addToCell(page, offset + field0, amounts0[index]) | addToCell(page, offset + field1, amounts1[index]) | addToCell(page, offset + field2, amounts2[index]); }
-return overflowBits; }
+  private long addThreeColumns(int first, RowStore rows, int[] rowIndexes) {
+    int rowCount = input.getRowCount();
+    int field0 = sums[first].stateField();
+    int field1 = sums[Math.min(first + 1, sums.length - 1)].stateField();
+    int field2 = sums[Math.min(first + 2, sums.length - 1)].stateField();
+    long[] amounts0 = getAmounts(first);
+    long[] amounts1 = getAmounts(first + 1);
+    long[] amounts2 = getAmounts(first + 2);
+    long overflowBits = 0;
+    for (int index = 0; index < rowCount; index++) {
+      long[] page = rows.getPage(rowIndexes[index]);
+      int offset = rows.getOffset(rowIndexes[index]);
+      overflowBits |=
+          addToCell(page, offset + field0, amounts0[index])
+              | addToCell(page, offset + field1, amounts1[index])
+              | addToCell(page, offset + field2, amounts2[index]);
+    }
+    return overflowBits;
+  }
 
-private static long addToCell(long[] page, int cell, long amount) {
-long total = page[cell]; long sum = total + amount; page[cell] = sum; return (total ^ sum) & (amount ^ sum); }
+  private static long addToCell(long[] page, int cell, long amount) {
+    long total = page[cell];
+    long sum = total + amount;
+    page[cell] = sum;
+    return (total ^ sum) & (amount ^ sum);
+  }
 
-/** Wrapping addition is reversible. */
-private void undoSums(RowStore rows, int[] rowIndexes) {
-for (int sumIndex = 0; sumIndex < sums.length; sumIndex++) { long[] amounts = getAmounts(sumIndex);
-for (int index = 0; index < input.getRowCount(); index++) { int rowIndex = rowIndexes[index];
-rows.getPage(rowIndex)[rows.getOffset(rowIndex) + sums[sumIndex].stateField()] -= amounts[index]; } } }
+  /** Wrapping addition is reversible. */
+  private void undoSums(RowStore rows, int[] rowIndexes) {
+    for (int sumIndex = 0; sumIndex < sums.length; sumIndex++) {
+      long[] amounts = getAmounts(sumIndex);
+      for (int index = 0; index < input.getRowCount(); index++) {
+        int rowIndex = rowIndexes[index];
+        rows.getPage(rowIndex)[rows.getOffset(rowIndex) + sums[sumIndex].stateField()] -=
+            amounts[index];
+      }
+    }
+  }
 
-private long[] getAmounts(int sumIndex) {
-if (sumIndex >= sums.length) { return zeros; }
-return sums[sumIndex].inputField() < 0 ? ones : input.getColumn(sums[sumIndex].inputField()); }
+  private long[] getAmounts(int sumIndex) {
+    if (sumIndex >= sums.length) {
+      return zeros;
+    }
+    return sums[sumIndex].inputField() < 0 ? ones : input.getColumn(sums[sumIndex].inputField());
+  }
 
   private void updateExtremes(Binding binding, RowStore rows, int[] rowIndexes) {
     long[] values = input.getColumn(binding.inputField());

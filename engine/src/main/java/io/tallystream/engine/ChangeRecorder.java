@@ -53,7 +53,8 @@ final class ChangeRecorder {
     this.layout = layout;
     keyFieldCount = layout.keyFieldCount;
     values = new Columns(TableLayouts.getValueSchema(layout.tableSchema, keyFieldCount), 0);
-    savedValues = new Columns(values.getSchema(), 0); appendedRows = new Columns(layout.tableSchema, 0);
+    savedValues = new Columns(values.getSchema(), 0);
+    appendedRows = new Columns(layout.tableSchema, 0);
     valueCount = values.getSchema().getFieldCount();
   }
 
@@ -98,7 +99,9 @@ final class ChangeRecorder {
     int firstIndex = savedRows.getSize();
     savedRows.reserveRows(rows.getRowCount(), count);
     savedRows.addRows(rowIndexes, count);
-    savedValues.truncateRows(firstIndex); rows.gatherCells(savedRows.getMembers(), firstIndex, savedRows.getSize(), keyFieldCount, savedValues);
+    savedValues.truncateRows(firstIndex);
+    rows.gatherCells(
+        savedRows.getMembers(), firstIndex, savedRows.getSize(), keyFieldCount, savedValues);
   }
 
   /**

@@ -58,7 +58,9 @@ final class PartitionPages {
     return pageCounts[partition] == 1 ? firstPages[partition] * PAGE_ROWS : getPositionLimit();
   }
 
-  /** Copies the cells of a partition with several pages to consecutive positions after all pages. */
+  /**
+   * Copies the cells of a partition with several pages to consecutive positions after all pages.
+   */
   void joinPages(int partition, long[] column) {
     if (pageCounts[partition] == 1) {
       return;
@@ -66,7 +68,8 @@ final class PartitionPages {
     int end = getPositionLimit() + getRowCount(partition);
     int page = firstPages[partition];
     for (int position = getPositionLimit(); position < end; position += PAGE_ROWS) {
-      System.arraycopy(column, page * PAGE_ROWS, column, position, Math.min(PAGE_ROWS, end - position));
+      System.arraycopy(
+          column, page * PAGE_ROWS, column, position, Math.min(PAGE_ROWS, end - position));
       page = nextPages[page];
     }
   }

@@ -23,7 +23,8 @@ final class RecordRanks {
   /** The partition of each record of the current chunk. */
   private int[] partitions = new int[0];
 
-  private int recordCount; private boolean hasDropped;
+  private int recordCount;
+  private boolean hasDropped;
 
   /** The input schema of {@code program} must have its partition fields. */
   RecordRanks(Program program) {
@@ -56,7 +57,8 @@ final class RecordRanks {
   }
 
   void startRange() {
-    Arrays.fill(droppedCounts, 0); hasDropped = false;
+    Arrays.fill(droppedCounts, 0);
+    hasDropped = false;
   }
 
   /** Takes the next chunk, before any of its records is dropped. */
@@ -74,10 +76,15 @@ final class RecordRanks {
   }
 
   /**
-   * Writes to {@code target} how many records of its partition were
-   * dropped before each of {@code rows}, which are what is left of the chunk. If the range has dropped none, it only returns false.
+   * Writes to {@code target} how many records of its partition were dropped before each of {@code
+   * rows}, which are what is left of the chunk. If the range has dropped none, it only returns
+   * false.
    */
-  boolean countDropped(RowBatch rows, long[] target) { hasDropped |= rows.getRowCount() < recordCount; if (!hasDropped) { return false; }
+  boolean countDropped(RowBatch rows, long[] target) {
+    hasDropped |= rows.getRowCount() < recordCount;
+    if (!hasDropped) {
+      return false;
+    }
     int[] origins = rows.getOrigins();
     int nextOrigin = 0;
     for (int index = 0; index < rows.getRowCount(); index++) {
@@ -88,6 +95,7 @@ final class RecordRanks {
     }
     while (nextOrigin < recordCount) {
       droppedCounts[partitions[nextOrigin++]]++;
-    } return true;
+    }
+    return true;
   }
 }

@@ -1,7 +1,7 @@
 package io.tallystream.engine;
 
-import java.util.Arrays;
 import io.tallystream.engine.operator.RowBatch;
+import java.util.Arrays;
 
 /** A set of row indexes in insertion order, which is cleared in time proportional to its size. */
 final class RowSet {
@@ -18,15 +18,24 @@ final class RowSet {
 
   /** Adds a row, without a branch that would depend on the data. */
   void addRow(int rowIndex) {
-    size = insertRow(bits, members, size, rowIndex); }
+    size = insertRow(bits, members, size, rowIndex);
+  }
 
-void addRows(int[] rowIndexes, int count) { int newSize = size;
-for (int index = 0; index < count; index++) { newSize = insertRow(bits, members, newSize, rowIndexes[index]); }
-size = newSize; }
+  void addRows(int[] rowIndexes, int count) {
+    int newSize = size;
+    for (int index = 0; index < count; index++) {
+      newSize = insertRow(bits, members, newSize, rowIndexes[index]);
+    }
+    size = newSize;
+  }
 
-private static int insertRow(long[] bits, int[] members, int size, int rowIndex) {
-long word = bits[rowIndex >>> 6]; long newWord = word | 1L << rowIndex; bits[rowIndex >>> 6] = newWord; members[size] = rowIndex;
-return size + Long.bitCount(word ^ newWord); }
+  private static int insertRow(long[] bits, int[] members, int size, int rowIndex) {
+    long word = bits[rowIndex >>> 6];
+    long newWord = word | 1L << rowIndex;
+    bits[rowIndex >>> 6] = newWord;
+    members[size] = rowIndex;
+    return size + Long.bitCount(word ^ newWord);
+  }
 
   boolean containsRow(int rowIndex) {
     return (bits[rowIndex >>> 6] >>> rowIndex & 1) != 0;
@@ -60,7 +69,14 @@ return size + Long.bitCount(word ^ newWord); }
     }
   }
 
-  void clear() { if (size > bits.length / 8) { Arrays.fill(bits, 0); } else { for (int index = 0; index < size; index++) { bits[members[index] >>> 6] = 0; } }
+  void clear() {
+    if (size > bits.length / 8) {
+      Arrays.fill(bits, 0);
+    } else {
+      for (int index = 0; index < size; index++) {
+        bits[members[index] >>> 6] = 0;
+      }
+    }
     size = 0;
   }
 }

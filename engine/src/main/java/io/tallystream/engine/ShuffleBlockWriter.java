@@ -1,10 +1,10 @@
 package io.tallystream.engine;
 
-import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.engine.operator.RowBatch;
@@ -44,10 +44,11 @@ final class ShuffleBlockWriter {
   private long[] recordIndexes = new long[0];
   private long[] siteIds = new long[0];
   private long[] splits = new long[0];
-  private long[] chunkValues = new long[0]; private int rowCount;
+  private long[] chunkValues = new long[0];
+  private int rowCount;
 
-/** False while every count of {@link #ranks} is 0, and none is stored. */
-private boolean hasRecordIndexes;
+  /** False while every count of {@link #ranks} is 0, and none is stored. */
+  private boolean hasRecordIndexes;
 
   /** By partition, the encoded pieces of a range with splits. */
   private ByteWriter[] pieces = new ByteWriter[0];
@@ -95,22 +96,32 @@ private boolean hasRecordIndexes;
     Arrays.setAll(pieces, partition -> new ByteWriter(0));
     pieceRowCount = 0;
     pieceByteCount = 0;
-    hasRecordIndexes = ranks == null; output.clear(); clearRows();
+    hasRecordIndexes = ranks == null;
+    output.clear();
+    clearRows();
   }
 
   /** Appends the source's rows, which derive from the current chunk of {@code reader}. */
   void appendRows(int[] partitions, RangeReader reader) {
     int count = source.getRowCount();
-positions = RowBatch.ensureLength(positions, count);
-chunkValues = RowBatch.ensureLength(chunkValues, count);
-pages.assignPositions(partitions, count, positions);
-reservePositions(pages.getPositionLimit());
-rowCount += count;
-for (int fieldIndex = 0; fieldIndex < sourceFields.length; fieldIndex++) { appendField(fieldIndex); }
-appendRecordIndexes(reader.getFirstRecordIndex());
-if (writesSplits) { appendSplits(partitions); }
-if (writesSiteIds) { int[] origins = source.getOrigins();
-for (int index = 0; index < count; index++) { siteIds[positions[index]] = reader.getSiteId(origins[index]); } }
+    positions = RowBatch.ensureLength(positions, count);
+    chunkValues = RowBatch.ensureLength(chunkValues, count);
+    pages.assignPositions(partitions, count, positions);
+    reservePositions(pages.getPositionLimit());
+    rowCount += count;
+    for (int fieldIndex = 0; fieldIndex < sourceFields.length; fieldIndex++) {
+      appendField(fieldIndex);
+    }
+    appendRecordIndexes(reader.getFirstRecordIndex());
+    if (writesSplits) {
+      appendSplits(partitions);
+    }
+    if (writesSiteIds) {
+      int[] origins = source.getOrigins();
+      for (int index = 0; index < count; index++) {
+        siteIds[positions[index]] = reader.getSiteId(origins[index]);
+      }
+    }
     if (writesSplits
         && (rowCount >= TARGET_PIECE_ROWS
             || rows.getStringByteCount() >= TARGET_PIECE_STRING_BYTES)) {
@@ -177,18 +188,34 @@ for (int index = 0; index < count; index++) { siteIds[positions[index]] = reader
   }
 
   private void appendField(int fieldIndex) {
-Columns columns = source.getColumns();
-if (rows.getSchema().getField(fieldIndex).type() != FieldType.STRING) { scatterColumn(columns.getColumn(sourceFields[fieldIndex]), rows.getColumn(fieldIndex)); return; }
-for (int index = 0; index < columns.getRowCount(); index++) { rows.copyCell(fieldIndex, positions[index], columns, sourceFields[fieldIndex], index); } }
+    Columns columns = source.getColumns();
+    if (rows.getSchema().getField(fieldIndex).type() != FieldType.STRING) {
+      scatterColumn(columns.getColumn(sourceFields[fieldIndex]), rows.getColumn(fieldIndex));
+      return;
+    }
+    for (int index = 0; index < columns.getRowCount(); index++) {
+      rows.copyCell(fieldIndex, positions[index], columns, sourceFields[fieldIndex], index);
+    }
+  }
 
-private void appendRecordIndexes(long firstRecordIndex) {
-if (ranks == null) { int[] origins = source.getOrigins();
-for (int index = 0; index < source.getRowCount(); index++) { chunkValues[index] = firstRecordIndex + origins[index]; }
-} else if (!ranks.countDropped(source, chunkValues)) { return; }
-if (!hasRecordIndexes) { hasRecordIndexes = true; Arrays.fill(recordIndexes, 0, pages.getPositionLimit(), 0); }
-scatterColumn(chunkValues, recordIndexes); }
+  private void appendRecordIndexes(long firstRecordIndex) {
+    if (ranks == null) {
+      int[] origins = source.getOrigins();
+      for (int index = 0; index < source.getRowCount(); index++) {
+        chunkValues[index] = firstRecordIndex + origins[index];
+      }
+    } else if (!ranks.countDropped(source, chunkValues)) {
+      return;
+    }
+    if (!hasRecordIndexes) {
+      hasRecordIndexes = true;
+      Arrays.fill(recordIndexes, 0, pages.getPositionLimit(), 0);
+    }
+    scatterColumn(chunkValues, recordIndexes);
+  }
 
-private void appendSplits(int[] partitions) { int count = source.getRowCount();
+  private void appendSplits(int[] partitions) {
+    int count = source.getRowCount();
     recordPartitions.reserveRows(program.partitionCount, program.partitionCount);
     for (int start = 0, end; start < count; start = end) {
       end = source.findOriginEnd(start);
@@ -197,7 +224,10 @@ private void appendSplits(int[] partitions) { int count = source.getRowCount();
       }
       long partCount = recordPartitions.getSize();
       long split = partCount == 1 ? 0 : partCount;
-      Arrays.fill(chunkValues, start, end, split); recordPartitions.clear(); } scatterColumn(chunkValues, splits);
+      Arrays.fill(chunkValues, start, end, split);
+      recordPartitions.clear();
+    }
+    scatterColumn(chunkValues, splits);
   }
 
   private void writePieces() {
@@ -208,7 +238,8 @@ private void appendSplits(int[] partitions) { int count = source.getRowCount();
         pieceByteCount += pieces[partition].getLength();
       }
     }
-    pieceRowCount += rowCount; clearRows();
+    pieceRowCount += rowCount;
+    clearRows();
   }
 
   private ByteSlice[] finishPieces(BitSet requested, int homePartition, BatchSummary summary) {
@@ -235,31 +266,59 @@ private void appendSplits(int[] partitions) { int count = source.getRowCount();
   }
 
   private void writeRows(int partition, ByteWriter target) {
-int count = pages.getRowCount(partition);
-target.writeVarLong(count);
-if (count == 0) { return; }
-int firstRow = pages.getJoinedPosition(partition);
-reservePositions(firstRow + count);
-for (int fieldIndex = 0; fieldIndex < sourceFields.length; fieldIndex++) { pages.joinPages(partition, rows.getColumn(fieldIndex)); }
-rows.writeRows(firstRow, count, compact, target);
-if (mayWriteRanks) { target.writeByte(ranks != null ? 1 : 0); }
-if (hasRecordIndexes) { writeColumn(partition, recordIndexes, target); } else { BitPacking.writeZeroColumn(target); }
-if (writesSiteIds) { writeColumn(partition, siteIds, target); }
-if (writesSplits) { writeColumn(partition, splits, target); } }
+    int count = pages.getRowCount(partition);
+    target.writeVarLong(count);
+    if (count == 0) {
+      return;
+    }
+    int firstRow = pages.getJoinedPosition(partition);
+    reservePositions(firstRow + count);
+    for (int fieldIndex = 0; fieldIndex < sourceFields.length; fieldIndex++) {
+      pages.joinPages(partition, rows.getColumn(fieldIndex));
+    }
+    rows.writeRows(firstRow, count, compact, target);
+    if (mayWriteRanks) {
+      target.writeByte(ranks != null ? 1 : 0);
+    }
+    if (hasRecordIndexes) {
+      writeColumn(partition, recordIndexes, target);
+    } else {
+      BitPacking.writeZeroColumn(target);
+    }
+    if (writesSiteIds) {
+      writeColumn(partition, siteIds, target);
+    }
+    if (writesSplits) {
+      writeColumn(partition, splits, target);
+    }
+  }
 
-private void writeColumn(int partition, long[] column, ByteWriter target) {
-pages.joinPages(partition, column);
-BitPacking.writeColumn(column, pages.getJoinedPosition(partition), pages.getRowCount(partition), target); }
+  private void writeColumn(int partition, long[] column, ByteWriter target) {
+    pages.joinPages(partition, column);
+    BitPacking.writeColumn(
+        column, pages.getJoinedPosition(partition), pages.getRowCount(partition), target);
+  }
 
-private void scatterColumn(long[] values, long[] column) {
-int[] targets = positions; int count = source.getRowCount();
-for (int index = 0; index < count; index++) { column[targets[index]] = values[index]; } }
+  private void scatterColumn(long[] values, long[] column) {
+    int[] targets = positions;
+    int count = source.getRowCount();
+    for (int index = 0; index < count; index++) {
+      column[targets[index]] = values[index];
+    }
+  }
 
-private void reservePositions(int limit) {
-if (limit > rows.getRowCount()) { rows.addRows(limit - rows.getRowCount());
-recordIndexes = RowBatch.ensureLength(recordIndexes, limit);
-siteIds = RowBatch.ensureLength(siteIds, writesSiteIds ? limit : 0);
-splits = RowBatch.ensureLength(splits, writesSplits ? limit : 0); } }
+  private void reservePositions(int limit) {
+    if (limit > rows.getRowCount()) {
+      rows.addRows(limit - rows.getRowCount());
+      recordIndexes = RowBatch.ensureLength(recordIndexes, limit);
+      siteIds = RowBatch.ensureLength(siteIds, writesSiteIds ? limit : 0);
+      splits = RowBatch.ensureLength(splits, writesSplits ? limit : 0);
+    }
+  }
 
-private void clearRows() { rows.clear(); pages.clear(); rowCount = 0; }
+  private void clearRows() {
+    rows.clear();
+    pages.clear();
+    rowCount = 0;
+  }
 }

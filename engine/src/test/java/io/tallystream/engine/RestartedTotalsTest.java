@@ -45,7 +45,6 @@ class RestartedTotalsTest {
 
     Outcome actual = runOverageJob(allowance, /* clearsState= */ true);
 
-    
     assertThat(actual).isIn(expected, new Outcome(0, 1));
   }
 

@@ -57,9 +57,12 @@ public final class BitPacking {
   }
 
   /** Writes a column of any number of zeros. */
-public static void writeZeroColumn(ByteWriter output) { output.writeByte(0); output.writeVarLong(0); }
+  public static void writeZeroColumn(ByteWriter output) {
+    output.writeByte(0);
+    output.writeVarLong(0);
+  }
 
-/** Reads {@code count} values into {@code values} from index {@code start}. */
+  /** Reads {@code count} values into {@code values} from index {@code start}. */
   public static void readColumn(ByteReader input, long[] values, int start, int count) {
     int width = readWidth(input);
     if (width == LengthClasses.MARKER) {

@@ -102,23 +102,37 @@ public final class RowStore {
   }
 
   /** Appends the rows at {@code rowIndexes[0..count)} to a table of the leading fields. */
-  public void gatherRows(int[] rowIndexes, int count, Columns target) { gatherFields(rowIndexes, count, 0, target); }
+  public void gatherRows(int[] rowIndexes, int count, Columns target) {
+    gatherFields(rowIndexes, count, 0, target);
+  }
 
-/** Appends the rows at {@code rowIndexes[0..count)} to a table of the trailing fields. */
-public void gatherTrailingFields(int[] rowIndexes, int count, Columns target) { gatherFields(rowIndexes, count, fieldCount - target.getSchema().getFieldCount(), target); }
+  /** Appends the rows at {@code rowIndexes[0..count)} to a table of the trailing fields. */
+  public void gatherTrailingFields(int[] rowIndexes, int count, Columns target) {
+    gatherFields(rowIndexes, count, fieldCount - target.getSchema().getFieldCount(), target);
+  }
 
-/** Appends the cells from {@code firstField} of the rows at {@code rowIndexes[start..end)}, without the text of strings. */
-public void gatherCells(int[] rowIndexes, int start, int end, int firstField, Columns target) {
-target.addRows(end - start);
-for (int column = 0; column < target.getSchema().getFieldCount(); column += 4) { gatherFourFields(rowIndexes, start, end, firstField, column, target); } }
+  /**
+   * Appends the cells from {@code firstField} of the rows at {@code rowIndexes[start..end)},
+   * without the text of strings.
+   */
+  public void gatherCells(int[] rowIndexes, int start, int end, int firstField, Columns target) {
+    target.addRows(end - start);
+    for (int column = 0; column < target.getSchema().getFieldCount(); column += 4) {
+      gatherFourFields(rowIndexes, start, end, firstField, column, target);
+    }
+  }
 
-private void gatherFields(int[] rowIndexes, int count, int firstField, Columns target) {
-int firstRow = target.getRowCount();
-gatherCells(rowIndexes, 0, count, firstField, target);
-for (int column = 0; column < target.getSchema().getFieldCount(); column++) {
-for (int index = 0; stringFields[firstField + column] && index < count; index++) { target.setUtf8(column, firstRow + index, getUtf8(firstField + column, rowIndexes[index])); } } }
+  private void gatherFields(int[] rowIndexes, int count, int firstField, Columns target) {
+    int firstRow = target.getRowCount();
+    gatherCells(rowIndexes, 0, count, firstField, target);
+    for (int column = 0; column < target.getSchema().getFieldCount(); column++) {
+      for (int index = 0; stringFields[firstField + column] && index < count; index++) {
+        target.setUtf8(column, firstRow + index, getUtf8(firstField + column, rowIndexes[index]));
+      }
+    }
+  }
 
-/** Sets the trailing fields, which are not part of the key, of the rows at {@code rowIndexes}. */
+  /** Sets the trailing fields, which are not part of the key, of the rows at {@code rowIndexes}. */
   public void scatterTrailingFields(Columns source, int[] rowIndexes) {
     int count = source.getRowCount();
     int firstField = fieldCount - source.getSchema().getFieldCount();
@@ -339,7 +353,8 @@ for (int index = 0; stringFields[firstField + column] && index < count; index++)
 
   /** Copies cells without a loop over fields; if fewer than four remain, the last one repeats. */
   private void gatherFourFields(
-      int[] rowIndexes, int start, int end, int firstField, int field0, Columns target) { int shift = target.getRowCount() - end;
+      int[] rowIndexes, int start, int end, int firstField, int field0, Columns target) {
+    int shift = target.getRowCount() - end;
     int lastField = target.getSchema().getFieldCount() - 1;
     int field1 = Math.min(field0 + 1, lastField);
     int field2 = Math.min(field0 + 2, lastField);
@@ -347,7 +362,14 @@ for (int index = 0; stringFields[firstField + column] && index < count; index++)
     long[] column0 = target.getColumn(field0);
     long[] column1 = target.getColumn(field1);
     long[] column2 = target.getColumn(field2);
-    long[] column3 = target.getColumn(field3); for (int index = start; index < end; index++) { long[] page = getPage(rowIndexes[index]); int offset = getOffset(rowIndexes[index]) + firstField;column0[shift + index] = page[offset + field0];column1[shift + index] = page[offset + field1];column2[shift + index] = page[offset + field2];column3[shift + index] = page[offset + field3];
+    long[] column3 = target.getColumn(field3);
+    for (int index = start; index < end; index++) {
+      long[] page = getPage(rowIndexes[index]);
+      int offset = getOffset(rowIndexes[index]) + firstField;
+      column0[shift + index] = page[offset + field0];
+      column1[shift + index] = page[offset + field1];
+      column2[shift + index] = page[offset + field2];
+      column3[shift + index] = page[offset + field3];
     }
   }
 
