@@ -147,7 +147,7 @@ class IngestIT extends SharedClusterTestBase {
   }
 
   @Test
-  void nodesExportEveryMetricThatAlertsUse() throws Exception {
+  void nodesExportEveryMetricThatAlertsAndGrafanaUse() throws Exception {
     StringBuilder exported = new StringBuilder();
     for (String node :
         List.of(cluster.getStatus().path("leader").asText(), "worker-0", "ledger-1")) {
@@ -155,11 +155,41 @@ class IngestIT extends SharedClusterTestBase {
       assertThat(cluster.getPath(node, "/ready").statusCode()).isEqualTo(200);
       exported.append(cluster.getPath(node, "/metrics").body());
     }
-    String rules = Files.readString(Path.of("../deploy/prometheus-alerts.yml"));
+    String rules =
+        Files.readString(Path.of("../deploy/prometheus-alerts.yml"))
+            + Files.readString(Path.of("../deploy/grafana-dashboard.json"));
     // KafkaIT reads the metrics of the Kafka source, which is not a node.
-    assertThat(Pattern.compile("tallystream_(?!kafka_)\\w+").matcher(rules).results())
+    // active_alarms has no series without an alarm.
+    assertThat(Pattern.compile("tallystream_(?!kafka_|active_alarms)\\w+").matcher(rules).results())
         .isNotEmpty()
-        .allSatisfy(name -> assertThat(exported).contains("\n" + name.group() + " "));
+        .allSatisfy(name -> assertThat(exported).containsPattern("\n" + name.group() + "[ {]"));
+  }
+
+  @Test
+  void latencyHistogramsCountEveryAcknowledgedRecord() throws Exception {
+    cluster.postCsvRows("worker-0", "71,1,0,071,1767225600000,1,2\n71,1,1,071,1767225600000,1,2\n");
+
+    waitUpToTimeout()
+        .untilAsserted(
+            () -> {
+              String metrics = cluster.getPath("worker-0", "/metrics").body();
+              assertThat(parseMetric(metrics, "ingest_records_total"))
+                  .isGreaterThanOrEqualTo(2)
+                  .isEqualTo(parseMetric(metrics, "acknowledgement_seconds_count"))
+                  .isEqualTo(parseMetric(metrics, "visibility_seconds_count"));
+              assertThat(parseMetric(metrics, "visibility_seconds_sum"))
+                  .isGreaterThan(parseMetric(metrics, "acknowledgement_seconds_sum"));
+            });
+  }
+
+  private static double parseMetric(String metrics, String name) {
+    return Double.parseDouble(
+        Pattern.compile("\ntallystream_" + name + " (.*)")
+            .matcher(metrics)
+            .results()
+            .findFirst()
+            .orElseThrow()
+            .group(1));
   }
 
   @ParameterizedTest

@@ -25,6 +25,7 @@ import io.tallystream.coordinator.leader.placement.ShardRegistry;
 import io.tallystream.coordinator.leader.planning.BatchPlanner;
 import io.tallystream.coordinator.leader.planning.InventoryReconciler;
 import io.tallystream.coordinator.leader.polling.PendingWork;
+import io.tallystream.coordinator.leader.polling.PublishedBlockTracker;
 import io.tallystream.coordinator.leader.polling.WorkerPoller;
 import io.tallystream.coordinator.leader.replication.CheckpointPolicy;
 import io.tallystream.coordinator.leader.replication.DiskAlarmPolicy;
@@ -164,6 +165,7 @@ public final class Leader {
                 health::addToPoll,
                 inventories::addToPoll,
                 (worker, poll) -> archive.addToPoll(poll),
+                new PublishedBlockTracker(context.metadata, state, context::getMonotonicMillis),
                 (worker, poll) -> memory.addToPoll(poll),
                 (worker, poll) -> index.addToPoll(poll),
                 (worker, poll) -> poisonSearch.addToPoll(poll),

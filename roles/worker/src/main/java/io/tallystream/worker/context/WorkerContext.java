@@ -32,6 +32,7 @@ public record WorkerContext(
     InputRateLimiter inputLimiter,
     AdmissionState admission,
     InputReporter inputReporter,
+    InputLatency inputLatency,
     int hostWorkerCount) {
   /** The number of workers per host for which the default memory and file sizes are chosen. */
   private static final int NOMINAL_HOST_WORKER_COUNT = 8;
@@ -73,6 +74,7 @@ public record WorkerContext(
         new InputRateLimiter(environment.getEventLoop()::getMonotonicMillis),
         new AdmissionState(),
         new InputReporter(environment.getRandom().nextLong(), timeline),
+        new InputLatency(environment.getMetrics()),
         (int) hostWorkerCount);
   }
 

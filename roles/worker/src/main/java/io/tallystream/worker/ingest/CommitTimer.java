@@ -64,6 +64,11 @@ final class CommitTimer {
     return intervals.busyBlockMillis();
   }
 
+  /** Returns whether a commit is pending, so that frames may be waiting in unread sockets. */
+  boolean isCommitScheduled() {
+    return commitScheduled;
+  }
+
   /** Counts a frame of the open block, and ensures that a commit follows. */
   void recordFrame(int byteCount) {
     intervalBytes += byteCount;

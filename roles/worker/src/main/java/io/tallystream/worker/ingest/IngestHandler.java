@@ -17,6 +17,7 @@ public final class IngestHandler {
   public void handlePoll(WorkerPoll poll) {
     worker.inputReporter().handlePoll(poll);
     worker.admission().handlePoll(poll);
+    worker.inputLatency().handlePoll(poll, worker.getMonotonicMillis());
     worker.inputLimiter().renewLimit(poll.getInputRateLimit());
     if (poll.hasRefusedSites()) {
       worker.refusedSites().replaceSites(poll.getRefusedSites(), poll.getRefusedSitesHash());
@@ -32,6 +33,7 @@ public final class IngestHandler {
         .setReceivedRecordCount(redirector.getReceivedRecordCount())
         .setInputLimited(worker.inputLimiter().isLimited());
     worker.inputReporter().addToReport(report);
+    worker.inputLatency().addToReport(report);
     report.addAllAlarms(worker.admission().listAlarms(worker.getMonotonicMillis()));
   }
 }

@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.runtime.Metrics.Metric;
+import io.tallystream.worker.context.InputLatency.Arrival;
 import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.context.WorkerMembership;
 import io.tallystream.worker.storage.BlockLog;
@@ -38,6 +39,9 @@ public final class Receiver {
   private List<AppendListener> openListeners = new ArrayList<>();
   private long openBytes;
   private long pendingBytes;
+
+  /** The earliest time at which a frame of the open block can have arrived. */
+  private long openStartMillis;
 
   /** The time by which each site that a limit has deferred should have sent again. */
   private final Map<Long, Long> retryDeadlinesBySite = new TreeMap<>();
@@ -242,6 +246,9 @@ public final class Receiver {
     if (!builder.canAddFrame(frame)) {
       commitBlock();
     }
+    if (!commitTimer.isCommitScheduled()) {
+      openStartMillis = context.getMonotonicMillis();
+    }
     builder.addFrame(frame);
     context.inputLimiter().chargeRecords(frame.recordCount());
     openListeners.add(listener);
@@ -266,6 +273,10 @@ public final class Receiver {
     List<AppendListener> listeners = openListeners;
     long chargedBytes = openBytes;
     int recordCount = builder.getRecordCount();
+    Arrival arrival =
+        new Arrival(
+            log.getNextBlockIndex(), openStartMillis, context.getMonotonicMillis(), recordCount);
+    openStartMillis = arrival.endMillis();
     ByteSlice block = builder.finishBlock();
     openListeners = new ArrayList<>(listeners.size());
     openBytes = 0;
@@ -280,6 +291,7 @@ public final class Receiver {
           if (durable) {
             acknowledgedFrameCount.add(listeners.size());
             acknowledgedRecordCount.add(recordCount);
+            context.inputLatency().recordAcknowledgement(arrival, context.getMonotonicMillis());
           }
           listeners.forEach(listener -> listener.handleOutcome(durable));
         });

@@ -24,6 +24,9 @@ public interface BlockLog {
   /** Appends an encoded block to this worker's segment. The caller bounds the pending bytes. */
   void appendBlock(ByteSlice block, AppendListener listener);
 
+  /** Returns the index that the next appended block will have. */
+  long getNextBlockIndex();
+
   /** Returns this worker's index on the replication ring, whose neighbours hold its replicas. */
   int getRingIndex();
 }

@@ -90,6 +90,7 @@ final class Replicator implements BlockLog {
   Replicator(WorkerContext context, SegmentId segment, BlockStore blocks, DiskSpace diskSpace) {
     this.context = context;
     this.segment = segment;
+    context.inputLatency().setSegment(segment.toProto());
     this.blocks = blocks;
     this.diskSpace = diskSpace;
     selector = new PeerSelector(context.cluster(), context.node());
@@ -120,6 +121,11 @@ final class Replicator implements BlockLog {
             || blocks.getStore().getUnsyncedBytes() >= maxUnsyncedBytes
         ? Status.STALLED
         : Status.AVAILABLE;
+  }
+
+  @Override
+  public long getNextBlockIndex() {
+    return nextIndex;
   }
 
   @Override

@@ -102,6 +102,15 @@ public final class BatchTimings {
         : OptionalLong.of(timing.workerReducedMillis);
   }
 
+  /** Returns the monotonic time at which {@code batch} was published, if this leader planned it. */
+  @SuppressWarnings("EnumOrdinal")
+  public OptionalLong findPublicationMillis(long batch) {
+    Timing timing = timings.get(batch);
+    return timing == null || timing.stageMillis[Stage.PUBLISHED.ordinal()] < 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(timing.startMillis + timing.stageMillis[Stage.PUBLISHED.ordinal()]);
+  }
+
   public void recordRetries(long batch, int count) {
     metrics.getMetric("map_retries_total", "Map tasks that were launched again.").add(count);
     Timing timing = timings.get(batch);
