@@ -3,6 +3,7 @@ package io.tallystream.cli;
 import io.tallystream.cli.common.DirectoryOption;
 import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.admin.local.ClusterResizer;
+import io.tallystream.protocol.config.Role;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +34,7 @@ final class ClusterAddWorkerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterResizer resizer = new ClusterResizer(directoryOption.directory);
-    if (workerName == null) {
-      workerName = resizer.addLocalWorker();
-    } else {
-      resizer.addWorker(workerName);
-    }
+    workerName = new ClusterResizer(directoryOption.directory).addNode(Role.WORKER, workerName);
     command.commandLine().getErr().printf("Added %s.%n", workerName);
     return ExitCode.SUCCESS;
   }

@@ -47,6 +47,12 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
     ClusterConfig config = directoryOption.openCluster().getConfig();
     ClusterRecovery recovery = new ClusterRecovery(config);
     TimelineStatus fork = recovery.waitForResolvableFork();
+    if (!fork.forked()) {
+      progress.printf(
+          "The history has not forked since timeline %d was resolved, so nothing was changed.%n",
+          fork.historyNumber());
+      return ExitCode.SUCCESS;
+    }
     fork.disagreements().forEach(disagreement -> progress.printf("%s.%n", disagreement));
     confirmation.requireConfirmation(
         "The coordinators will continue from the latest copy of the metadata log, and any others that still run will be fenced. Continue?",

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -147,10 +148,15 @@ final class CredentialsCommand {
     return 1;
   }
 
-  /** Only a worker can leave the configuration, and the file of its credential stays. */
+  /** The credential file of a removed worker or ledger node stays. */
   private static Principal findRevocableNode(ClusterConfig config, String name) {
-    return config.spec().findNode(name).isEmpty() && config.getCredentialStore().hasWorkerFile(name)
-        ? new Principal(Principal.Kind.WORKER, name)
-        : CredentialStore.getPrincipal(config.getNode(name));
+    return Stream.of(Principal.Kind.WORKER, Principal.Kind.LEDGER)
+        .map(kind -> new Principal(kind, name))
+        .filter(
+            removed ->
+                config.spec().findNode(name).isEmpty()
+                    && config.getCredentialStore().hasFile(removed))
+        .findFirst()
+        .orElseGet(() -> CredentialStore.getPrincipal(config.getNode(name)));
   }
 }

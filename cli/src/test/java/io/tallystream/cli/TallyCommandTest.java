@@ -163,8 +163,8 @@ class TallyCommandTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, true", "3, false"})
-  void initAcceptsAtMostOneShardPerNodeForEachOtherNode(int shardsPerNode, boolean accepted) {
+  @CsvSource({"3, true", "4, false"})
+  void initAcceptsAtMostOneShardPerPartition(int shardsPerNode, boolean accepted) {
     String hosts = "127.0.0.1,127.0.0.2,127.0.0.3";
 
     runCommand(
@@ -174,6 +174,7 @@ class TallyCommandTest {
         directory,
         "--hosts",
         hosts,
+        "--partitions=9",
         "--set=ledger_shards_per_node=" + shardsPerNode);
 
     assertThat(LocalCluster.hasCluster(directory)).isEqualTo(accepted);

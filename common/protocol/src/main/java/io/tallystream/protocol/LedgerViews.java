@@ -18,7 +18,7 @@ public final class LedgerViews {
     }
     return ShardPrimary.newBuilder()
         .setShardIndex(shardIndex)
-        .setNode(cluster.getFirstPrimary(shardIndex).name())
+        .setNode(cluster.getFirstPrimary(shardIndex))
         .build();
   }
 

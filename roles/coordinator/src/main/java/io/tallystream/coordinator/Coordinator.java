@@ -101,7 +101,9 @@ public final class Coordinator implements MetadataLog.StateMachine {
 
   private void startServices() {
     ReportService.start(
-        context, new LeaderWatchdog(environment, cluster, log, links, this::listWorkers));
+        context,
+        new LeaderWatchdog(
+            environment, cluster, log, links, this::listWorkers, messenger::listLedgerNames));
     membership.start();
     LedgerViewServer.start(context, timelines::isVerified);
     log.start(this);
@@ -219,6 +221,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
                 environment,
                 cluster,
                 messenger,
+                membership,
                 log,
                 getMetadata(),
                 state.getCommittedLog(),
@@ -235,7 +238,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
    */
   @Override
   public void handleLeaderSilence() {
-    cluster.getNodes(Role.LEDGER).forEach(node -> links.probePeer(node.name()));
+    messenger.listLedgerNames().forEach(links::probePeer);
     listWorkers().forEach(member -> links.probePeer(member.getName()));
   }
 

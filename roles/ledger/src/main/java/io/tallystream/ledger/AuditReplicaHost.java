@@ -6,7 +6,6 @@ import io.tallystream.ledger.audit.DamagedItemException;
 import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.AuditReplicaRequest;
 import io.tallystream.protocol.proto.AuditReplicaResponse;
@@ -131,7 +130,7 @@ public final class AuditReplicaHost {
         auditReplicasByShard.get(message.getAuditReplicaRequest().getShardIndex());
     if (auditReplica == null
         || !message.hasAuditReplicaRequest()
-        || cluster.findNode(sender).filter(node -> node.role() == Role.LEDGER).isEmpty()
+        || !messenger.listLedgerNames().contains(sender)
         || auditReplica.busySenders.contains(sender)) {
       return;
     }

@@ -7,7 +7,6 @@ import io.tallystream.ledger.contract.WriteQueue;
 import io.tallystream.ledger.filesink.FileSink;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.OutageTracker;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
@@ -68,14 +67,14 @@ final class HostedShard {
     outages = new OutageTracker(environment.getEventLoop()::getMonotonicMillis);
     sharesSink = node.externalSinks() != null && spec.shardCount() > 1;
     boolean ownIndex =
-        node.cluster().getNodes(Role.LEDGER).indexOf(node.node()) == spec.shardIndex();
+        node.cluster().listFirstLedgerNames().indexOf(node.node().name()) == spec.shardIndex();
     sinkPrefix = ownIndex ? FileSink.DEFAULT_PREFIX : "shard-" + spec.shardIndex();
   }
 
   /** Opens at the node's start what needs no order, so that recovery overlaps the election. */
   void openIfStored() {
     try {
-      hosted = !sharesSink && (spec.shardCount() == 1 || !listFiles(sinkPrefix).isEmpty());
+      hosted = !sharesSink && (!node.router().hasPeers() || !listFiles(sinkPrefix).isEmpty());
     } catch (IOException failure) {
       throw new UncheckedIOException("Cannot list the ledger's files", failure);
     }

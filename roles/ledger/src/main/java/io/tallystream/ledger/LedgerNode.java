@@ -9,7 +9,6 @@ import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.QueryExecutor;
 import io.tallystream.ledger.read.QueryRouter;
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LedgerMessage;
@@ -49,7 +48,7 @@ public final class LedgerNode {
       Messenger messenger,
       JobSchemas schemas,
       Sink.@Nullable Factory externalSinks) {
-    List<String> nodeNames = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
+
     List<SinkSpec> specs = new ArrayList<>();
     for (int index = 0; index < cluster.getShardCount(); index++) {
       specs.add(
@@ -62,7 +61,11 @@ public final class LedgerNode {
     }
     requests = messenger.getRequests();
     router = new QueryRouter(environment, cluster, nodeName, messenger, this::executeQuery);
-    reader = new LedgerReader(environment, specs.get(nodeNames.indexOf(nodeName)), router);
+    reader =
+        new LedgerReader(
+            environment,
+            specs.get(Math.max(0, cluster.listFirstLedgerNames().indexOf(nodeName))),
+            router);
     NodeContext context =
         new NodeContext(
             environment,
@@ -72,8 +75,8 @@ public final class LedgerNode {
             router,
             externalSinks,
             environment.getEventLoop().getMonotonicMillis());
-    sharesSink = externalSinks != null && nodeNames.size() > 1;
     BlockUploader.start(environment, messenger);
+    sharesSink = externalSinks != null && specs.size() > 1;
     logCopy = LogCopy.start(environment, messenger, context::sendStorageAlarm);
     specs.forEach(spec -> shards.add(new HostedShard(context, spec, this::handlePublished)));
     for (Envelope.BodyCase type :

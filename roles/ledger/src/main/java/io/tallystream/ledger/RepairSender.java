@@ -20,13 +20,13 @@ record RepairSender(ClusterSpec cluster, String nodeName, Messenger messenger) {
     Predicate<NodeSpec> covered =
         node -> node.name().equals(nodeName) || names.contains(node.name());
     return cluster.getNodes(Role.COORDINATOR).stream().allMatch(covered)
-        && cluster.getNodes(Role.LEDGER).stream().anyMatch(covered);
+        && messenger.listLedgerNodes().stream().anyMatch(covered);
   }
 
   void sendRequests(List<AuditRepair> requests) {
     for (AuditRepair request : requests) {
       Stream.concat(
-              cluster.getNodes(Role.LEDGER).stream(), cluster.getNodes(Role.COORDINATOR).stream())
+              messenger.listLedgerNodes().stream(), cluster.getNodes(Role.COORDINATOR).stream())
           .map(NodeSpec::name)
           .filter(holder -> !holder.equals(nodeName))
           .forEach(holder -> sendRepair(holder, request));

@@ -16,6 +16,7 @@ record LedgerLossPhase(SimulationRun run) {
 
   void runPhase() {
     SimulatedCluster cluster = run.getCluster();
+    run.waitUntil("the end of the resize", () -> !run.getFaults().getResizer().isResizing());
     List<SimulatedNode> survivors = new ArrayList<>(cluster.listNodes(Role.LEDGER));
     if (survivors.size() == 1) {
       return;

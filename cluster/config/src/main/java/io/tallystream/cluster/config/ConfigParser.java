@@ -41,6 +41,7 @@ final class ConfigParser {
           "archive",
           "jvm_options",
           "settings",
+          NodeEntries.FIRST_LEDGER_NODES_KEY,
           "nodes");
   private static final List<String> NODE_KEYS =
       List.of("name", "role", "host", "domain", "node_port", "http_port", "site_port");
@@ -93,7 +94,18 @@ final class ConfigParser {
             root.getBoolean("single_copy"),
             parseNodes(root.getConfigList("nodes")),
             parseSettings(file, root));
+    if (root.hasPath(NodeEntries.FIRST_LEDGER_NODES_KEY)) {
+      spec = spec.withFirstLedgerNames(root.getStringList(NodeEntries.FIRST_LEDGER_NODES_KEY));
+    }
     SpecValidator.validateSpec(spec);
+    if (root.hasPath("ledger")
+        && spec.getShardCount() == 1
+        && !spec.withFirstLedgerNames(List.of())
+            .listFirstLedgerNames()
+            .equals(spec.listFirstLedgerNames())) {
+      throw new ConfigurationException(
+          "a cluster that was created with ledger.url and one ledger node cannot have another");
+    }
     if (root.hasPath("ledger") && spec.getSetting(ClusterSpec.SHARDS_PER_NODE) > 1) {
       throw new ConfigurationException(
           "ledger_shards_per_node=%d must be 1 with ledger.url, since a database has no standbys"

@@ -27,10 +27,17 @@ public final class ConfigVersion {
     ConfigParseOptions options = ConfigParseOptions.defaults().setSyntax(ConfigSyntax.CONF);
     Config config = ConfigFactory.parseFile(file.toFile(), options).resolve();
     if (!config.hasPath(KEY) || config.getInt(KEY) < VERSION) {
-      ConfigDocument document = ConfigDocumentFactory.parseString(Files.readString(file), options);
-      OwnerOnlyFiles.rewriteText(
+      ConfigLock.runEdit(
           file,
-          document.withValueText(KEY, Integer.toString(VERSION)).render().stripTrailing() + "\n");
+          () -> {
+            ConfigDocument document =
+                ConfigDocumentFactory.parseString(Files.readString(file), options);
+            OwnerOnlyFiles.rewriteText(
+                file,
+                document.withValueText(KEY, Integer.toString(VERSION)).render().stripTrailing()
+                    + "\n");
+            return document;
+          });
     }
   }
 }

@@ -167,8 +167,8 @@ public record CredentialStore(Path directory) {
   }
 
   /** Returns whether a worker named {@code name}, current or removed, has a credential here. */
-  public boolean hasWorkerFile(String name) {
-    return Files.exists(getFile(new Principal(Kind.WORKER, name)));
+  public boolean hasFile(Principal principal) {
+    return Files.exists(getFile(principal));
   }
 
   /** Reads the credential of {@code principal}, and refuses one that names another holder. */

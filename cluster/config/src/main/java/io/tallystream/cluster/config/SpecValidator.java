@@ -25,13 +25,14 @@ public final class SpecValidator {
     checkRange("batch_interval in milliseconds", spec.batchIntervalMillis(), 10, 3_600_000);
     checkRange("coordinators", spec.getNodes(Role.COORDINATOR).size(), 1, 9);
     checkRange("workers", spec.getNodes(Role.WORKER).size(), 1, 10_000);
-    checkRange("ledger shards", spec.getNodes(Role.LEDGER).size(), 1, spec.partitionCount());
-    int ledgerNodeCount = spec.getNodes(Role.LEDGER).size();
+    checkRange("ledger shards", spec.listFirstLedgerNames().size(), 1, spec.partitionCount());
+    checkRange("ledger nodes", spec.getNodes(Role.LEDGER).size(), 1, MAX_PARTITION_COUNT);
+    int ledgerNodeCount = spec.listFirstLedgerNames().size();
     checkRange(
         ClusterSpec.SHARDS_PER_NODE.name(),
         spec.getSetting(ClusterSpec.SHARDS_PER_NODE),
         1,
-        Math.max(1, Math.min(ledgerNodeCount - 1, spec.partitionCount() / ledgerNodeCount)));
+        spec.partitionCount() / ledgerNodeCount);
     checkNodesAreDistinct(spec);
     long domainCount = spec.getNodes(Role.WORKER).stream().map(NodeSpec::domain).distinct().count();
     if (domainCount < spec.getDurableDomainCount()) {

@@ -86,7 +86,10 @@ public final class ClusterRecovery {
     }
   }
 
-  /** Returns the fork, or throws if there is none or it cannot be resolved now. */
+  /**
+   * Returns a forked or resolved timeline. Throws if there never was a fork, or it cannot be
+   * resolved now.
+   */
   public TimelineStatus waitForResolvableFork() {
     Polling.waitUntil(
         REPORT_TIMEOUT,
@@ -99,7 +102,7 @@ public final class ClusterRecovery {
         history
             .readTimeline()
             .orElseThrow(() -> new ClusterException("no leader answers; start the cluster"));
-    if (!status.forked()) {
+    if (!status.forked() && status.historyNumber() == 0) {
       throw new ClusterException("the history has not forked, so nothing was changed");
     }
     if (!status.obstacle().isEmpty()) {

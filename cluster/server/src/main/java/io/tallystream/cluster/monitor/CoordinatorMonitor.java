@@ -9,7 +9,6 @@ import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.MetricsRequest;
 import io.tallystream.protocol.proto.ReportRequest;
@@ -115,7 +114,7 @@ public final class CoordinatorMonitor {
     gauges.updateGauges(status, ledgerMetrics.listUnreachableNodes().isEmpty(), timeMillis);
     if (status.leaderStatus().isPresent()) {
       history.addSample(timeMillis, status.leaderStatus().get());
-      for (NodeSpec shard : context.config().spec().getNodes(Role.LEDGER)) {
+      for (NodeSpec shard : messenger.listLedgerNodes()) {
         ledgerMetrics.recordRequest(shard.name());
         messenger.sendMessage(
             shard.name(), Envelope.newBuilder().setMetricsRequest(MetricsRequest.newBuilder()));

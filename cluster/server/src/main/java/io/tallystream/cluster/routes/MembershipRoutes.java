@@ -12,19 +12,20 @@ import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import java.nio.charset.StandardCharsets;
-import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
  * Serves {@code PUT /v1/workers/{name}}, whose body is the worker's address or {@code {"removed":
- * true}}, optionally with {@code "accept_loss": true}. {@code PUT /v1/feature-level} takes {@code
+ * true}}, optionally with {@code "accept_loss": true}. {@code /v1/ledger-nodes/{name}} is alike,
+ * and {@code /v1/coordinators/{name}} takes an address. {@code PUT /v1/feature-level} takes {@code
  * {"level": N}}. Each answer is a {@link MembershipResult}.
  */
 public final class MembershipRoutes {
   private static final int MAX_PORT = 65_535;
-  private static final String INVALID_WORKER_MESSAGE =
-      "the body needs domain, host, and node_port, http_port and site_port between 1 and 65535";
+  private static final String INVALID_NODE_MESSAGE =
+      "the body needs domain, host, and node_port, http_port and a worker's site_port between 1 and 65535";
 
   /** Handles a request on the event loop, once its body is parsed. */
   private interface JsonHandler {
@@ -39,6 +40,28 @@ public final class MembershipRoutes {
         "/v1/workers/{name}",
         (request, body, onResponse) ->
             changeWorker(request.getPathParameter("name"), body, coordinator, onResponse));
+    addRoute(
+        context,
+        "/v1/ledger-nodes/{name}",
+        (request, body, onResponse) -> {
+          String name = request.getPathParameter("name");
+          if (body.path("removed").asBoolean()) {
+            coordinator.getMembers().removeLedgerNode(name, createResultSender(onResponse));
+          } else {
+            submitNode(
+                name, Role.LEDGER, body, coordinator.getMembers()::addLedgerNode, onResponse);
+          }
+        });
+    addRoute(
+        context,
+        "/v1/coordinators/{name}",
+        (request, body, onResponse) ->
+            submitNode(
+                request.getPathParameter("name"),
+                Role.COORDINATOR,
+                body,
+                coordinator.getMembers()::moveCoordinator,
+                onResponse));
     addRoute(
         context,
         "/v1/feature-level",
@@ -95,27 +118,32 @@ public final class MembershipRoutes {
       }
       return;
     }
-    parseWorker(name, body)
-        .ifPresentOrElse(
-            node -> coordinator.getMembers().addWorker(node, onResult),
-            () -> onResponse.accept(HttpResponse.createError(400, INVALID_WORKER_MESSAGE)));
+    submitNode(name, Role.WORKER, body, coordinator.getMembers()::addWorker, onResponse);
   }
 
-  private static Optional<NodeSpec> parseWorker(String name, JsonNode body) {
+  private static void submitNode(
+      String name,
+      Role role,
+      JsonNode body,
+      BiConsumer<NodeSpec, Consumer<MembershipResult>> change,
+      Consumer<HttpResponse> onResponse) {
     NodeSpec node =
         new NodeSpec(
             name,
-            Role.WORKER,
+            role,
             body.path("domain").asText(),
             body.path("host").asText(),
             body.path("node_port").asInt(),
             body.path("http_port").asInt(),
-            body.path("site_port").asInt());
+            role == Role.WORKER ? body.path("site_port").asInt() : 0);
     boolean portsValid =
         Stream.of(node.nodePort(), node.httpPort(), node.sitePort())
+            .limit(role == Role.WORKER ? 3 : 2)
             .allMatch(port -> port >= 1 && port <= MAX_PORT);
-    return portsValid && !node.domain().isEmpty() && !node.host().isEmpty()
-        ? Optional.of(node)
-        : Optional.empty();
+    if (portsValid && !node.domain().isEmpty() && !node.host().isEmpty()) {
+      change.accept(node, createResultSender(onResponse));
+    } else {
+      onResponse.accept(HttpResponse.createError(400, INVALID_NODE_MESSAGE));
+    }
   }
 }

@@ -23,7 +23,7 @@ public record ClusterDefinition(SortedMap<String, String> values) {
   public static ClusterDefinition fromSpec(ClusterSpec spec) {
     SortedMap<String, String> values = new TreeMap<>(spec.jobDefinition());
     values.put("partitions", Integer.toString(spec.partitionCount()));
-    values.put("ledger_shards", listNames(spec, Role.LEDGER).toString());
+    values.put("ledger_shards", spec.listFirstLedgerNames().toString());
     long shardsPerNode = spec.getSetting(ClusterSpec.SHARDS_PER_NODE);
     if (shardsPerNode > 1) {
       values.put(ClusterSpec.SHARDS_PER_NODE.name(), Long.toString(shardsPerNode));

@@ -7,10 +7,12 @@ import java.util.Optional;
 /**
  * A cluster's configuration.
  *
- * @param nodes every node; the ledger nodes are the first primaries of the shards, in turn
+ * @param nodes every node in the file; {@link LedgerMembers} has the current ledger nodes
  * @param singleCopy whether one synced copy counts as durable, for a cluster with one domain
  * @param settings the values of {@link Setting}s that differ from their defaults, by name
  * @param jobDefinition the job's part of the {@link ClusterDefinition}; empty outside a node
+ * @param firstLedgerNames the ledger nodes with which the cluster was created, which are the first
+ *     primaries of the shards, in turn; if empty, those in {@code nodes}
  */
 public record ClusterSpec(
     String clusterId,
@@ -19,7 +21,8 @@ public record ClusterSpec(
     boolean singleCopy,
     List<NodeSpec> nodes,
     Map<String, Long> settings,
-    Map<String, String> jobDefinition) {
+    Map<String, String> jobDefinition,
+    List<String> firstLedgerNames) {
   /** The number of copies that replication and repair aim for. */
   public static final int TARGET_COPY_COUNT = 3;
 
@@ -35,7 +38,7 @@ public record ClusterSpec(
           1,
           1,
           16,
-          "Shards that each ledger node holds, at most one for each other node. Their standbys are on different nodes. It cannot change.");
+          "Shards that each ledger node of a new cluster holds. Their standbys are on different nodes. It cannot change, so raise it if you will add ledger nodes.");
 
   /** The identity is a file name, whose length is limited. */
   private static final int MAX_IDENTITY_JOB_LENGTH = 40;
@@ -44,6 +47,7 @@ public record ClusterSpec(
     nodes = List.copyOf(nodes);
     settings = Map.copyOf(settings);
     jobDefinition = Map.copyOf(jobDefinition);
+    firstLedgerNames = List.copyOf(firstLedgerNames);
   }
 
   /** Creates a configuration without a job definition. */
@@ -54,12 +58,27 @@ public record ClusterSpec(
       boolean singleCopy,
       List<NodeSpec> nodes,
       Map<String, Long> settings) {
-    this(clusterId, partitionCount, batchIntervalMillis, singleCopy, nodes, settings, Map.of());
+    this(
+        clusterId,
+        partitionCount,
+        batchIntervalMillis,
+        singleCopy,
+        nodes,
+        settings,
+        Map.of(),
+        List.of());
   }
 
   public ClusterSpec withJobDefinition(Map<String, String> definition) {
     return new ClusterSpec(
-        clusterId, partitionCount, batchIntervalMillis, singleCopy, nodes, settings, definition);
+        clusterId,
+        partitionCount,
+        batchIntervalMillis,
+        singleCopy,
+        nodes,
+        settings,
+        definition,
+        firstLedgerNames);
   }
 
   public ClusterSpec withNodes(List<NodeSpec> newNodes) {
@@ -70,7 +89,39 @@ public record ClusterSpec(
         singleCopy,
         newNodes,
         settings,
-        jobDefinition);
+        jobDefinition,
+        firstLedgerNames);
+  }
+
+  public ClusterSpec withSettings(Map<String, Long> newSettings) {
+    return new ClusterSpec(
+        clusterId,
+        partitionCount,
+        batchIntervalMillis,
+        singleCopy,
+        nodes,
+        newSettings,
+        jobDefinition,
+        firstLedgerNames);
+  }
+
+  public ClusterSpec withFirstLedgerNames(List<String> names) {
+    return new ClusterSpec(
+        clusterId,
+        partitionCount,
+        batchIntervalMillis,
+        singleCopy,
+        nodes,
+        settings,
+        jobDefinition,
+        names);
+  }
+
+  /** Returns the ledger nodes with which the cluster was created. Some may have been removed. */
+  public List<String> listFirstLedgerNames() {
+    return firstLedgerNames.isEmpty()
+        ? getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList()
+        : firstLedgerNames;
   }
 
   public List<NodeSpec> getNodes(Role role) {
@@ -78,13 +129,13 @@ public record ClusterSpec(
   }
 
   public int getShardCount() {
-    return getNodes(Role.LEDGER).size() * (int) getSetting(SHARDS_PER_NODE);
+    return listFirstLedgerNames().size() * (int) getSetting(SHARDS_PER_NODE);
   }
 
-  /** Returns the ledger node that holds the shard {@code shardIndex} while no node has failed. */
-  public NodeSpec getFirstPrimary(int shardIndex) {
-    List<NodeSpec> ledgerNodes = getNodes(Role.LEDGER);
-    return ledgerNodes.get(shardIndex % ledgerNodes.size());
+  /** Returns the ledger node that holds the shard {@code shardIndex} in a new cluster. */
+  public String getFirstPrimary(int shardIndex) {
+    List<String> names = listFirstLedgerNames();
+    return names.get(shardIndex % names.size());
   }
 
   /** Returns one shard's part of {@code setting}, a size for all shards of a node. */

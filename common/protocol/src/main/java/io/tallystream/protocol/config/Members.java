@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /** Reads and builds the {@link Membership}, which takes precedence over the configuration file. */
@@ -105,6 +107,20 @@ public final class Members {
     return member.getHost().equals(node.host()) && member.getNodePort() == node.nodePort();
   }
 
+  /** Returns whether the coordinator {@code member} was moved away from {@code node}'s address. */
+  public static boolean isMovedFrom(WorkerMember member, NodeSpec node) {
+    return member.getMoved()
+        && member.getFormerAddressesList().contains(node.getNodeEndpoint().toString());
+  }
+
+  /** Returns {@code next} with the former addresses of the coordinator {@code previous}. */
+  public static WorkerMember.Builder inheritAddresses(WorkerMember previous, WorkerMember next) {
+    Set<String> addresses = new TreeSet<>(previous.getFormerAddressesList());
+    addresses.add(toNode(previous).getNodeEndpoint().toString());
+    addresses.remove(toNode(next).getNodeEndpoint().toString());
+    return next.toBuilder().addAllFormerAddresses(addresses);
+  }
+
   /** Names each value of {@code configured} that differs from {@code logged}, if any does. */
   public static Optional<String> describeDifferences(WorkerMember configured, WorkerMember logged) {
     return ClusterDefinition.describeDifferences(listValues(configured), listValues(logged));
@@ -132,9 +148,13 @@ public final class Members {
   }
 
   public static NodeSpec toNode(WorkerMember member) {
+    return toNode(member, Role.WORKER);
+  }
+
+  public static NodeSpec toNode(WorkerMember member, Role role) {
     return new NodeSpec(
         member.getName(),
-        Role.WORKER,
+        role,
         member.getDomain(),
         member.getHost(),
         member.getNodePort(),

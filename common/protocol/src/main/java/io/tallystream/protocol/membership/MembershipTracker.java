@@ -2,11 +2,13 @@ package io.tallystream.protocol.membership;
 
 import io.tallystream.protocol.config.ClusterDefinition;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.LedgerMembers;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.LedgerMemberList;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MembershipRequest;
 import io.tallystream.protocol.proto.MembershipResponse;
@@ -50,6 +52,7 @@ public final class MembershipTracker {
   private Supplier<List<BlockInterval>> heldBlocks = List::of;
   private Consumer<MembershipRequest> requestListener = request -> {};
   private Membership membership = Membership.getDefaultInstance();
+  private Membership lastCommitted = Membership.getDefaultInstance();
   private long storedVersion;
   private int nextPeerIndex;
   private boolean writing;
@@ -101,6 +104,11 @@ public final class MembershipTracker {
     messenger.setHandler(
         Envelope.BodyCase.MEMBERSHIP_RESPONSE,
         (sender, envelope) -> handleResponse(sender, envelope.getMembershipResponse()));
+    if (ownNode.role() == Role.COORDINATOR) {
+      messenger.setHandler(
+          Envelope.BodyCase.LEDGER_MEMBERS,
+          (sender, envelope) -> mergeLedgerMembers(envelope.getLedgerMembers().getMembersList()));
+    }
     runTick();
   }
 
@@ -131,9 +139,23 @@ public final class MembershipTracker {
     refreshSkipped = true;
   }
 
+  /** Adopts the changes of the ledger nodes that {@code reported} has and this node lacks. */
+  public void mergeLedgerMembers(List<WorkerMember> reported) {
+    Membership merged = LedgerMembers.mergeMembers(membership, reported);
+    if (Members.isLogged(membership) && !merged.equals(membership)) {
+      membership = merged;
+      updatePeers();
+    }
+  }
+
   /** Adopts {@code committed} if it is newer than the known membership. */
   public void applyMembership(Membership committed) {
-    if (committed.getVersion() <= membership.getVersion() || !Members.isLogged(committed)) {
+    if (!Members.isLogged(committed) || committed.equals(lastCommitted)) {
+      return;
+    }
+    lastCommitted = committed;
+    if (committed.getVersion() <= membership.getVersion()) {
+      mergeLedgerMembers(LedgerMembers.listMembers(cluster, committed));
       return;
     }
     Optional<NodeRefusedException> refusal = findRefusal(committed);
@@ -141,7 +163,11 @@ public final class MembershipTracker {
       environment.haltNode(refusal.get());
       return;
     }
-    membership = committed;
+    // A restored log may have lost changes of the ledger nodes, which the leader learns from these.
+    membership =
+        Members.isLogged(membership)
+            ? LedgerMembers.mergeMembers(committed, LedgerMembers.listMembers(cluster, membership))
+            : committed;
     updatePeers();
     storeMembership();
     notifyListeners();
@@ -188,7 +214,12 @@ public final class MembershipTracker {
     if (!confirmed || own == null || ownNode.role() == Role.COORDINATOR) {
       return;
     }
-    if (Members.hasAddress(own, ownNode)) {
+    if (ownNode.role() == Role.LEDGER && own.getState() == WorkerMember.State.REMOVED) {
+      environment.haltNode(
+          new NodeRefusedException(
+              "%s was removed from the cluster; add a ledger node with another name on an empty data directory"
+                  .formatted(ownNode.name())));
+    } else if (Members.hasAddress(own, ownNode)) {
       confirmedAtOwnAddress = true;
     } else if (confirmedAtOwnAddress) {
       environment.haltNode(
@@ -199,11 +230,19 @@ public final class MembershipTracker {
   }
 
   private void updatePeers() {
+    messenger.setLedgerMembers(LedgerMembers.listMembers(cluster, membership));
     if (Members.isRelocated(cluster, membership)) {
       return;
     }
     Map<String, WorkerMember> members = Members.indexMembers(membership);
-    coordinatorNames.forEach(members::remove);
+    for (NodeSpec configured : cluster.getNodes(Role.COORDINATOR)) {
+      // Any other address in the file is newer than the log, as after the loss of all coordinators.
+      WorkerMember logged = members.remove(configured.name());
+      messenger.addPeer(
+          logged != null && Members.isMovedFrom(logged, configured)
+              ? Members.toNode(logged, Role.COORDINATOR)
+              : configured);
+    }
     members.values().removeIf(member -> member.getHost().isEmpty());
     members.values().forEach(member -> messenger.addPeer(Members.toNode(member)));
   }
@@ -254,11 +293,25 @@ public final class MembershipTracker {
             .addAllHeldBlocks(heldBlocks.get());
     Envelope.Builder envelope = Envelope.newBuilder().setMembershipRequest(request);
     coordinatorNames.forEach(name -> messenger.sendMessage(name, envelope));
+    if (ownNode.role() == Role.LEDGER && hasChangedLedgerNodes()) {
+      Envelope.Builder list =
+          Envelope.newBuilder()
+              .setLedgerMembers(
+                  LedgerMemberList.newBuilder().addAllMembers(messenger.getLedgerMembers()));
+      coordinatorNames.forEach(name -> messenger.sendMessage(name, list));
+    }
     if (!confirmed && ownNode.role() == Role.WORKER) {
       List<NodeSpec> peers = Members.listActiveWorkers(cluster, membership);
       messenger.sendMessage(
           peers.get(Math.floorMod(nextPeerIndex++, peers.size())).name(), envelope);
     }
+  }
+
+  private boolean hasChangedLedgerNodes() {
+    List<WorkerMember> members = messenger.getLedgerMembers();
+    return Members.isLogged(membership)
+        && (members.stream().anyMatch(member -> member.getState() != WorkerMember.State.ACTIVE)
+            || !messenger.listLedgerNames().equals(cluster.listFirstLedgerNames()));
   }
 
   private void handleRequest(String sender, MembershipRequest request) {

@@ -71,7 +71,7 @@ public final class LinkMonitor {
   private final HealthIntervals intervals;
   private final int windowBytes;
   private final List<String> coordinators;
-  private final List<String> ledgerNodes;
+
   private final Map<Priority, Map<String, Link>> linksByPriority = new EnumMap<>(Priority.class);
   private BooleanSupplier refusesReplicas = () -> false;
   private Consumer<String> backgroundReplyListener = peer -> {};
@@ -87,7 +87,7 @@ public final class LinkMonitor {
     windowBytes =
         FlowControl.getWindowBytes(cluster.getSetting(MessengerSettings.MAX_QUEUED_BYTES));
     coordinators = cluster.getNodes(Role.COORDINATOR).stream().map(NodeSpec::name).toList();
-    ledgerNodes = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
+
     lastTickMillis = eventLoop.getMonotonicMillis();
     resumedMillis = lastTickMillis;
   }
@@ -311,7 +311,7 @@ public final class LinkMonitor {
   }
 
   private boolean isWorker(String peer) {
-    return !coordinators.contains(peer) && !ledgerNodes.contains(peer);
+    return !coordinators.contains(peer) && !messenger.listLedgerNames().contains(peer);
   }
 
   private void sendProbe(String peer, Priority priority, Link link, int paddingBytes) {

@@ -28,10 +28,10 @@ final class MessagePolicy {
       case SITE_LOOKUP_RESULT -> sender == Role.LEDGER;
       case SHARD_STATUS, COMMIT_RESPONSE, STATE_RESPONSE -> sender == Role.LEDGER;
       case LOG_COPY_REQUEST -> sender == Role.COORDINATOR;
-      case LOG_COPY_RESPONSE -> sender == Role.LEDGER;
       case ARCHIVE_UPLOAD -> sender == Role.COORDINATOR;
       case ARCHIVE_UPLOAD_RESULT -> sender == Role.LEDGER;
       case ARCHIVE_FETCH -> sender != Role.WORKER;
+      case LOG_COPY_RESPONSE, LEDGER_MEMBERS -> sender == Role.LEDGER;
       case LEDGER, LEDGER_VIEW -> sender != Role.WORKER;
       case TIMELINE_REPORT -> sender != Role.LEDGER;
       case CLOCK, METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;

@@ -1,7 +1,10 @@
 package io.tallystream.protocol.transport;
 
+import io.tallystream.protocol.config.LedgerMembers;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.WorkerMember;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 
@@ -85,5 +88,22 @@ public interface Messenger {
   /** Returns the highest feature level that {@code nodeName} supports, if it is connected. */
   default OptionalInt findSupportedLevel(String nodeName) {
     return OptionalInt.empty();
+  }
+
+  /** Sets the ledger nodes of the latest known membership, including removed ones. */
+  default void setLedgerMembers(List<WorkerMember> members) {}
+
+  /** Returns the value of {@link #setLedgerMembers}, and before that the configured nodes. */
+  default List<WorkerMember> getLedgerMembers() {
+    return List.of();
+  }
+
+  /** Returns the current ledger nodes, which change while the node runs. */
+  default List<NodeSpec> listLedgerNodes() {
+    return LedgerMembers.listNodes(getLedgerMembers());
+  }
+
+  default List<String> listLedgerNames() {
+    return listLedgerNodes().stream().map(NodeSpec::name).toList();
   }
 }

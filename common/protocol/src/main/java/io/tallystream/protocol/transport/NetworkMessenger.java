@@ -4,10 +4,13 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.LedgerMembers;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Handshake;
+import io.tallystream.protocol.proto.Membership;
+import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.runtime.Connection;
 import io.tallystream.runtime.ConnectionHandler;
 import io.tallystream.runtime.Endpoint;
@@ -75,6 +78,8 @@ public final class NetworkMessenger implements Messenger {
   private final Metric refusedConnections;
   private final ThrottledWarning refusalWarning;
   private final ThrottledWarning sizeWarning;
+  private List<WorkerMember> ledgerMembers = List.of();
+  private List<String> ledgerNames = List.of();
   private SendListener sendListener = (nodeName, priority, envelope) -> {};
 
   private NetworkMessenger(NodeEnvironment environment, ClusterSpec spec, String localName) {
@@ -90,6 +95,7 @@ public final class NetworkMessenger implements Messenger {
     refusalWarning = new ThrottledWarning(LOG, environment.getEventLoop());
     sizeWarning = new ThrottledWarning(LOG, environment.getEventLoop());
     spec.nodes().forEach(node -> nodesByName.put(node.name(), node));
+    setLedgerMembers(LedgerMembers.listMembers(spec, Membership.getDefaultInstance()));
     sentMessages = getMetric("sent_messages", "Messages queued for other nodes");
     sentBytes = getMetric("sent_bytes", "Bytes queued for other nodes");
     remoteBytes = getMetric("remote_bytes", "Bytes queued for nodes in other failure domains");
@@ -228,6 +234,22 @@ public final class NetworkMessenger implements Messenger {
             .filter(session -> Objects.requireNonNull(session.key).peerName().equals(nodeName))
             .mapToInt(session -> session.supportedLevel)
             .min();
+  }
+
+  @Override
+  public void setLedgerMembers(List<WorkerMember> members) {
+    ledgerMembers = members;
+    ledgerNames = Messenger.super.listLedgerNames();
+  }
+
+  @Override
+  public List<WorkerMember> getLedgerMembers() {
+    return ledgerMembers;
+  }
+
+  @Override
+  public List<String> listLedgerNames() {
+    return ledgerNames;
   }
 
   private void closeOutdatedSessions() {
@@ -382,7 +404,11 @@ public final class NetworkMessenger implements Messenger {
         sendHandshake(peerKey);
       }
       peerRole = handshakes.checkHandshake(handshake, getConnection().getPrincipal());
-      if (peerRole == Role.COORDINATOR && nodesByName.containsKey(localName)) {
+
+      Endpoint expected = key == null ? findEndpoint(handshake.getSender()) : null;
+      restricted =
+          handshakes.isDisagreeing(handshake, expected == null ? null : expected.toString());
+      if (peerRole == Role.COORDINATOR && !restricted && nodesByName.containsKey(localName)) {
         environment
             .getFeatureLevel()
             .findRefusal(localName, handshake.getProtocolVersion())
@@ -390,10 +416,6 @@ public final class NetworkMessenger implements Messenger {
       }
       Handshakes.checkVersion(handshake, environment.getFeatureLevel());
       supportedLevel = Handshakes.getSupportedLevel(handshake);
-      Endpoint expected =
-          key == null && peerRole != Role.COORDINATOR ? findEndpoint(handshake.getSender()) : null;
-      restricted =
-          handshakes.isDisagreeing(handshake, expected == null ? null : expected.toString());
       if (key != null && link != null) {
         Handshakes.checkField("sender", handshake.getSender(), key.peerName());
         link.resetBackoff();

@@ -3,7 +3,6 @@ package io.tallystream.coordinator.service;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.protocol.HealthIntervals;
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.SilentCoordinator;
 import io.tallystream.protocol.proto.WorkerMember;
@@ -36,6 +35,7 @@ public final class LeaderWatchdog {
   private final MetadataLog log;
   private final LinkMonitor links;
   private final Supplier<List<WorkerMember>> workers;
+  private final Supplier<List<String>> ledgerNames;
 
   /** A longer gap between a node's reports means that the leader answered in between. */
   private final long maxReportGapMillis;
@@ -51,7 +51,9 @@ public final class LeaderWatchdog {
       ClusterSpec cluster,
       MetadataLog log,
       LinkMonitor links,
-      Supplier<List<WorkerMember>> workers) {
+      Supplier<List<WorkerMember>> workers,
+      Supplier<List<String>> ledgerNames) {
+    this.ledgerNames = ledgerNames;
     this.links = links;
     this.workers = workers;
     this.environment = environment;
@@ -117,8 +119,7 @@ public final class LeaderWatchdog {
   }
 
   private boolean hasLedgerReport() {
-    return cluster.getNodes(Role.LEDGER).stream()
-        .anyMatch(node -> reportMillisByNode.containsKey(node.name()));
+    return ledgerNames.get().stream().anyMatch(reportMillisByNode::containsKey);
   }
 
   private void startElection(String leader, long nowMillis) {

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Adds and removes workers, and passes the nodes' membership requests to the leader. */
+/** Changes the logged configuration, and passes the nodes' membership requests to the leader. */
 public final class MembershipService {
   private final ServiceContext context;
 
@@ -35,6 +35,21 @@ public final class MembershipService {
   /** Like {@link #removeWorker}, and gives up unplanned records that only this worker holds. */
   public void removeLostWorker(String name, Consumer<MembershipResult> onResult) {
     changeMembership(current -> current.removeWorker(name, /* acceptLoss= */ true), onResult);
+  }
+
+  /** Makes the running ledger node {@code node} a member, and moves shards to it. */
+  public void addLedgerNode(NodeSpec node, Consumer<MembershipResult> onResult) {
+    changeMembership(current -> current.getLedgerNodes().addNode(node), onResult);
+  }
+
+  /** Moves every shard away from the ledger node {@code name}, and then removes it. */
+  public void removeLedgerNode(String name, Consumer<MembershipResult> onResult) {
+    changeMembership(current -> current.getLedgerNodes().removeNode(name), onResult);
+  }
+
+  /** Makes every node use the address at which the coordinator {@code node} now runs. */
+  public void moveCoordinator(NodeSpec node, Consumer<MembershipResult> onResult) {
+    changeMembership(current -> current.moveCoordinator(node), onResult);
   }
 
   /** Raises the logged feature level to {@code level}. The result is pending on a follower. */

@@ -74,9 +74,6 @@ public final class AuditReplicator {
   private final String shardName;
   private final LocalCopy local;
 
-  /** Whether no other node can hold the shard, which is then known before a fence. */
-  private final boolean soleNode;
-
   private final List<Host> hosts;
   private final List<Host> otherDomainHosts;
   private final Metrics.Metric restoredPages;
@@ -101,7 +98,7 @@ public final class AuditReplicator {
     eventLoop = environment.getEventLoop();
     this.messenger = messenger;
     this.local = local;
-    soleNode = cluster.getNodes(Role.LEDGER).size() == 1;
+
     shardName = shard.name();
     hosts = cluster.getNodes(Role.COORDINATOR).stream().map(Host::new).toList();
     otherDomainHosts =
@@ -231,6 +228,8 @@ public final class AuditReplicator {
     local.store().limitExpiry(getReplicatedAuditBatch());
     // Recording drops the pages of a partly fetched batch, and fails if the sink's copy is damaged.
     boolean fetching = hosts.stream().anyMatch(this::canFetchFrom);
+    // No other node can hold the shard of a sole node, which therefore needs no fence.
+    boolean soleNode = messenger.listLedgerNames().equals(List.of(shardName));
     boolean mayRecord =
         (fenced || soleNode) && !standby && eventLoop.getMonotonicMillis() >= firstRecordingMillis;
     if (mayRecord && !recording && !fetching && localPosition.getBatch() < publishedBatch) {

@@ -73,11 +73,19 @@ public final class LogCopy {
                             envelope.getLogCopyRequest(),
                             response ->
                                 responder.sendResponse(
-                                    Envelope.newBuilder().setLogCopyResponse(response)),
+                                    Envelope.newBuilder()
+                                        .setLogCopyResponse(
+                                            envelope.getLogCopyRequest().hasFence()
+                                                ? addLedgerMembers(response, messenger)
+                                                : response)),
                             responder::sendFailure)));
     // The recovery of the files overlaps the election.
     copy.submitRequest(LogCopyRequest.getDefaultInstance(), response -> {}, () -> {});
     return copy;
+  }
+
+  private static LogCopyResponse addLedgerMembers(LogCopyResponse response, Messenger messenger) {
+    return response.toBuilder().addAllLedgerMembers(messenger.getLedgerMembers()).build();
   }
 
   /** Runs {@code action} once the log_mark of {@code publish} is durable, or never. */

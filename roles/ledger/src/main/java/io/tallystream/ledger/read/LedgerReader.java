@@ -80,7 +80,7 @@ public final class LedgerReader {
   }
 
   public void readStatus(Consumer<LedgerStatus> onSuccess, Consumer<ReadFailure> onFailure) {
-    if (spec.shardCount() == 1) {
+    if (!router.hasPeers()) {
       queryStatus(onSuccess, onFailure);
     } else {
       retryStatus(

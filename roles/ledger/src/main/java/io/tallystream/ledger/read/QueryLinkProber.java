@@ -23,7 +23,7 @@ final class QueryLinkProber {
   private static final long MIN_PROGRESS_BYTES_PER_PROBE = 2L * LinkMonitor.MIN_PADDING_BYTES;
 
   private final Messenger messenger;
-  private final List<String> peerNames;
+  private final Supplier<List<String>> peerNames;
   private final Supplier<List<String>> silentPeers;
 
   /** The probes since a peer's last reply. Unlike a time, this excludes pauses and outages. */
@@ -33,23 +33,23 @@ final class QueryLinkProber {
   private final Map<String, Long> startBytesByPeer = new HashMap<>();
 
   /** {@code silentPeers} supplies those of {@code peerNames} whose heartbeats are overdue. */
-  QueryLinkProber(Messenger messenger, List<String> peerNames, Supplier<List<String>> silentPeers) {
+  QueryLinkProber(
+      Messenger messenger, Supplier<List<String>> peerNames, Supplier<List<String>> silentPeers) {
     this.messenger = messenger;
     this.peerNames = peerNames;
     this.silentPeers = silentPeers;
   }
 
   void startProbing(EventLoop eventLoop, LinkMonitor monitor) {
-    if (!peerNames.isEmpty()) {
-      monitor.setBackgroundReplyListener(unansweredCountsByPeer::remove);
-      eventLoop.scheduleRepeating(PROBE_INTERVAL_MILLIS, () -> sendProbes(monitor));
-    }
+
+    monitor.setBackgroundReplyListener(unansweredCountsByPeer::remove);
+    eventLoop.scheduleRepeating(PROBE_INTERVAL_MILLIS, () -> sendProbes(monitor));
   }
 
   /** Returns the peers whose heartbeats or replies are overdue. */
   List<String> listUnreachablePeers() {
     List<String> silentNames = silentPeers.get();
-    return peerNames.stream()
+    return peerNames.get().stream()
         .filter(
             peer ->
                 silentNames.contains(peer)
@@ -72,7 +72,7 @@ final class QueryLinkProber {
 
   private void sendProbes(LinkMonitor monitor) {
     List<String> silentNames = silentPeers.get();
-    for (String peer : peerNames) {
+    for (String peer : peerNames.get()) {
       if (!silentNames.contains(peer)) {
         countProbe(peer);
         monitor.sendBackgroundProbe(peer);

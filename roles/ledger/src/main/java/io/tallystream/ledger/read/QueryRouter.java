@@ -2,8 +2,6 @@ package io.tallystream.ledger.read;
 
 import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
@@ -68,7 +66,7 @@ public final class QueryRouter {
   private final ClusterSpec cluster;
   private final ViewConfirmer views;
   private final QueryLinkProber links;
-  private final List<String> nodeNames;
+
   private final int shardCount;
   private final BiConsumer<ShardQuery, Consumer<ShardResult>> localExecutor;
   private final Set<OutgoingQuery> outgoingQueries = new LinkedHashSet<>();
@@ -90,12 +88,7 @@ public final class QueryRouter {
     this.localExecutor = localExecutor;
     this.cluster = cluster;
     views = new ViewConfirmer(environment, cluster, nodeName, messenger, this::redirectQueries);
-    nodeNames = cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
-    links =
-        new QueryLinkProber(
-            messenger,
-            nodeNames.stream().filter(name -> !name.equals(nodeName)).toList(),
-            views::listSilentPeers);
+    links = new QueryLinkProber(messenger, views::listPeers, views::listSilentPeers);
     shardCount = cluster.getShardCount();
     eventLoop.scheduleRepeating(VIEW_CHECK_MILLIS / 2, this::checkView);
   }
@@ -105,7 +98,7 @@ public final class QueryRouter {
    * published here.
    */
   public void announceBatch(long batch) {
-    for (String name : nodeNames) {
+    for (String name : messenger.listLedgerNames()) {
       if (!name.equals(nodeName)) {
         messenger.sendMessage(
             name,
@@ -115,7 +108,7 @@ public final class QueryRouter {
   }
 
   public void handleRequest(String sender, ShardQuery query, Requests.Responder responder) {
-    if (!nodeNames.contains(sender) || servedQueryCount >= MAX_QUERY_COUNT) {
+    if (!messenger.listLedgerNames().contains(sender) || servedQueryCount >= MAX_QUERY_COUNT) {
       responder.sendFailure();
       return;
     }
@@ -132,6 +125,11 @@ public final class QueryRouter {
   /** Starts to test the connections on which queries reach the other ledger nodes. */
   public void startProbing(LinkMonitor monitor) {
     links.startProbing(eventLoop, monitor);
+  }
+
+  /** Returns whether another ledger node is a member. */
+  public boolean hasPeers() {
+    return !views.listPeers().isEmpty();
   }
 
   int getShardCount() {
@@ -202,9 +200,7 @@ public final class QueryRouter {
 
   /** Returns the node that holds a shard in the last confirmed view. */
   String getPrimaryName(int shardIndex) {
-    return nodeNames.size() == 1
-        ? nodeName
-        : LedgerViews.getPrimary(views.getLastView(), cluster, shardIndex).getNode();
+    return LedgerViews.getPrimary(views.getLastView(), cluster, shardIndex).getNode();
   }
 
   /** As {@link #sendQuery}, but to the node {@code recipient}. */

@@ -77,13 +77,7 @@ final class ViewConfirmer {
       Runnable onChanged) {
     this.nodeName = nodeName;
     identity = new ProcessIdentity(environment, nodeName);
-    cluster
-        .getNodes(Role.LEDGER)
-        .forEach(
-            node ->
-                heardMillisByPeer.put(
-                    node.name(), environment.getEventLoop().getMonotonicMillis()));
-    heardMillisByPeer.remove(nodeName);
+
     this.environment = environment;
     this.messenger = messenger;
     this.onChanged = onChanged;
@@ -115,19 +109,26 @@ final class ViewConfirmer {
    * take over its shards.
    */
   private boolean allowsReads() {
-    return hasSeenVerifiedLeader || heardMillisByPeer.isEmpty();
+    return hasSeenVerifiedLeader || listPeers().isEmpty();
+  }
+
+  /** Returns the other ledger nodes. */
+  List<String> listPeers() {
+    return messenger.listLedgerNames().stream().filter(name -> !name.equals(nodeName)).toList();
   }
 
   List<String> listSilentPeers() {
-    long minHeardMillis = environment.getEventLoop().getMonotonicMillis() - Timeouts.SETTLE_MILLIS;
-    return heardMillisByPeer.entrySet().stream()
-        .filter(peer -> peer.getValue() < minHeardMillis)
-        .map(Map.Entry::getKey)
+    long nowMillis = environment.getEventLoop().getMonotonicMillis();
+    return listPeers().stream()
+        .filter(
+            peer ->
+                nowMillis - heardMillisByPeer.computeIfAbsent(peer, added -> nowMillis)
+                    > Timeouts.SETTLE_MILLIS)
         .toList();
   }
 
   private void refreshView() {
-    heardMillisByPeer.keySet().forEach(peer -> sendMessage(peer, LedgerViewMessage.newBuilder()));
+    listPeers().forEach(peer -> sendMessage(peer, LedgerViewMessage.newBuilder()));
     if (roundWaiters.isEmpty()) {
       confirmView(unused -> {});
     }
@@ -181,7 +182,7 @@ final class ViewConfirmer {
         .filter(name -> !hasVerifiedResponder || !responders.contains(name))
         .forEach(this::sendRequest);
     if (!provisionalResponders.isEmpty()) {
-      heardMillisByPeer.keySet().forEach(this::sendRequest);
+      listPeers().forEach(this::sendRequest);
     }
   }
 
@@ -195,15 +196,21 @@ final class ViewConfirmer {
 
   /** Another ledger node's message with the request id 0 is only a heartbeat. */
   private void handleMessage(String sender, LedgerViewMessage message) {
-    boolean fromPeer =
-        heardMillisByPeer.replace(sender, environment.getEventLoop().getMonotonicMillis()) != null;
+    boolean fromPeer = messenger.listLedgerNames().contains(sender);
+    if (fromPeer) {
+      heardMillisByPeer.put(sender, environment.getEventLoop().getMonotonicMillis());
+    }
     if (coordinatorNames.contains(sender)) {
       noncesByCoordinator.put(sender, message.getStartNonce());
       hasSeenVerifiedLeader |= message.getTimelineVerified();
     }
     if (fromPeer && !message.hasView()) {
       if (message.getRequestId() != 0 && confirmedMillis != NEVER_MILLIS) {
-        sendMessage(sender, message.toBuilder().setView(LedgerViews.mergeViews(view, fencedView)));
+        sendMessage(
+            sender,
+            message.toBuilder()
+                .setView(LedgerViews.mergeViews(view, fencedView))
+                .setLedgerMemberCount(messenger.getLedgerMembers().size()));
       }
     } else if (!roundWaiters.isEmpty()
         && message.getRequestId() == requestId
@@ -214,11 +221,14 @@ final class ViewConfirmer {
               && (message.getTimelineVerified()
                   || verifiedNonces.contains(message.getStartNonce()));
       if (fromPeer) {
-        respondingPeers.add(sender);
+        // A node that this one does not know may have been fenced in a later view.
+        if (message.getLedgerMemberCount() <= messenger.getLedgerMembers().size()) {
+          respondingPeers.add(sender);
+        }
       } else if (!message.getProvisional()) {
         responders.add(sender);
       } else if (provisionalResponders.add(sender)) {
-        heardMillisByPeer.keySet().forEach(this::sendRequest);
+        listPeers().forEach(this::sendRequest);
       }
       finishRoundIfConfirmed();
     }

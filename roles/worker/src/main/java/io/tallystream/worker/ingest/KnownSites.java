@@ -1,7 +1,6 @@
 package io.tallystream.worker.ingest;
 
 import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.SiteLookup;
@@ -51,7 +50,7 @@ final class KnownSites {
 
   /** Every shard has all sites. The nodes take turns, since some may be down or hold no shard. */
   private void sendLookup() {
-    List<NodeSpec> nodes = context.cluster().getNodes(Role.LEDGER);
+    List<NodeSpec> nodes = context.messenger().listLedgerNodes();
     String nodeName = nodes.get(Math.floorMod(lookupCount++, nodes.size())).name();
     SiteLookup lookup = SiteLookup.newBuilder().addAllSiteIds(queuedIds).build();
     queuedIds.clear();

@@ -81,7 +81,11 @@ final class LeaderlessVerification {
   }
 
   private Stream<NodeSpec> streamAwaitedNodes(Role role) {
-    return context.cluster().getNodes(role).stream().filter(this::isAwaited);
+    List<NodeSpec> nodes =
+        role == Role.LEDGER
+            ? context.messenger().listLedgerNodes()
+            : context.cluster().getNodes(role);
+    return nodes.stream().filter(this::isAwaited);
   }
 
   private Stream<NodeSpec> streamAwaitedWorkers() {

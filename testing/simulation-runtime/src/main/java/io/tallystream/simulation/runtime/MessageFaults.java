@@ -2,6 +2,7 @@ package io.tallystream.simulation.runtime;
 
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.transport.LinkState;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Priority;
@@ -180,6 +181,21 @@ public final class MessageFaults {
     @Override
     public void removePeer(String peerName) {
       delegate.removePeer(peerName);
+    }
+
+    @Override
+    public void setLedgerMembers(List<WorkerMember> members) {
+      delegate.setLedgerMembers(members);
+    }
+
+    @Override
+    public List<WorkerMember> getLedgerMembers() {
+      return delegate.getLedgerMembers();
+    }
+
+    @Override
+    public List<String> listLedgerNames() {
+      return delegate.listLedgerNames();
     }
 
     @Override

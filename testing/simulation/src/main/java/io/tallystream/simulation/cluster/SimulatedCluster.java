@@ -68,7 +68,7 @@ public final class SimulatedCluster {
     externalSink = external;
   }
 
-  boolean hasExternalSink() {
+  public boolean hasExternalSink() {
     return externalSink;
   }
 
@@ -80,19 +80,22 @@ public final class SimulatedCluster {
 
   /** Starts a new worker whose configuration is the initial one plus itself. */
   public SimulatedNode addWorkerNode(String domain) {
-    int index =
-        (int) nodesByName.values().stream().filter(node -> node.hasRole(Role.WORKER)).count();
-    NodeSpec worker = ClusterShape.createNode(Role.WORKER, index, domain);
-    ClusterSpec configuration =
-        new ClusterSpec(
-            spec.clusterId(),
-            spec.partitionCount(),
-            spec.batchIntervalMillis(),
-            spec.singleCopy(),
-            Stream.concat(spec.nodes().stream(), Stream.of(worker)).toList(),
-            spec.settings());
-    SimulatedNode node = new SimulatedNode(this, worker, configuration);
-    nodesByName.put(worker.name(), node);
+    return addNode(Role.WORKER, domain);
+  }
+
+  /** Starts a new node whose file has the initial nodes, at their present addresses, and itself. */
+  public SimulatedNode addNode(Role role, String domain) {
+    int index = (int) nodesByName.values().stream().filter(node -> node.hasRole(role)).count();
+    NodeSpec added = ClusterShape.createNode(role, index, domain);
+    Stream<NodeSpec> initialNodes =
+        spec.nodes().stream().map(node -> getNode(node.name()).getSpec());
+    SimulatedNode node =
+        new SimulatedNode(
+            this,
+            added,
+            spec.withFirstLedgerNames(spec.listFirstLedgerNames())
+                .withNodes(Stream.concat(initialNodes, Stream.of(added)).toList()));
+    nodesByName.put(added.name(), node);
     node.startIfAllowed();
     return node;
   }

@@ -34,7 +34,7 @@ public final class SimulatedNode {
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
-  private final NodeSpec spec;
+  private NodeSpec spec;
   private final SimulatedHost host;
   private final CpuCost cpuCost = new CpuCost(this::getHost);
   private @Nullable Coordinator coordinator;
@@ -46,6 +46,7 @@ public final class SimulatedNode {
   private boolean startedWithFileError;
   private boolean member = true;
   private boolean retired;
+  private boolean removalRequested;
   private boolean lossAccepted;
   private int downCount;
   private int damageCount;
@@ -60,7 +61,8 @@ public final class SimulatedNode {
     this.host = simulator.createHost(spec.name());
     host.setHaltHandler(
         cause -> {
-          boolean rightlyRefused = startedWithFileError && cause instanceof NodeRefusedException;
+          boolean rightlyRefused =
+              (startedWithFileError || removalRequested) && cause instanceof NodeRefusedException;
           if (isRefusedForRelease(cause)) {
             simulator.countOccurrence("old_release_refused");
             host.installRelease(FeatureLevel.BUILD_LEVEL + 1);
@@ -78,6 +80,16 @@ public final class SimulatedNode {
 
   public NodeSpec getSpec() {
     return spec;
+  }
+
+  /** Notes that this node has moved to the address in {@code moved}. */
+  public void setSpec(NodeSpec moved) {
+    spec = moved;
+  }
+
+  /** Notes that an operator has asked to remove this ledger node, which may then halt. */
+  public void recordRemovalRequest() {
+    removalRequested = true;
   }
 
   public CpuCost getCpuCost() {

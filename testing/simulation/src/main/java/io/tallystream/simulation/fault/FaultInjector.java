@@ -246,6 +246,10 @@ public final class FaultInjector {
         faults.getResizer().resizeRandomly();
         yield INSTANTANEOUS;
       }
+      case LEDGER_OR_COORDINATOR_CHANGE -> {
+        faults.getResizer().changeOtherRoleRandomly(target);
+        yield INSTANTANEOUS;
+      }
       case UPGRADE -> {
         Upgrades.changeRelease(cluster, faults, group);
         yield INSTANTANEOUS;

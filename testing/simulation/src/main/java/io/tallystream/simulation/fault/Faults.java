@@ -168,15 +168,7 @@ public final class Faults {
 
   private void restartWithSettings(List<SimulatedNode> nodes, Map<String, Long> settings) {
     for (SimulatedNode node : nodes) {
-      ClusterSpec old = node.getConfiguration();
-      node.setConfiguration(
-          new ClusterSpec(
-              old.clusterId(),
-              old.partitionCount(),
-              old.batchIntervalMillis(),
-              old.singleCopy(),
-              old.nodes(),
-              settings));
+      node.setConfiguration(node.getConfiguration().withSettings(settings));
     }
     killNodes(nodes).endFault();
   }

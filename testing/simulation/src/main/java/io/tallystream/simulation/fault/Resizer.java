@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** An operator who adds and removes workers, one at a time. */
+/**
+ * An operator who adds and removes workers and ledger nodes, and moves coordinators, one at a time.
+ */
 public final class Resizer {
   private static final long POLL_INTERVAL_MILLIS = 200;
   private static final long MAX_NON_MEMBER_MILLIS = 4_000;
@@ -77,6 +79,65 @@ public final class Resizer {
     simulator.recordFault("removed_worker_restart", worker);
     if (worker.getStartMillis() > 0) {
       worker.getHost().restartProcess();
+    }
+  }
+
+  /** Starts a ledger node that no other node's configuration lists, and makes it a member. */
+  public SimulatedNode addLedgerNode(String domain, Runnable onAdded) {
+    SimulatedNode node = cluster.addNode(Role.LEDGER, domain);
+    repeatRequest(
+        (coordinator, onResult) -> coordinator.getMembers().addLedgerNode(node.getSpec(), onResult),
+        () -> {
+          simulator.recordFault("ledger_node_added", node);
+          onAdded.run();
+        });
+    return node;
+  }
+
+  /** Drains {@code node}, and switches its host off once the leader has removed it. */
+  public void removeLedgerNode(SimulatedNode node) {
+    node.recordRemovalRequest();
+    repeatRequest(
+        (coordinator, onResult) ->
+            coordinator.getMembers().removeLedgerNode(node.getSpec().name(), onResult),
+        () -> {
+          simulator.recordFault("ledger_node_removed", node);
+          node.retireNode();
+        });
+  }
+
+  /** Restarts {@code node} on {@code port}. The others read the edited file if they restart. */
+  public void moveCoordinator(SimulatedNode node, int port) {
+    String name = node.getSpec().name();
+    cluster
+        .listNodes()
+        .forEach(
+            other ->
+                other.setConfiguration(
+                    FileEdits.setNodePort(name, port).apply(other.getConfiguration())));
+    node.setSpec(node.getConfiguration().findNode(name).orElseThrow());
+    faults.killNodes(List.of(node)).endFault();
+    repeatRequest(
+        (coordinator, onResult) ->
+            coordinator.getMembers().moveCoordinator(node.getSpec(), onResult),
+        () -> simulator.recordFault("coordinator_moved", node));
+  }
+
+  /** Moves a coordinator, or adds, removes or replaces a ledger node. */
+  void changeOtherRoleRandomly(SimulatedNode target) {
+    if (resizing) {
+      return;
+    }
+    List<SimulatedNode> nodes = cluster.listNodes(Role.LEDGER);
+    SimulatedNode node = nodes.get(simulator.getRandom().nextInt(nodes.size()));
+    if (target.hasRole(Role.COORDINATOR) && cluster.listNodes(Role.COORDINATOR).size() >= 3) {
+      moveCoordinator(target, target.getSpec().nodePort() == 1 ? 4 : 1);
+    } else if (nodes.size() > 1 && simulator.drawChance(0.5)) {
+      removeLedgerNode(node);
+    } else if (!cluster.hasExternalSink()) {
+      addLedgerNode(
+          simulator.drawChance(0.5) ? target.getSpec().domain() : "ledger-" + nodes.size(),
+          simulator.drawChance(0.5) ? () -> removeLedgerNode(node) : () -> {});
     }
   }
 

@@ -134,7 +134,9 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
       return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS) || cluster.hasHadFileError();
     }
     if (alarm.contains("has no standby")) {
-      return cluster.getSpec().getNodes(Role.LEDGER).size() > 1
+      return (cluster.getSpec().getNodes(Role.LEDGER).size() > 1
+              || cluster.listNodes(Role.LEDGER).size() > 1
+              || hasOccurred(List.of("ledger_node_added")))
           && (hasOccurred(LINK_FAULTS)
               || hasOccurred(NODE_FAULTS)
               || cluster.hasHadFileError()

@@ -43,6 +43,7 @@ public final class InvariantChecker {
         List.of(
             new AcknowledgedRecordsAreDurable(history),
             new OnlyMembersAcceptInput(cluster),
+            new RemovedLedgerNodesHoldNothing(cluster),
             new LevelRisesOnlyWithFullSupport(cluster),
             new ManifestsAreDisjoint(history),
             new PlansAreCommittedAndDurable(history),

@@ -1,18 +1,19 @@
 package io.tallystream.cluster.admin.local;
 
-import static com.typesafe.config.ConfigUtil.quoteString;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.credentials.SecureClusterSetup;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ConfigLock;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.config.CredentialStore;
 import io.tallystream.cluster.config.NodeEntries;
 import io.tallystream.cluster.config.SpecValidator;
 import io.tallystream.coordinator.leader.planning.UncopiedInputMonitor;
 import io.tallystream.protocol.InputAlarms;
+import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
@@ -27,10 +28,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Adds and removes the workers of a running cluster. An interrupted change can be repeated. */
+/**
+ * Adds and removes the workers and ledger nodes of a running cluster. An interrupted change can be
+ * repeated.
+ */
 public final class ClusterResizer {
 
   private final Path directory;
@@ -39,65 +45,157 @@ public final class ClusterResizer {
     this.directory = directory;
   }
 
-  /** Adds a worker on this machine to the configuration file, starts it, and returns its name. */
-  public String addLocalWorker() throws IOException {
-    ClusterConfig config = openCluster().getConfig();
-    List<NodeSpec> nodes = config.spec().nodes();
-    String host = nodes.get(0).host();
-    if (nodes.stream().anyMatch(node -> !node.host().equals(host))) {
-      throw new ConfigurationException(
-          "the cluster spans several hosts; add the worker to %s, start it with tally node, and pass its name"
-              .formatted(config.file()));
-    }
-    String name =
-        IntStream.iterate(0, index -> index + 1)
-            .mapToObj(index -> "worker-" + index)
-            .filter(
-                candidate ->
-                    config.spec().findNode(candidate).isEmpty()
-                        && !Files.exists(config.getDataDirectory(candidate)))
-            // The credential of a removed worker may have been revoked.
-            .filter(
-                candidate ->
-                    config.credentialsDirectory() == null
-                        || !config.getCredentialStore().hasWorkerFile(candidate))
-            .findFirst()
-            .orElseThrow();
-    int lastPort =
-        nodes.stream()
+  /**
+   * Adds a node on this machine to the configuration file, starts it, and returns its name. After
+   * an interruption, it continues with the same node.
+   */
+  private String addLocalNode(Role role) throws IOException {
+    Path file = openCluster().getConfig().file();
+    String operation = "add-" + ClusterConfig.formatRole(role);
+    return ConfigLock.runLocked(
+        file,
+        operation,
+        () -> {
+          Path pendingFile = getPendingFile(file, operation);
+          String name = ConfigLock.runEdit(file, () -> appendLocalNode(role, pendingFile));
+          try {
+            LocalCluster cluster = openCluster();
+            if (cluster.getConfig().credentialsDirectory() != null) {
+              SecureClusterSetup.createMissingCredentials(cluster.getConfig());
+            }
+            cluster.startNode(name);
+          } catch (ClusterException | ConfigurationException failure) {
+            if (!Files.exists(openCluster().getConfig().getDataDirectory(name))) {
+              NodeEntries.deleteEntry(file, name);
+            }
+            throw failure;
+          }
+          LocalCluster cluster = openCluster();
+          requestAddition(
+              cluster.getConfig(),
+              role,
+              name,
+              () -> cluster.checkRunning(cluster.getConfig().getNode(name)));
+          Files.delete(pendingFile);
+          return name;
+        });
+  }
+
+  /** Returns the file that exists from the first edit of {@code operation} until its success. */
+  static Path getPendingFile(Path configFile, String operation) {
+    return configFile
+        .resolveSibling(LocalCluster.RUN_DIRECTORY_NAME)
+        .resolve(operation + ".pending");
+  }
+
+  /** Returns the port after the highest one in {@code spec}. */
+  static int getNextPort(ClusterSpec spec) {
+    return 1
+        + spec.nodes().stream()
             .flatMap(node -> node.listEndpoints().stream())
             .mapToInt(Endpoint::port)
             .max()
             .orElseThrow();
-    String previousText = Files.readString(config.file());
-    OwnerOnlyFiles.rewriteText(
-        config.file(),
-        previousText.stripTrailing()
-            + "\nnodes += { name = %s, role = worker, host = %s, node_port = %d, http_port = %d, site_port = %d }\n"
-                .formatted(name, quoteString(host), lastPort + 1, lastPort + 2, lastPort + 3));
-    try {
-      LocalCluster cluster = openCluster();
-      if (config.credentialsDirectory() != null) {
-        SecureClusterSetup.createMissingCredentials(cluster.getConfig());
-      }
-      cluster.startNode(name);
-    } catch (ClusterException | ConfigurationException failure) {
-      OwnerOnlyFiles.rewriteText(config.file(), previousText);
-      throw failure;
+  }
+
+  private String appendLocalNode(Role role, Path pendingFile) throws IOException {
+    LocalCluster cluster = openCluster();
+    ClusterConfig config = cluster.getConfig();
+    if (Files.exists(pendingFile)
+        && config.spec().findNode(Files.readString(pendingFile)).isPresent()) {
+      return Files.readString(pendingFile);
     }
-    addWorker(name);
+    List<String> hosts =
+        config.spec().nodes().stream()
+            .filter(node -> node.role() != Role.COORDINATOR)
+            .map(NodeSpec::host)
+            .distinct()
+            .toList();
+    if (hosts.size() > 1) {
+      throw new ConfigurationException(
+          "the cluster spans several hosts; add the %s to %s, start it with tally node, and pass its name"
+              .formatted(ClusterConfig.formatRole(role), config.file()));
+    }
+    int port = getNextPort(config.spec());
+    NodeSpec added =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> ClusterConfig.formatRole(role) + "-" + index)
+            .map(
+                name ->
+                    new NodeSpec(
+                        name,
+                        role,
+                        name,
+                        hosts.get(0),
+                        port,
+                        port + 1,
+                        role == Role.WORKER ? port + 2 : 0))
+            .filter(candidate -> !wasNameUsed(cluster, candidate))
+            .findFirst()
+            .orElseThrow();
+    OwnerOnlyFiles.writeText(pendingFile, added.name());
+    NodeEntries.appendEntry(config.file(), added);
+    return added.name();
+  }
+
+  /** A removed ledger node cannot return, and a removed node's credential may have been revoked. */
+  private static boolean wasNameUsed(LocalCluster cluster, NodeSpec node) {
+    ClusterConfig config = cluster.getConfig();
+    return config.spec().findNode(node.name()).isPresent()
+        || config.spec().listFirstLedgerNames().contains(node.name())
+        || Files.exists(config.getDataDirectory(node.name()))
+        || Files.exists(cluster.getLogFile(node.name()))
+        || (config.credentialsDirectory() != null
+            && config.getCredentialStore().hasFile(CredentialStore.getPrincipal(node)));
+  }
+
+  /**
+   * Makes the running node {@code name} a member, or if that is null a new one. Returns its name.
+   */
+  public String addNode(Role role, @Nullable String name) throws IOException {
+    if (name == null) {
+      return addLocalNode(role);
+    }
+    requestAddition(openCluster().getConfig(), role, name, () -> {});
     return name;
   }
 
-  /** Makes the running worker {@code name} of the configuration file a member. */
-  public void addWorker(String name) {
-    ClusterConfig config = openCluster().getConfig();
+  private static void requestAddition(
+      ClusterConfig config, Role role, String name, Runnable onPending) {
     NodeSpec node = config.getNode(name);
-    if (node.role() != Role.WORKER) {
+    if (node.role() != role) {
       throw new ConfigurationException("name=%s belongs to a node of another role".formatted(name));
     }
+    if (role == Role.WORKER) {
+      MembershipClient.requestChange(
+          config, "/v1/workers/" + name, node, name + " has not answered the leader", onPending);
+    } else {
+      MembershipClient.requestChange(
+          config,
+          "/v1/ledger-nodes/" + name,
+          node,
+          name
+              + " has not answered the leader or is still copying its shards; see its log, and repeat the command",
+          onPending);
+    }
+  }
+
+  /** Drains the ledger node {@code name}, stops it if it runs here, and deletes its entry. */
+  public void removeLedgerNode(String name, Consumer<String> onProgress) throws IOException {
+    SpecValidator.checkName("name", name);
+    LocalCluster cluster = openCluster();
+    AtomicBoolean reported = new AtomicBoolean();
     MembershipClient.requestChange(
-        config, "/v1/workers/" + name, node, name + " has not answered the leader", () -> {});
+        cluster.getConfig(),
+        "/v1/ledger-nodes/" + name,
+        Map.of("removed", true),
+        name + " is still draining; keep its data directory, and see tally cluster status",
+        () -> {
+          if (!reported.getAndSet(true)) {
+            onProgress.accept("Waiting until every shard is current on the other ledger nodes.");
+          }
+        });
+    deleteNode(cluster, name, onProgress);
   }
 
   /**
@@ -124,6 +222,12 @@ public final class ClusterResizer {
             listWaitReasons(cluster.getStatus(), name).stream()
                 .filter(reportedReasons::add)
                 .forEach(onProgress));
+    deleteNode(cluster, name, onProgress);
+  }
+
+  private static void deleteNode(LocalCluster cluster, String name, Consumer<String> onProgress)
+      throws IOException {
+    ClusterConfig config = cluster.getConfig();
     if (config.spec().findNode(name).isPresent()) {
       cluster.stopNode(name);
       if (!NodeEntries.deleteEntry(config.file(), name)) {

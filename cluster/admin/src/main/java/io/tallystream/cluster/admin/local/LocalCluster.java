@@ -154,6 +154,10 @@ public final class LocalCluster {
         .allMatch(node -> processes.hasPidFile(node.name()) && findProcess(node.name()).isEmpty());
   }
 
+  boolean wasStartedHere(String nodeName) {
+    return processes.hasPidFile(nodeName);
+  }
+
   /** Returns the members that were started from this directory, and do not run now. */
   List<String> listStoppedMembers() {
     LocalClusterStatus status = getStatus();

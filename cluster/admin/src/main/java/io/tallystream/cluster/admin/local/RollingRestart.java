@@ -66,7 +66,7 @@ public final class RollingRestart {
   private void checkAddress(NodeSpec coordinator) {
     if (!Polling.waitUntil(PROGRESS_DELAY, () -> isAnswering(coordinator))) {
       throw new ClusterException(
-          "%s does not answer at %s (%s); to change a coordinator's address or expired certificate, stop and start the whole cluster"
+          "%s does not answer at %s (%s); run 'tally cluster move-coordinator' for a new address, or stop and start the whole cluster for an expired certificate"
               .formatted(
                   coordinator.name(),
                   coordinator.getHttpEndpoint(),

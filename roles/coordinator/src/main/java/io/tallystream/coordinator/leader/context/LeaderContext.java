@@ -6,14 +6,17 @@ import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.membership.MembershipTracker;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LogCopyRequest;
 import io.tallystream.protocol.proto.LogCopyResponse;
 import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
@@ -31,6 +34,7 @@ public final class LeaderContext {
   public final Alarms alarms;
   public final PollOutbox outbox = new PollOutbox();
   private final Messenger messenger;
+  private final MembershipTracker membership;
   private final MetadataLog log;
   private final BranchWriter branch;
   private boolean stopped;
@@ -41,6 +45,7 @@ public final class LeaderContext {
       NodeEnvironment environment,
       ClusterSpec cluster,
       Messenger messenger,
+      MembershipTracker membership,
       MetadataLog log,
       Metadata metadata,
       CommittedLog committedLog,
@@ -48,6 +53,7 @@ public final class LeaderContext {
     this.environment = environment;
     this.cluster = cluster;
     this.messenger = messenger;
+    this.membership = membership;
     this.log = log;
     this.metadata = metadata;
     this.committedLog = committedLog;
@@ -88,6 +94,20 @@ public final class LeaderContext {
 
   public MetadataLog.Status getLogStatus() {
     return log.getStatus();
+  }
+
+  /** Returns the logged ledger nodes, with the later changes that any of them has reported. */
+  public List<WorkerMember> getLedgerMembers() {
+    return messenger.getLedgerMembers();
+  }
+
+  /** Returns the names in {@link #getLedgerMembers} that are not removed. */
+  public List<String> listLedgerNames() {
+    return messenger.listLedgerNames();
+  }
+
+  public void mergeLedgerMembers(List<WorkerMember> reported) {
+    membership.mergeLedgerMembers(reported);
   }
 
   /** See {@link Messenger#findSupportedLevel}. */

@@ -139,8 +139,7 @@ public final class HealthTracker {
           .forEach(node -> getNode(node.name()).resumedMillis = nowMillis);
     }
     lastRunMillis = nowMillis;
-    List<String> ledgerNodes =
-        context.cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
+    List<String> ledgerNodes = context.listLedgerNames();
     nodesByName.keySet().removeIf(this::forgetIfRemoved);
     state.shards.listReplicas().forEach(this::recordShardStatus);
     Map<String, Degradation> findings = findSlowNodes(ledgerNodes, nowMillis);
@@ -161,13 +160,14 @@ public final class HealthTracker {
 
   /** A worker's load test also stands for the disk and the link of a ledger node on its host. */
   private boolean hasDegradedWorkerOnHost(String ledgerNode) {
-    NodeSpec node = context.cluster.findNode(ledgerNode).orElseThrow();
-    return state.workers.getWorkers().stream()
-        .anyMatch(
-            worker ->
-                worker.isDegraded()
-                    && worker.domain.equals(node.domain())
-                    && worker.node.host().equals(node.host()));
+    NodeSpec node = state.shards.findNode(ledgerNode).orElse(null);
+    return node != null
+        && state.workers.getWorkers().stream()
+            .anyMatch(
+                worker ->
+                    worker.isDegraded()
+                        && worker.domain.equals(node.domain())
+                        && worker.node.host().equals(node.host()));
   }
 
   private void recordShardStatus(ShardView shard) {
@@ -184,7 +184,12 @@ public final class HealthTracker {
   private boolean forgetIfRemoved(String name) {
     boolean removed =
         state.workers.findWorker(name) == null
-            && context.cluster.findNode(name).filter(node -> node.role() != Role.WORKER).isEmpty();
+            && !context.listLedgerNames().contains(name)
+            && context
+                .cluster
+                .findNode(name)
+                .filter(node -> node.role() == Role.COORDINATOR)
+                .isEmpty();
     if (removed) {
       context.alarms.clearAlarm(SLOW_DISK, name);
       context.alarms.clearAlarm(SLOW_LINK, name);

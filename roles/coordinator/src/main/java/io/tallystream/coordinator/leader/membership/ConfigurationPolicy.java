@@ -3,8 +3,10 @@ package io.tallystream.coordinator.leader.membership;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.config.ClusterDefinition;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.LedgerMembers;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MembershipRequest;
@@ -87,6 +89,13 @@ public record ConfigurationPolicy(ClusterSpec cluster) {
             .filter(node -> Members.toMember(node, State.ACTIVE).equals(configured))
             .isPresent();
     WorkerMember member = Members.indexMembers(logged).get(name);
+    Role role = cluster.findNode(name).map(NodeSpec::role).orElse(Role.WORKER);
+    if (member == null && filesAgree && role == Role.LEDGER) {
+      Membership joined =
+          LedgerMembers.mergeMembers(
+              logged, List.of(configured.toBuilder().setState(State.JOINING).build()));
+      return new Change(joined.toBuilder().setVersion(logged.getVersion() + 1).build());
+    }
     if (member == null && filesAgree) {
       return change(logged, configured, State.ACTIVE);
     }
@@ -98,10 +107,22 @@ public record ConfigurationPolicy(ClusterSpec cluster) {
     if (edit.isEmpty()) {
       return new Unchanged();
     }
+    if (Members.isMovedFrom(member, Members.toNode(configured))) {
+      return refuse(
+          EDIT_REFUSED,
+          name,
+          edit.get() + "; only `tally cluster move-coordinator` returns it to a former address");
+    }
     if (!filesAgree) {
       return refuse(EDIT_REFUSED, name, edit.get());
     }
-    Change change = change(logged, configured, member.getState());
+    Change change =
+        change(
+            logged,
+            role == Role.COORDINATOR
+                ? Members.inheritAddresses(member, configured).setMoved(member.getMoved()).build()
+                : configured,
+            member.getState());
     long domainCount =
         Members.listActiveWorkers(cluster, change.next()).stream()
             .map(NodeSpec::domain)

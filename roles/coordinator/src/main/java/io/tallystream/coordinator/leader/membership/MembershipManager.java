@@ -9,6 +9,7 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.config.LedgerMembers;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -19,8 +20,10 @@ import io.tallystream.protocol.proto.MembershipRequest;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerMember.State;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -33,6 +36,9 @@ import java.util.function.Consumer;
  */
 public final class MembershipManager {
 
+  /** About 10 s of the leader's ticks. */
+  private static final long MOVE_TIMEOUT_TICKS = 2 * Timeouts.LOSS_MILLIS / Timeouts.POLL_MILLIS;
+
   private final LeaderContext context;
   private final ClusterState state;
   private final ConfigurationPolicy policy;
@@ -42,6 +48,16 @@ public final class MembershipManager {
   /** The unreachable, draining workers whose data an operator has given up. */
   private final Set<WorkerView> lostWorkers = new TreeSet<>();
 
+  /**
+   * The latest request of each coordinator and ledger node whose file has the logged definition.
+   */
+  private final Map<String, MembershipRequest> requestsByNode = new HashMap<>();
+
+  /** When a coordinator first reported another address, or its move was last requested. */
+  private final Map<String, Long> moveTicksByCoordinator = new HashMap<>();
+
+  private final LedgerResizer ledgerNodes;
+  private long tickCount;
   private long checkedVersion = -1;
   private long incompleteMillis;
   private boolean appending;
@@ -49,6 +65,7 @@ public final class MembershipManager {
   /** {@code joinListener} receives the name of each worker that is proposed as a new member. */
   public MembershipManager(
       LeaderContext context, ClusterState state, Consumer<String> joinListener) {
+    ledgerNodes = new LedgerResizer(state, context.metadata, this);
     this.joinListener = joinListener;
     this.context = context;
     this.state = state;
@@ -63,11 +80,15 @@ public final class MembershipManager {
   /** Applies or refuses what a node's configuration file says about it. */
   public void handleRequest(MembershipRequest request) {
     Membership logged = context.metadata.getMembership();
-    if (appending || checkedVersion != logged.getVersion()) {
+    if (!canChange()) {
       return;
     }
     String name = request.getNode().getName();
     storedVersionsByCoordinator.replace(name, request.getStoredVersion());
+    if (state.workers.findWorker(name) == null
+        && request.getDefinitionMap().equals(logged.getDefinitionMap())) {
+      requestsByNode.put(name, request);
+    }
     boolean hasOnlyCopies = holdsUnknownBlocks(request);
     WorkerView sender = state.workers.findWorker(name);
     if (hasOnlyCopies && sender != null && sender.isDraining() && !sender.isLive()) {
@@ -76,9 +97,12 @@ public final class MembershipManager {
     }
     Decision decision = policy.planRequest(logged, request, hasOnlyCopies);
     if (decision instanceof Refusal refusal) {
-      context.alarms.raiseAlarm(refusal.alarm());
+      if (!mayBeMoving(request.getNode(), refusal)) {
+        context.alarms.raiseAlarm(refusal.alarm());
+      }
       return;
     }
+    moveTicksByCoordinator.remove(name);
     context.alarms.clearAlarm(ConfigurationPolicy.DEFINITION_MISMATCH, name);
     context.alarms.clearAlarm(ConfigurationPolicy.EDIT_REFUSED, name);
     if (decision instanceof Change change) {
@@ -95,11 +119,12 @@ public final class MembershipManager {
     }
     WorkerMember expected = Members.toMember(node, State.ACTIVE);
     WorkerMember current = getMembers().get(node.name());
-    if (context
-        .cluster
-        .findNode(node.name())
-        .filter(configured -> configured.role() != Role.WORKER)
-        .isPresent()) {
+    if (context.getLedgerMembers().stream().anyMatch(member -> member.getName().equals(node.name()))
+        || context
+            .cluster
+            .findNode(node.name())
+            .filter(configured -> configured.role() != Role.WORKER)
+            .isPresent()) {
       return MembershipResult.refuse(
           "name=%s belongs to a node of another role".formatted(node.name()));
     }
@@ -150,6 +175,89 @@ public final class MembershipManager {
     return member.getState() == State.REMOVED ? MembershipResult.DONE : MembershipResult.PENDING;
   }
 
+  public LedgerResizer getLedgerNodes() {
+    return ledgerNodes;
+  }
+
+  /** Logs the address of the coordinator {@code node}, once a process with its name runs there. */
+  public MembershipResult moveCoordinator(NodeSpec node) {
+    if (!storedVersionsByCoordinator.containsKey(node.name())) {
+      return MembershipResult.refuse("the cluster has no coordinator named " + node.name());
+    }
+    moveTicksByCoordinator.replace(node.name(), tickCount);
+    if (!canChange()) {
+      return MembershipResult.PENDING;
+    }
+    Membership logged = context.metadata.getMembership();
+    WorkerMember current = Objects.requireNonNull(Members.indexMembers(logged).get(node.name()));
+    WorkerMember expected =
+        Members.inheritAddresses(current, Members.toMember(node, State.ACTIVE))
+            .setMoved(true)
+            .build();
+    if (expected.equals(current)) {
+      return isStoredByMajority(logged.getVersion())
+          ? MembershipResult.DONE
+          : MembershipResult.PENDING;
+    }
+    // A ledger node reads from its file which audit replicas are outside its domain.
+    if (!node.domain().equals(current.getDomain())
+        && state.shards.getNodes().stream()
+            .anyMatch(ledger -> ledger.domain().equals(node.domain()))) {
+      return MembershipResult.refuse(
+          "domain=%s has a ledger node; choose another domain for %s, or restart every node with the edited file"
+              .formatted(node.domain(), node.name()));
+    }
+    // Two processes with one name could vote twice in a term.
+    if (isRunning(node)
+        && (Members.hasAddress(current, node)
+            || !isConnected(node.name())
+            || context.cluster.nodes().contains(node))) {
+      appendEntry(
+          MetadataEntry.newBuilder()
+              .setMembership(Members.replaceMembers(logged, List.of(expected))));
+    }
+    return MembershipResult.PENDING;
+  }
+
+  /** A coordinator starts at its new address before the move is logged. */
+  private boolean mayBeMoving(WorkerMember node, Refusal refusal) {
+    return storedVersionsByCoordinator.containsKey(node.getName())
+        && refusal.alarm().getCode().equals(ConfigurationPolicy.EDIT_REFUSED.code())
+        && tickCount - moveTicksByCoordinator.computeIfAbsent(node.getName(), name -> tickCount)
+            < MOVE_TIMEOUT_TICKS;
+  }
+
+  boolean canChange() {
+    return !appending && checkedVersion == context.metadata.getMembership().getVersion();
+  }
+
+  boolean isConnected(String name) {
+    return context.findSupportedLevel(name).isPresent();
+  }
+
+  /**
+   * Returns whether the latest request with this name came from a process configured as {@code
+   * node}.
+   */
+  boolean isRunning(NodeSpec node) {
+    MembershipRequest request = requestsByNode.get(node.name());
+    return request != null && request.getNode().equals(Members.toMember(node, State.ACTIVE));
+  }
+
+  boolean hasStoredMembership(String name) {
+    return requestsByNode
+            .getOrDefault(name, MembershipRequest.getDefaultInstance())
+            .getStoredVersion()
+        == context.metadata.getMembership().getVersion();
+  }
+
+  /** Proposes {@code changed} with the next version. */
+  void appendMembership(Membership changed) {
+    appendEntry(
+        MetadataEntry.newBuilder()
+            .setMembership(changed.toBuilder().setVersion(changed.getVersion() + 1)));
+  }
+
   /** Logs the feature level {@code level}, if every member supports it. */
   public MembershipResult finalizeUpgrade(int level) {
     Membership logged = context.metadata.getMembership();
@@ -161,16 +269,13 @@ public final class MembershipManager {
           "the cluster has feature_level=%d, which cannot decrease to %d; run this command with the release that the nodes run"
               .formatted(Members.getFeatureLevel(logged), level));
     }
-    if (appending || checkedVersion != logged.getVersion()) {
+    if (!canChange()) {
       return MembershipResult.PENDING;
     }
     List<String> obstacles =
         UpgradePolicy.listObstacles(logged, level, context::findSupportedLevel);
     if (obstacles.isEmpty()) {
-      appendEntry(
-          MetadataEntry.newBuilder()
-              .setMembership(
-                  logged.toBuilder().setVersion(logged.getVersion() + 1).setFeatureLevel(level)));
+      appendMembership(logged.toBuilder().setFeatureLevel(level).build());
     } else if (context.getMonotonicMillis() - state.startMillis > Timeouts.SETTLE_MILLIS) {
       return MembershipResult.refuse(
           "every member must support feature_level=%d, but %s; start those nodes with the new release, or remove them"
@@ -183,6 +288,7 @@ public final class MembershipManager {
    * Applies committed changes to the leader's views, and proposes the removal of a drained worker.
    */
   public void reconcileMembers() {
+    tickCount++;
     Membership logged = context.metadata.getMembership();
     if (checkedVersion != logged.getVersion()) {
       policy
@@ -192,6 +298,12 @@ public final class MembershipManager {
               () -> checkedVersion = logged.getVersion());
     } else {
       raiseVersionIfBehind(logged);
+      Membership merged = LedgerMembers.mergeMembers(logged, context.getLedgerMembers());
+      if (merged.equals(logged)) {
+        ledgerNodes.advanceMembers();
+      } else {
+        appendMembership(merged);
+      }
     }
     state.applyMembership(logged, context.getMonotonicMillis());
     lostWorkers.removeIf(

@@ -10,8 +10,6 @@ import io.tallystream.coordinator.leader.timelines.ForkDetector;
 import io.tallystream.coordinator.leader.timelines.TimelineComparison;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.LedgerViews;
-import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.Envelope;
@@ -21,6 +19,7 @@ import io.tallystream.protocol.proto.LedgerProcessClaim;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.ShardPrimary;
 import io.tallystream.protocol.proto.ShardStatus;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -47,7 +46,7 @@ public final class ShardRegistry {
   private final WorkerRegistry workers;
   private final ShardTable shards;
   private final List<ShardReplicas> replicaSets;
-  private final List<String> nodeNames;
+
   private final RefusedSiteUnion refusedSites;
   private final ShardAlarms shardAlarms;
 
@@ -66,7 +65,7 @@ public final class ShardRegistry {
     workers = state.workers;
     shards = state.shards;
     replicaSets = shards.getReplicaSets();
-    nodeNames = context.cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
+
     refusedSites = new RefusedSiteUnion(replicaSets.size());
     shardAlarms = new ShardAlarms(context);
   }
@@ -77,7 +76,9 @@ public final class ShardRegistry {
 
   public void fenceIfDue() {
     long roundMillis =
-        nodeNames.size() == 1 ? SINGLE_NODE_ROUND_MILLIS : ShardReplicas.ROUND_MILLIS;
+        context.listLedgerNames().size() == 1
+            ? SINGLE_NODE_ROUND_MILLIS
+            : ShardReplicas.ROUND_MILLIS;
     if (context.getMonotonicMillis() - lastFenceMillis >= roundMillis) {
       lastFenceMillis = context.getMonotonicMillis();
       runRound();
@@ -97,6 +98,7 @@ public final class ShardRegistry {
 
   private void runRound() {
     boolean first = shards.getRequestNumber() == 0;
+    shards.applyMembers(context.getLedgerMembers());
     shards.startRound();
     markIsolatedNodes();
     for (ShardReplicas replicas : replicaSets) {
@@ -110,17 +112,21 @@ public final class ShardRegistry {
       shardAlarms.renewAlarms(replicas.getPrimary());
       if (first || forks.isForked()) {
         // Finds the standbys that an earlier leader placed, and those that no longer disagree.
-        nodeNames.stream()
+        context.listLedgerNames().stream()
             .filter(name -> replicas.findView(name).isEmpty())
             .forEach(name -> sendFence(new ShardView(name, replicas.index)));
       }
     }
+    // A node without a replica needs fences too, to have its process logged and to become ready.
+    List<String> idleNames = new ArrayList<>(context.listLedgerNames());
+    shards.listReplicas().forEach(view -> idleNames.remove(view.name));
+    idleNames.forEach(name -> sendFence(new ShardView(name, 0)));
   }
 
   private void markIsolatedNodes() {
     Set<String> isolatedNodes = links.startRound();
     shards.listReplicas().forEach(view -> view.setIsolated(isolatedNodes.contains(view.name)));
-    for (String name : nodeNames) {
+    for (String name : context.listLedgerNames()) {
       if (isolatedNodes.contains(name)) {
         context.alarms.raiseAlarm(
             LINK_BROKEN,
@@ -159,11 +165,7 @@ public final class ShardRegistry {
             "ledger_failovers_total", "Changes of a shard's primary that this node proposed.")
         .increment();
     context.appendEntry(
-        MetadataEntry.newBuilder()
-            .setShardPrimary(
-                current.toBuilder()
-                    .setViewNumber(current.getViewNumber() + 1)
-                    .setNode(successor.name)),
+        MetadataEntry.newBuilder().setShardPrimary(replicas.createAssignment(successor)),
         () -> {
           loggingIndexes.remove(successor.index);
           shards.applyLoggedPrimary(successor.index);
@@ -174,7 +176,7 @@ public final class ShardRegistry {
   /** Returns whether {@code status} shows that a primary or standby has just been fenced. */
   public boolean handleStatus(String name, ShardStatus status) {
     int index = status.getShardIndex();
-    if (index < 0 || index >= replicaSets.size() || !nodeNames.contains(name)) {
+    if (index < 0 || index >= replicaSets.size() || !context.listLedgerNames().contains(name)) {
       return false;
     }
     LedgerProcessClaim claim = status.getProcessClaim();
@@ -274,7 +276,7 @@ public final class ShardRegistry {
   }
 
   private String describeReplica(ShardView shard) {
-    return nodeNames.indexOf(shard.name) == shard.index
+    return context.cluster.listFirstLedgerNames().indexOf(shard.name) == shard.index
         ? shard.name
         : "shard %d on %s".formatted(shard.index, shard.name);
   }
@@ -284,6 +286,9 @@ public final class ShardRegistry {
   }
 
   private void sendFence(ShardView shard, Fence.Role role) {
+    if (!context.listLedgerNames().contains(shard.name)) {
+      return;
+    }
     Fence.Builder fence =
         Fence.newBuilder()
             .setEpoch(shards.getShards().get(shard.index).getEpoch(context.epoch))

@@ -4,8 +4,6 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,14 +20,13 @@ public final class LedgerDomains {
   private final List<String> homeDomains = new ArrayList<>();
 
   public LedgerDomains(ClusterState state) {
-    List<NodeSpec> nodes = state.cluster.getNodes(Role.LEDGER);
-    nodes.forEach(node -> domainsByNode.put(node.name(), node.domain()));
+    state.shards.getNodes().forEach(node -> domainsByNode.put(node.name(), node.domain()));
     workersByDomain =
         state.workers.listEligible().stream()
             .collect(Collectors.groupingBy(worker -> worker.domain));
     for (ShardView primary : state.shards.getShards()) {
       // A shard returns to its first node later than that machine's worker takes partitions.
-      String firstDomain = nodes.get(primary.index % nodes.size()).domain();
+      String firstDomain = state.shards.getReplicaSets().get(primary.index).getHomeNode().domain();
       homeDomains.add(
           workersByDomain.containsKey(firstDomain)
               ? firstDomain

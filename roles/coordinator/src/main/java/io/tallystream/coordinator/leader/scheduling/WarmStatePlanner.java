@@ -6,7 +6,6 @@ import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.StateSource;
 import io.tallystream.protocol.proto.WarmStateCommand;
 import java.util.ArrayList;
@@ -34,9 +33,7 @@ public final class WarmStatePlanner {
     this.metadata = metadata;
     domains = new LedgerDomains(state);
     ledgerDomains =
-        state.cluster.getNodes(Role.LEDGER).stream()
-            .map(NodeSpec::domain)
-            .collect(Collectors.toSet());
+        state.shards.getNodes().stream().map(NodeSpec::domain).collect(Collectors.toSet());
   }
 
   public List<WarmStateCommand> planCommands(WorkerView worker) {

@@ -54,8 +54,13 @@ public final class ShardReplicas {
 
   public final int index;
 
-  /** The ledger nodes in the order of preference, which starts with the first primary. */
-  private final List<NodeSpec> nodes = new ArrayList<>();
+  /** The active ledger nodes in the order of preference, which starts with the home node. */
+  private List<NodeSpec> nodes;
+
+  /** Also has the joining and the draining nodes. */
+  private List<NodeSpec> members;
+
+  private String firstPrimaryName;
 
   private final long failoverRounds;
   private final Map<String, ShardView> viewsByNode = new TreeMap<>();
@@ -80,14 +85,84 @@ public final class ShardReplicas {
 
   ShardReplicas(List<NodeSpec> ledgerNodes, ShardPrimary assignment, long failoverMillis) {
     index = assignment.getShardIndex();
-    nodes.addAll(ledgerNodes);
+    nodes = new ArrayList<>(ledgerNodes);
     Collections.rotate(nodes, -index);
-    // Each further shard of a node has another successor, so that its loss loads them equally.
-    Collections.rotate(nodes.subList(1, nodes.size()), -(index / nodes.size()));
+    members = ledgerNodes;
+    firstPrimaryName = nodes.get(0).name();
     failoverRounds = failoverMillis / ROUND_MILLIS;
     this.assignment = assignment;
     primary = getView(assignment.getNode());
     primary.viewNumber = assignment.getViewNumber();
+  }
+
+  void setNodes(List<NodeSpec> rankedNodes, List<NodeSpec> newMembers) {
+    nodes = rankedNodes;
+    members = newMembers;
+  }
+
+  void setFirstPrimary(String name) {
+    firstPrimaryName = name;
+  }
+
+  /** Returns the last home node that has held the shard. */
+  String getReachedHomeName() {
+    return assignment.getHomeNode().isEmpty() ? firstPrimaryName : assignment.getHomeNode();
+  }
+
+  /** Returns the node that holds the shard while none has failed. */
+  public NodeSpec getHomeNode() {
+    return nodes.get(0);
+  }
+
+  /** Returns the entry that makes {@code successor} the primary. */
+  public ShardPrimary createAssignment(ShardView successor) {
+    ShardPrimary.Builder next =
+        assignment.toBuilder()
+            .setViewNumber(assignment.getViewNumber() + 1)
+            .setNode(successor.name);
+    if (isMoving() && successor.name.equals(getHomeNode().name())) {
+      next.setHomeNode(successor.name);
+    }
+    return next.build();
+  }
+
+  /**
+   * Returns whether a change of the ledger nodes has given the shard a home that it has not
+   * reached.
+   */
+  public boolean isMoving() {
+    String homeName = getHomeNode().name();
+    return !primary.name.equals(homeName) && !homeName.equals(getReachedHomeName());
+  }
+
+  /** Returns whether the primary and its preferred standby are current, and on active nodes. */
+  public boolean isIndependentOfDrainingNodes() {
+    return isActive(primary)
+        && isAnswering(primary)
+        && primary.fenced
+        && isHot(primary)
+        && (nodes.size() == 1
+            || (preferredStandby != null
+                && isAnswering(preferredStandby)
+                && isCaughtUp(preferredStandby)
+                && !isFallbackStandby(preferredStandby)));
+  }
+
+  private boolean isCaughtUp(ShardView view) {
+    return isCurrent(view) && (view.sharesSink || view.caughtUp);
+  }
+
+  /** Returns whether the addition or the removal of a node needs this shard to move. */
+  private boolean isOperatorWaiting() {
+    return isMoving() || !isActive(primary);
+  }
+
+  private boolean isActive(ShardView view) {
+    return nodes.stream().anyMatch(node -> node.name().equals(view.name));
+  }
+
+  private Optional<NodeSpec> findMember(String name) {
+    return members.stream().filter(node -> node.name().equals(name)).findAny();
   }
 
   public ShardPrimary getAssignment() {
@@ -150,6 +225,7 @@ public final class ShardReplicas {
    */
   void startRound(long latestReleasedBatch) {
     releasedBatch = latestReleasedBatch;
+    getViews().removeIf(view -> view != primary && findMember(view.name).isEmpty());
     int increment = streamCopies().anyMatch(ShardReplicas::isAnswering) ? 1 : 0;
     missedStatusCount = primary.statusSilentRounds == 0 ? 0 : missedStatusCount + increment;
     missedHeartbeatCount = primary.silentRounds == 0 ? 0 : missedHeartbeatCount + increment;
@@ -175,7 +251,7 @@ public final class ShardReplicas {
       view.bootstrapped |= view.status.getRebuilding() || reportsRecentBootstrap(view);
       view.caughtUp &= isAnswering(view);
       view.currentRounds =
-          isCurrent(view) && (view.sharesSink || (view.caughtUp && !view.slow))
+          isCaughtUp(view) && (view.sharesSink || !view.slow || isOperatorWaiting())
               ? view.currentRounds + 1
               : 0;
     }
@@ -236,8 +312,16 @@ public final class ShardReplicas {
             () ->
                 best.filter(
                     standby ->
-                        (primary.slow || hasLongerTimeline(standby))
+                        (primary.slow || hasLongerTimeline(standby) || mustLeavePrimary())
                             && isHandoverDue(standby, intentBatch)));
+  }
+
+  /** A standby is in another domain, so a move within one domain takes two handovers. */
+  private boolean mustLeavePrimary() {
+    return !isActive(primary)
+        || (isMoving()
+            && !isOutsidePrimaryDomain(getHomeNode().name())
+            && nodes.stream().anyMatch(node -> isOutsidePrimaryDomain(node.name())));
   }
 
   /** A standby may have been the rebuilt primary of the previous view. */
@@ -262,7 +346,7 @@ public final class ShardReplicas {
    * allows.
    */
   boolean hasCurrentStandby() {
-    return nodes.size() == 1
+    return (nodes.size() == 1 && isActive(primary))
         || streamCopies().anyMatch(view -> isCurrent(view) && !isFallbackStandby(view));
   }
 
@@ -345,8 +429,9 @@ public final class ShardReplicas {
     return getDomain(primary.name);
   }
 
+  /** A restored log may name a removed node as the primary. */
   private String getDomain(String name) {
-    return nodes.stream().filter(node -> node.name().equals(name)).findAny().orElseThrow().domain();
+    return findMember(name).map(NodeSpec::domain).orElse("");
   }
 
   /** A closed connection, or the loss of the workers beside it, confirms a short silence. */
@@ -365,11 +450,12 @@ public final class ShardReplicas {
         standby.bootstrapped
             ? MAX_FAILBACK_BACKOFF_SHIFT
             : Math.min(Math.max(0, failoverCount - 1), MAX_FAILBACK_BACKOFF_SHIFT);
+    int requiredRounds = isOperatorWaiting() ? FAILBACK_ROUNDS : FAILBACK_ROUNDS << shift;
     return standby == preferredStandby
         && !standby.degraded
         && !standby.isolated
         && !standby.besideDegradedWorker
-        && standby.currentRounds >= FAILBACK_ROUNDS << shift
+        && standby.currentRounds >= requiredRounds
         && isAnswering(standby)
         && primary.fenced
         && !primary.status.getScanning()

@@ -4,11 +4,15 @@ import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.LedgerMembers;
 import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ShardPrimary;
+import io.tallystream.protocol.proto.WorkerMember;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 
 /** The primaries and the standbys of the ledger's shards. */
@@ -17,20 +21,68 @@ public final class ShardTable {
   private final Metadata metadata;
   private final List<ShardReplicas> replicaSets = new ArrayList<>();
   private List<ShardView> shards;
+  private List<WorkerMember> members = List.of();
+  private List<NodeSpec> nodes = List.of();
+  private final Map<String, Long> copiedIntentBatchesByNode = new HashMap<>();
   private long requestNumber;
 
   ShardTable(ClusterSpec cluster, Metadata metadata) {
     this.cluster = cluster;
     this.metadata = metadata;
-    List<NodeSpec> nodes = cluster.getNodes(Role.LEDGER);
+    List<WorkerMember> logged = LedgerMembers.listMembers(cluster, metadata.getMembership());
     for (int index = 0; index < cluster.getShardCount(); index++) {
       replicaSets.add(
           new ShardReplicas(
-              nodes,
+              LedgerMembers.listNodes(logged),
               getLoggedPrimary(index),
               cluster.getSetting(CoordinatorSettings.LEDGER_FAILOVER_MILLIS)));
+      replicaSets.get(index).setFirstPrimary(cluster.getFirstPrimary(index));
     }
     shards = listPrimaries();
+    applyMembers(logged);
+  }
+
+  /** Follows a change of the ledger nodes. */
+  public void applyMembers(List<WorkerMember> next) {
+    if (next.equals(members)) {
+      return;
+    }
+    members = next;
+    nodes = LedgerMembers.listNodes(next);
+    List<NodeSpec> activeNodes =
+        LedgerMembers.listNodes(
+            next.stream()
+                .filter(member -> member.getState() == WorkerMember.State.ACTIVE)
+                .toList());
+    // The merged lists of two timelines may have no active node.
+    List<List<NodeSpec>> rankings =
+        ShardPlacement.rankNodes(
+            replicaSets.stream().map(ShardReplicas::getReachedHomeName).toList(),
+            activeNodes.isEmpty() ? nodes : activeNodes);
+    replicaSets.forEach(replicas -> replicas.setNodes(rankings.get(replicas.index), nodes));
+  }
+
+  /** Returns whether a round of fences has run with the ledger nodes {@code expected}. */
+  public boolean hasAppliedMembers(List<WorkerMember> expected) {
+    return requestNumber > 0 && members.equals(expected);
+  }
+
+  public void recordCopiedIntent(String nodeName, long batch) {
+    copiedIntentBatchesByNode.put(nodeName, batch);
+  }
+
+  /** Returns the last intent in the log copy of {@code nodeName}, or -1 if it has not answered. */
+  public long getCopiedIntentBatch(String nodeName) {
+    return copiedIntentBatchesByNode.getOrDefault(nodeName, -1L);
+  }
+
+  /** Returns the ledger nodes that are not removed. */
+  public List<NodeSpec> getNodes() {
+    return nodes;
+  }
+
+  public Optional<NodeSpec> findNode(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
   }
 
   /** Returns the replicas of each shard, by shard index. */

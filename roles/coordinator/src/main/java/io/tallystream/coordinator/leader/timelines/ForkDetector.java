@@ -3,6 +3,7 @@ package io.tallystream.coordinator.leader.timelines;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.PublicationProgress;
+import io.tallystream.coordinator.leader.state.ShardTable;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.TimelineView;
@@ -50,6 +51,7 @@ public final class ForkDetector {
 
   private final LeaderContext context;
   private final PublicationProgress publication;
+  private final ShardTable shards;
   private final TimelineView logTimeline;
   private final TimelineComparison comparison;
   private final Map<String, Disagreement> disagreementsByNode = new TreeMap<>();
@@ -72,6 +74,7 @@ public final class ForkDetector {
   public ForkDetector(LeaderContext context, ClusterState state) {
     this.context = context;
     publication = state.publication;
+    shards = state.shards;
     logTimeline = new TimelineView(context.metadata);
     verifier = new StartVerifier(context, state);
     comparison = new TimelineComparison(logTimeline, context.epoch);
@@ -253,6 +256,7 @@ public final class ForkDetector {
 
   /** Returns whether the log may continue or replace the copy on the ledger node {@code name}. */
   boolean checkLogCopy(String name, LogCopyStatus status) {
+    shards.recordCopiedIntent(name, status.getEnd().getIntentMark().getBatch());
     String copyName = "the log copy on " + name;
     // The node may publish any batch whose intent it has copied.
     recordPublishedMark(copyName, status.getEnd().getIntentMark());

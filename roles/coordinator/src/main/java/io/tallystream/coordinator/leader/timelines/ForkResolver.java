@@ -8,8 +8,6 @@ import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.TimelineView;
 import io.tallystream.protocol.TimelineStatus;
-import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.LogCopyRequest;
 import io.tallystream.protocol.proto.LogCopyResponse;
 import io.tallystream.protocol.proto.LogCopyStatus;
@@ -50,7 +48,7 @@ public final class ForkResolver {
   private final ForkDetector forks;
   private final LogCopier copier;
   private final TimelineView ownTimeline;
-  private final List<String> nodeNames;
+
   private boolean running;
   private @Nullable Refusal refusal;
 
@@ -64,7 +62,6 @@ public final class ForkResolver {
     this.forks = forks;
     this.copier = copier;
     ownTimeline = new TimelineView(context.metadata);
-    nodeNames = context.cluster.getNodes(Role.LEDGER).stream().map(NodeSpec::name).toList();
   }
 
   public TimelineStatus getStatus() {
@@ -227,11 +224,15 @@ public final class ForkResolver {
 
   /** Fences one node after another. A fenced copy no longer grows, so its status is final. */
   private void fenceNodes(TimelineFence fence, Map<String, LogCopyStatus> fencedStatuses) {
-    if (fencedStatuses.size() == nodeNames.size()) {
+    Optional<String> unfenced =
+        context.listLedgerNames().stream()
+            .filter(name -> !fencedStatuses.containsKey(name))
+            .findFirst();
+    if (unfenced.isEmpty()) {
       selectLog(fencedStatuses, () -> writeResolution(fence.getTimeline()));
       return;
     }
-    String nodeName = nodeNames.get(fencedStatuses.size());
+    String nodeName = unfenced.get();
     context.sendLogCopyRequest(
         new Requests.Target(nodeName, Priority.CONTROL, Requests.Deadline.LONG),
         LogCopyRequest.newBuilder().setFence(fence),
@@ -241,6 +242,7 @@ public final class ForkResolver {
                 .ifPresentOrElse(
                     accepted -> {
                       fencedStatuses.put(nodeName, accepted.getStatus());
+                      context.mergeLedgerMembers(accepted.getLedgerMembersList());
                       fenceNodes(fence, fencedStatuses);
                     },
                     this::endAttempt));
@@ -284,10 +286,11 @@ public final class ForkResolver {
     }
     Map<String, LogCopyStatus> statuses = copier.getStatuses();
     return Stream.concat(
-            nodeNames.stream().filter(name -> !statuses.containsKey(name)),
+            context.listLedgerNames().stream().filter(name -> !statuses.containsKey(name)),
             shards.getShards().stream()
                 .filter(shard -> shard.getStatus().getStatusNumber() == 0)
-                .map(shard -> shard.name))
+                .map(shard -> shard.name)
+                .filter(context.listLedgerNames()::contains))
         .findFirst()
         .map(
             "%s has not answered the leader. Start it, on an empty data directory if its disk is lost."

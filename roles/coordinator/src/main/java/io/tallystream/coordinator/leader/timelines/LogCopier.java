@@ -15,7 +15,7 @@ import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -32,23 +32,22 @@ public final class LogCopier {
   private final LeaderContext context;
   private final ForkDetector forks;
   private final CommittedLog log;
-  private final List<Replica> replicas;
   private final Runnable onResponse;
+  private final Map<String, Replica> replicasByNode = new LinkedHashMap<>();
 
   public LogCopier(LeaderContext context, ForkDetector forks, Runnable onResponse) {
     this.onResponse = onResponse;
     this.context = context;
     this.forks = forks;
     log = context.committedLog;
-    replicas =
-        context.cluster.getNodes(Role.LEDGER).stream()
-            .map(node -> new Replica(node.name()))
-            .toList();
   }
 
   /** Sends each idle copy what it lacks, or asks for its status if that is due. */
   public void advanceCopies() {
-    replicas.forEach(Replica::advanceCopy);
+    replicasByNode.keySet().retainAll(context.listLedgerNames());
+    context
+        .listLedgerNames()
+        .forEach(name -> replicasByNode.computeIfAbsent(name, Replica::new).advanceCopy());
   }
 
   /**
@@ -68,7 +67,7 @@ public final class LogCopier {
   /** Returns the latest status of each ledger node that answers. */
   Map<String, LogCopyStatus> getStatuses() {
     Map<String, LogCopyStatus> statuses = new TreeMap<>();
-    for (Replica replica : replicas) {
+    for (Replica replica : replicasByNode.values()) {
       if (replica.status != null) {
         statuses.put(replica.nodeName, replica.status);
       }
@@ -98,6 +97,9 @@ public final class LogCopier {
     }
 
     void advanceCopy() {
+      if (!replicasByNode.containsKey(nodeName)) {
+        return;
+      }
       LogCopyStatus current = status;
       // A copy that followed a restored log would disagree once the restore is undone.
       if (current != null
