@@ -43,7 +43,10 @@ final class ClusterMoveCoordinatorCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     NodeSpec moved =
         new CoordinatorMover(directoryOption.directory)
-            .moveCoordinator(nodeName, new CoordinatorMover.Address(host, nodePort, httpPort));
+            .moveCoordinator(
+                nodeName,
+                new CoordinatorMover.Address(host, nodePort, httpPort),
+                command.commandLine().getErr()::println);
     command.commandLine().getErr().printf("%s runs at %s.%n", nodeName, moved.getNodeEndpoint());
     return ExitCode.SUCCESS;
   }

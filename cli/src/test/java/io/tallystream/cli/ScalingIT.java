@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Many worker processes, and membership changes under load. Exactness is required, not speed. */
 class ScalingIT {
-  private static final int SUBSCRIBER_COUNT = 40;
+  static final int SUBSCRIBER_COUNT = 40;
 
   @TempDir Path directory;
 
@@ -125,7 +125,7 @@ class ScalingIT {
    * Sends one record per subscriber and request, and resends each request until it is acknowledged.
    * Returns the number of acknowledged requests.
    */
-  private static long sendUntilStopped(ClusterFixture cluster, AtomicBoolean stopRequested) {
+  static long sendUntilStopped(ClusterFixture cluster, AtomicBoolean stopRequested) {
     long requestCount = 0;
     while (!stopRequested.get()) {
       long sequence = requestCount;

@@ -12,6 +12,7 @@ import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -60,8 +61,19 @@ public final class MembershipRoutes {
                 request.getPathParameter("name"),
                 Role.COORDINATOR,
                 body,
-                coordinator.getMembers()::moveCoordinator,
+                body.path("prepare").asBoolean()
+                    ? coordinator.getMembers()::prepareCoordinatorMove
+                    : coordinator.getMembers()::moveCoordinator,
                 onResponse));
+    addRoute(
+        context,
+        "/v1/emptied-workers/{names}",
+        (request, body, onResponse) ->
+            coordinator
+                .getMembers()
+                .acceptLostBatches(
+                    List.of(request.getPathParameter("names").split(",", -1)),
+                    createResultSender(onResponse)));
     addRoute(
         context,
         "/v1/feature-level",

@@ -21,6 +21,7 @@ import io.tallystream.runtime.log.DirectoryIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,10 @@ public final class MembershipTracker {
   private Consumer<MembershipRequest> requestListener = request -> {};
   private Membership membership = Membership.getDefaultInstance();
   private Membership lastCommitted = Membership.getDefaultInstance();
+
+  /** The new address by the logged entry that announces it. */
+  private final Map<WorkerMember, NodeSpec> movingCoordinators = new HashMap<>();
+
   private long storedVersion;
   private int nextPeerIndex;
   private boolean writing;
@@ -229,6 +234,14 @@ public final class MembershipTracker {
     }
   }
 
+  private void followMove(NodeSpec running) {
+    WorkerMember logged = Members.indexMembers(membership).get(running.name());
+    if (logged != null && logged.getNextAddress().equals(running.getNodeEndpoint().toString())) {
+      movingCoordinators.put(logged, running);
+      messenger.addPeer(running);
+    }
+  }
+
   private void updatePeers() {
     messenger.setLedgerMembers(LedgerMembers.listMembers(cluster, membership));
     if (Members.isRelocated(cluster, membership)) {
@@ -238,10 +251,11 @@ public final class MembershipTracker {
     for (NodeSpec configured : cluster.getNodes(Role.COORDINATOR)) {
       // Any other address in the file is newer than the log, as after the loss of all coordinators.
       WorkerMember logged = members.remove(configured.name());
-      messenger.addPeer(
+      NodeSpec settled =
           logged != null && Members.isMovedFrom(logged, configured)
               ? Members.toNode(logged, Role.COORDINATOR)
-              : configured);
+              : configured;
+      messenger.addPeer(movingCoordinators.getOrDefault(logged, settled));
     }
     members.values().removeIf(member -> member.getHost().isEmpty());
     members.values().forEach(member -> messenger.addPeer(Members.toNode(member)));
@@ -317,6 +331,9 @@ public final class MembershipTracker {
   private void handleRequest(String sender, MembershipRequest request) {
     if (!Messenger.getNodeName(sender).equals(request.getNode().getName())) {
       return;
+    }
+    if (coordinatorNames.contains(request.getNode().getName())) {
+      followMove(Members.toNode(request.getNode(), Role.COORDINATOR));
     }
     requestListener.accept(request);
     if (ownNode.role() == Role.COORDINATOR ? !Members.isLogged(membership) : !confirmed) {

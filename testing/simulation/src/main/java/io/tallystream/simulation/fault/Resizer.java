@@ -2,6 +2,7 @@ package io.tallystream.simulation.fault;
 
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.status.MembershipResult;
+import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;
@@ -108,6 +109,17 @@ public final class Resizer {
 
   /** Restarts {@code node} on {@code port}. The others read the edited file if they restart. */
   public void moveCoordinator(SimulatedNode node, int port) {
+    NodeSpec moved =
+        FileEdits.setNodePort(node.toString(), port)
+            .apply(node.getConfiguration())
+            .findNode(node.toString())
+            .orElseThrow();
+    repeatRequest(
+        (coordinator, onResult) -> coordinator.getMembers().prepareCoordinatorMove(moved, onResult),
+        () -> finishMove(node, port));
+  }
+
+  private void finishMove(SimulatedNode node, int port) {
     String name = node.getSpec().name();
     cluster
         .listNodes()

@@ -17,8 +17,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gives one coordinator another address while the others keep running. It can be repeated. */
@@ -51,7 +53,8 @@ public final class CoordinatorMover {
   }
 
   /** Returns the coordinator's new entry, once it has caught up at that address. */
-  public NodeSpec moveCoordinator(String name, Address address) throws IOException {
+  public NodeSpec moveCoordinator(String name, Address address, Consumer<String> onProgress)
+      throws IOException {
     ClusterConfig config = openCluster().getConfig();
     if (config.getNode(name).role() != Role.COORDINATOR) {
       throw new ConfigurationException("name=%s belongs to a node of another role".formatted(name));
@@ -71,8 +74,14 @@ public final class CoordinatorMover {
             restartLocally(name, address, pendingFile);
           } else if (!address.applyTo(config.getNode(name)).equals(config.getNode(name))) {
             throw new ConfigurationException(
-                "%s was not started from %s; stop it, edit its address in every cluster.conf, start it there, and repeat the command"
+                "%s was not started from %s; edit its address in every cluster.conf, and repeat the command without options"
                     .formatted(name, directory));
+          }
+          if (!local) {
+            prepareMove(config, config.getNode(name));
+            onProgress.accept(
+                "Stop %s at its former address, and then start it at %s."
+                    .formatted(name, config.getNode(name).getNodeEndpoint()));
           }
           NodeSpec moved = announceAddress(name, local);
           Files.deleteIfExists(pendingFile);
@@ -123,11 +132,31 @@ public final class CoordinatorMover {
         throw new ClusterException("%s %s; choose another address".formatted(name, error.get()));
       }
     }
+    prepareMove(config, moved);
     OwnerOnlyFiles.writeText(pendingFile, name);
     if (!moved.equals(current)) {
       NodeEntries.replaceEntry(config.file(), moved);
     }
     return moved;
+  }
+
+  private static void prepareMove(ClusterConfig config, NodeSpec node) {
+    MembershipClient.requestChange(
+        config,
+        "/v1/coordinators/" + node.name(),
+        Map.of(
+            "prepare",
+            true,
+            "domain",
+            node.domain(),
+            "host",
+            node.host(),
+            "node_port",
+            node.nodePort(),
+            "http_port",
+            node.httpPort()),
+        "no leader has logged the move",
+        () -> {});
   }
 
   private NodeSpec announceAddress(String name, boolean local) {
@@ -137,8 +166,7 @@ public final class CoordinatorMover {
         cluster.getConfig(),
         "/v1/coordinators/" + name,
         node,
-        "%s has not reached the leader from %s, or still runs at its former address"
-            .formatted(name, node.getNodeEndpoint()),
+        "%s has not reached the leader from %s".formatted(name, node.getNodeEndpoint()),
         local ? () -> cluster.checkRunning(node) : () -> {});
     NodeHttpClient client = new NodeHttpClient(cluster.getConfig(), Principal.Kind.ADMIN);
     if (!Polling.waitUntil(READY_TIMEOUT, () -> client.fetchText(node, "/ready").isPresent())) {

@@ -179,8 +179,12 @@ public final class MembershipManager {
     return ledgerNodes;
   }
 
-  /** Logs the address of the coordinator {@code node}, once a process with its name runs there. */
-  public MembershipResult moveCoordinator(NodeSpec node) {
+  /**
+   * Logs the address of the coordinator {@code node}, once a process with its name runs there.
+   *
+   * @param prepareOnly whether to log it only as the next address, which needs no process
+   */
+  public MembershipResult moveCoordinator(NodeSpec node, boolean prepareOnly) {
     if (!storedVersionsByCoordinator.containsKey(node.name())) {
       return MembershipResult.refuse("the cluster has no coordinator named " + node.name());
     }
@@ -191,9 +195,11 @@ public final class MembershipManager {
     Membership logged = context.metadata.getMembership();
     WorkerMember current = Objects.requireNonNull(Members.indexMembers(logged).get(node.name()));
     WorkerMember expected =
-        Members.inheritAddresses(current, Members.toMember(node, State.ACTIVE))
-            .setMoved(true)
-            .build();
+        prepareOnly
+            ? current.toBuilder().setNextAddress(node.getNodeEndpoint().toString()).build()
+            : Members.inheritAddresses(current, Members.toMember(node, State.ACTIVE))
+                .setMoved(true)
+                .build();
     if (expected.equals(current)) {
       return isStoredByMajority(logged.getVersion())
           ? MembershipResult.DONE
@@ -207,11 +213,7 @@ public final class MembershipManager {
           "domain=%s has a ledger node; choose another domain for %s, or restart every node with the edited file"
               .formatted(node.domain(), node.name()));
     }
-    // Two processes with one name could vote twice in a term.
-    if (isRunning(node)
-        && (Members.hasAddress(current, node)
-            || !isConnected(node.name())
-            || context.cluster.nodes().contains(node))) {
+    if (prepareOnly || isRunning(node)) {
       appendEntry(
           MetadataEntry.newBuilder()
               .setMembership(Members.replaceMembers(logged, List.of(expected))));
