@@ -4,7 +4,6 @@ import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.log.MetadataLogSettings;
 import io.tallystream.coordinator.logcopy.CommittedLog;
 import io.tallystream.coordinator.metadata.TimelineView;
-import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.LogCopyRequest;
 import io.tallystream.protocol.proto.LogCopyResponse;
