@@ -42,9 +42,9 @@ public final class PublicationProgress {
     return Math.min(publishedBatch, archiveLimits.archivedBatch());
   }
 
-  /** Returns whether batches that were published during a pause are kept for the archive. */
+  /** Returns whether the archive blocks publication, or keeps batches that were published during a pause. */
   public boolean isReleaseHeld() {
-    return Math.max(archiveLimits.archivedBatch(), archiveLimits.releaseBatch()) < publishedBatch;
+    return archiveLimits.blocked() || Math.max(archiveLimits.archivedBatch(), archiveLimits.releaseBatch()) < publishedBatch;
   }
 
   public ArchiveLimits getArchiveLimits() {
