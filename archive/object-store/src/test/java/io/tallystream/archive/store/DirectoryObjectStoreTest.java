@@ -64,12 +64,20 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
         "s3//bucket/a",
         "S3://bucket",
         "gs://bucket",
-        "s3://bucket//a",
-        "s3://bucket/a?region=b"
+        "s3://bucket//a"
       })
   void refusesInvalidUrl(String url) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> ObjectStores.openStore(url))
         .withMessageContaining("url=" + url);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s3://bucket/a?token=hidden", "s3://user:hidden@bucket"})
+  void refusesUrlWithCredentialWithoutRepeatingIt(String url) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ObjectStores.openStore(url))
+        .withMessageContaining("without a user or a query")
+        .withMessageNotContaining("hidden");
   }
 }

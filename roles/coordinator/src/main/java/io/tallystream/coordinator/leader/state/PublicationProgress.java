@@ -42,9 +42,13 @@ public final class PublicationProgress {
     return Math.min(publishedBatch, archiveLimits.archivedBatch());
   }
 
-  /** Returns whether the archive blocks publication, or keeps batches that were published during a pause. */
+  /**
+   * Returns whether the archive blocks publication, or keeps batches that were published during a
+   * pause.
+   */
   public boolean isReleaseHeld() {
-    return archiveLimits.blocked() || Math.max(archiveLimits.archivedBatch(), archiveLimits.releaseBatch()) < publishedBatch;
+    return archiveLimits.blocked()
+        || Math.max(archiveLimits.archivedBatch(), archiveLimits.releaseBatch()) < publishedBatch;
   }
 
   public ArchiveLimits getArchiveLimits() {
