@@ -8,6 +8,8 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | Entry | Summary |
 |---|---|
 | [Unsealed keys and lost deferrals](unsealed-keys-and-lost-deferrals.md) | An upgraded cluster with final rows plans no record before `seal-keys`, and key expiry pauses whenever a deferral may be lost. |
+| [Prometheus metrics and latency histograms](prometheus-metrics.md) | The receiving worker measures each block's latencies; its p99 of visibility is within 4% of the benchmark's. |
+| [Parquet exports](parquet-export.md) | Apache's writer without Hadoop gives 40% of the CSV's bytes in under twice its time. |
 | [The object store](object-store.md) | A create reports whether the object has the caller's bytes, so retries are safe; a server that ignores conditional writes is refused. |
 | [The control plane by feature](control-plane-by-feature.md) | Each feature has one package per role, and the dispatchers list them. |
 | [Summaries that find every excerpt of a file](file-summaries.md) | Column bounds and a truncatable Bloom filter have no false negatives, take 18 MB for 10,000 files, and refused no new file of 100 rows or more. |
@@ -60,7 +62,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [One transport, with priorities and credits](transport.md) | Sending by priority against credits, and repeating a request only when it is known to be lost, cut the visible p99 at 14 million records/s on six machines from 1.9 to 3.9 s to 1.5 to 1.7 s. |
 | [Overload levels off](overload.md) | Past CPU saturation the cluster spent its time on input that it discarded and on tasks that it repeated; a read window and timeouts that follow progress raised the rate on 2 CPUs from 1.5 to 6.8 million visible records/s. |
 | [Tests run in parallel, with reserved ports](parallel-tests.md) | Building modules concurrently and running three process tests at a time took `.ci/run` from 19 minutes on 32 idle cores to 14.5 minutes on 10 cores of a busy machine. |
-| [CI builds once, and runs its phases concurrently](concurrent-ci.md) | Two stages of concurrent phases follow one build; the estimate for 32 idle cores is 12 minutes, and a saturated machine took 25. |
+| [CI builds once, and runs its phases concurrently](concurrent-ci.md) | Two stages of concurrent phases follow one build; 32 cores took 13 to 14 minutes, and a saturated machine 25. |
 | [Peak throughput needs a gigabyte a second of disk](peak-throughput.md) | 21 million records/s hold on about 8 of 16 CPUs with a visible p99 under 2 s if the disk sustains 1.1 GB/s; on a disk that sustains half of that, no version holds them for long. |
 | [A PostgreSQL ledger names its own copy of the data](postgresql-confirmation.md) | One row, valid only for the server start and the transaction that wrote it, exposes restarts, failovers and restores; checksums that SQL can verify double the time of a lookup. |
 | [How the PostgreSQL ledger stores totals](postgresql-layout.md) | A commit is one table row of arrays, merged into per-partition snapshots in the background, because no layout with a table row per key keeps up with 2 million changed keys a second. |

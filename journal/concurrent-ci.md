@@ -20,9 +20,11 @@ so the simulator started last.
 
 With fewer than 16 cores or 36 GB of free memory, the phases run one at a time. The release check still builds its own clone, because that build is what it checks.
 
-## The one complete run
+## Complete runs
 
-The run was at `18ac1273`, with an empty Maven repository, on 32 cores that other builds and tests shared. About 100 threads were runnable for most of it.
+At `dba0b4f9`, a fresh clone took 828 s beside other tests, and 777 s in CI.
+
+The first run was at `18ac1273`, with an empty Maven repository, on 32 cores that other builds and tests shared. About 100 threads were runnable for most of it.
 
 | Phase | Seconds |
 |---|---|
