@@ -36,6 +36,7 @@ public final class FileAgent {
   private static final int MAX_NAME_LENGTH = 200;
   private static final long MAX_SPOOL_BYTES = 1L << 30;
   private static final Duration FLUSH_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration PUBLICATION_TIMEOUT = Duration.ofSeconds(15);
 
   private final TallyClient client;
   private final long siteId;
@@ -76,6 +77,11 @@ public final class FileAgent {
       new FileAgent(client, Long.parseLong(arguments[0]), Path.of(arguments[1]), log).sendFiles();
       client.flush(FLUSH_TIMEOUT);
       log.accept("all records are acknowledged");
+      try {
+        client.awaitPublication(PUBLICATION_TIMEOUT);
+      } catch (TimeoutException unpublished) {
+        log.accept("the spool keeps unpublished records for the next run");
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.tallystream.client;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
+import io.tallystream.protocol.site.IdRange;
 import io.tallystream.protocol.site.Placeholder;
 import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
@@ -38,6 +39,10 @@ public record Frame(
       throw new IllegalArgumentException(
           "body length=%d must be at most %d".formatted(body.length(), MAX_BODY_BYTES));
     }
+  }
+
+  public IdRange getIds() {
+    return new IdRange(siteId, streamId, firstSequence, recordCount);
   }
 
   long estimateMemoryBytes() {

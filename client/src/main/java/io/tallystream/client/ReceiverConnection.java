@@ -21,6 +21,7 @@ final class ReceiverConnection implements ConnectionHandler {
   }
 
   private final Endpoint receiver;
+  private final int version;
   private final long openedMillis;
   private final Listener listener;
   private final Connection connection;
@@ -28,13 +29,14 @@ final class ReceiverConnection implements ConnectionHandler {
   private boolean welcomed;
   private boolean closed;
 
-  ReceiverConnection(NodeEnvironment environment, Endpoint receiver, Listener listener) {
+  ReceiverConnection(
+      NodeEnvironment environment, Endpoint receiver, int version, Listener listener) {
+    this.version = version;
     this.receiver = receiver;
     this.listener = listener;
     openedMillis = environment.getEventLoop().getMonotonicMillis();
     connection = environment.getNetwork().connect(receiver, Network.Audience.SITES, this);
-    connection.sendMessage(
-        SiteCodec.encodeMessage(new SiteMessage.Hello(SiteMessage.LATEST_VERSION)));
+    connection.sendMessage(SiteCodec.encodeMessage(new SiteMessage.Hello(version)));
   }
 
   long getOpenedMillis() {
@@ -64,7 +66,11 @@ final class ReceiverConnection implements ConnectionHandler {
     return welcomed;
   }
 
-  /** Sends an encoded {@link DataFrame}, after the welcome. */
+  boolean supportsQueries() {
+    return version > SiteMessage.CLUSTER_ID_VERSION;
+  }
+
+  /** Sends an encoded {@link DataFrame} or query, after the welcome. */
   void sendFrame(ByteSlice message) {
     connection.sendMessage(message);
   }

@@ -4,6 +4,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
 import io.tallystream.protocol.site.SiteMessage.Busy;
+import io.tallystream.protocol.site.SiteMessage.PublicationAnswer;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
 import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
@@ -13,7 +14,9 @@ import io.tallystream.protocol.site.SiteMessage.WorkerList;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,11 @@ final class ReceiverLink {
   private final AdaptiveTimeout timeout;
   private final ConnectionEvents connectionEvents = new ConnectionEvents();
   private final PendingFrames frames;
+  private final PublicationQueries queries;
+
+  /** The receivers that have refused the latest protocol version since their last welcome. */
+  private final Set<Endpoint> olderReceivers = new HashSet<>();
+
   private final DeadlineTimer timeoutTimer;
   private final Listener listener;
 
@@ -93,6 +101,7 @@ final class ReceiverLink {
     this.listener = listener;
     eventLoop = environment.getEventLoop();
     frames = new PendingFrames(eventLoop, this::transmitFrames);
+    queries = new PublicationQueries(eventLoop, this::transmitFrames);
     timeout = new AdaptiveTimeout(options.minTimeoutMillis());
     timeoutTimer =
         new DeadlineTimer(
@@ -105,6 +114,10 @@ final class ReceiverLink {
 
   PendingFrames getFrames() {
     return frames;
+  }
+
+  PublicationQueries getQueries() {
+    return queries;
   }
 
   boolean isConnected() {
@@ -159,7 +172,11 @@ final class ReceiverLink {
   }
 
   private ReceiverConnection openConnection(Endpoint receiver) {
-    return new ReceiverConnection(environment, receiver, connectionEvents);
+    int version =
+        olderReceivers.contains(receiver)
+            ? SiteMessage.CLUSTER_ID_VERSION
+            : SiteMessage.LATEST_VERSION;
+    return new ReceiverConnection(environment, receiver, version, connectionEvents);
   }
 
   private void resumeSending() {
@@ -201,10 +218,11 @@ final class ReceiverLink {
       }
       switchToHome(homeProbe);
     }
-    if (connection == null
-        || !connection.isWelcomed()
-        || resumeTimer != null
-        || !frames.hasUnsent()) {
+    if (connection == null || !connection.isWelcomed() || resumeTimer != null) {
+      return;
+    }
+    queries.transmitPage(connection);
+    if (!frames.hasUnsent()) {
       return;
     }
     long nowMillis = eventLoop.getMonotonicMillis();
@@ -363,6 +381,7 @@ final class ReceiverLink {
   }
 
   private void handleWelcome(ReceiverConnection source, Welcome welcome) {
+    olderReceivers.remove(source.getReceiver());
     selector.recordAnswer(source.getReceiver());
     // A probe may have waited for a paused receiver, which says nothing about later answers.
     long setupMillis =
@@ -470,14 +489,16 @@ final class ReceiverLink {
     return Math.min(MAX_RETRY_DELAY_MILLIS, Math.max(1, delayMillis));
   }
 
-  private void handleRefusal(Refusal refusal) {
+  private void handleRefusal(ReceiverConnection source, Refusal refusal) {
     String problem = refusal.code() + ": " + refusal.reason();
     if (refusal.code() == RefusalCode.PROTOCOL_ERROR) {
       switchReceiver(problem, null);
+    } else if (refusal.code() == RefusalCode.UNSUPPORTED_VERSION && source.supportsQueries()) {
+      reconnect();
     } else if (refusal.code() == RefusalCode.UNSUPPORTED_VERSION) {
       switchReceiver(
           "the worker does not speak site protocol version=%d; upgrade the cluster"
-              .formatted(SiteMessage.LATEST_VERSION),
+              .formatted(SiteMessage.CLUSTER_ID_VERSION),
           null);
     } else if (refusal.requestId() == SiteMessage.CONNECTION_REQUEST_ID) {
       listener.handleConnectionRefusal(
@@ -512,6 +533,13 @@ final class ReceiverLink {
         handleBusy(source, busy);
         return;
       }
+      if (answer instanceof PublicationAnswer publication) {
+        queries.handleAnswer(publication);
+        return;
+      }
+      if (answer instanceof Refusal refusal && refusal.code() == RefusalCode.UNSUPPORTED_VERSION) {
+        olderReceivers.add(source.getReceiver());
+      }
       if (answer instanceof Welcome welcome && !checkClusterId(source.getReceiver(), welcome)) {
         source.close();
         handleDisconnect(
@@ -540,7 +568,7 @@ final class ReceiverLink {
       } else if (answer instanceof RetryLater retry) {
         handleRetryLater(retry);
       } else if (answer instanceof Refusal refusal) {
-        handleRefusal(refusal);
+        handleRefusal(source, refusal);
       } else if (answer instanceof SiteLimited limited) {
         handleSiteLimit(limited);
       } else {

@@ -1,10 +1,12 @@
 package io.tallystream.client;
 
 import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.site.IdRange;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ public final class SiteClient {
   private final ReceiverLink link;
   private final PendingFrames frames;
   private Runnable workerListListener = () -> {};
+  private Runnable welcomeListener = () -> {};
   private @Nullable Schema schema;
   private @Nullable SendException terminalFailure;
 
@@ -84,6 +87,14 @@ public final class SiteClient {
     queueFrame(frame, listener);
   }
 
+  /**
+   * Passes to {@code listener} those of the acknowledged {@code ranges} that the cluster has lost,
+   * once all others are published, and archived if it has an archive. The list must not change.
+   */
+  public void findMissingIds(List<IdRange> ranges, Consumer<List<IdRange>> listener) {
+    link.getQueries().addQuery(ranges, listener);
+  }
+
   /** Disconnects, and reports a failure for each pending frame. */
   public void close() {
     stopClient(new SendException("the client was closed"));
@@ -108,6 +119,10 @@ public final class SiteClient {
     selector.restoreAnnounced(announcedWorkers);
     link.restoreClusterId(clusterId);
     workerListListener = listener;
+  }
+
+  void setWelcomeListener(Runnable listener) {
+    welcomeListener = listener;
   }
 
   List<Endpoint> getConfiguredReceivers() {
@@ -153,6 +168,7 @@ public final class SiteClient {
                 "the job's fields=%s differ from the client's fields=%s"
                     .formatted(describeLayout(jobSchema), describeLayout(schema))));
       }
+      welcomeListener.run();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.client.SpoolEntry.Cursor;
 import io.tallystream.client.SpoolLog.ReadEntry;
 import io.tallystream.client.SpoolStore.Write;
+import io.tallystream.protocol.site.IdRange;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
@@ -26,9 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps frames on the site's disk until the cluster has acknowledged them. A file is deleted once
- * all its frames are acknowledged or have moved to the refused frames; after a restart, whatever is
- * left is sent again under its original ids.
+ * Keeps frames on the site's disk until the cluster has acknowledged them, and then, space
+ * permitting, until it has published them. Unacknowledged frames are sent again under their
+ * original ids after a restart, and acknowledged ones when the cluster reports them missing.
  *
  * <p>It is a deterministic state machine: call it only on the environment's event loop. A disk
  * failure halts the environment.
@@ -37,6 +38,8 @@ public final class Spool implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
   private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
   private static final long FULL_DISK_RETRY_MILLIS = 1_000;
+
+  private static final long QUERY_INTERVAL_MILLIS = 30_000;
 
   private interface StoreAction {
     void run() throws IOException;
@@ -72,6 +75,8 @@ public final class Spool implements Closeable {
   private long startedCycleCount;
   private long finishedCycleCount;
   private int drainLossCount;
+  private SpoolRetention.@Nullable Answer newAnswer;
+  private boolean queryDue;
   private boolean cycleRunning;
   private boolean cycleRequested;
 
@@ -100,6 +105,9 @@ public final class Spool implements Closeable {
         store.restoreReceivers(client.getConfiguredReceivers(), client.usesTls());
     client.trackReceivers(learnedReceivers, store.getClusterId(), this::requestCycle);
     environment.getEventLoop().scheduleRepeating(FULL_DISK_RETRY_MILLIS, this::retryWrites);
+    environment.getEventLoop().scheduleRepeating(QUERY_INTERVAL_MILLIS, this::requestQuery);
+    // A restore, and the loss of the receiver, end the connection.
+    client.setWelcomeListener(this::requestQuery);
     requestCycle();
   }
 
@@ -155,7 +163,12 @@ public final class Spool implements Closeable {
    * if data was lost on disk, or the spool holds refused frames.
    */
   public void awaitDrain(FrameListener listener) {
-    drainWaits.add(new DrainWait(listener));
+    awaitFrames(listener, /* untilPublished= */ false);
+  }
+
+  /** Like {@link #awaitDrain}, and optionally waits until none of those frames is retained. */
+  public void awaitFrames(FrameListener listener, boolean untilPublished) {
+    drainWaits.add(new DrainWait(listener, untilPublished));
     requestCycle();
   }
 
@@ -266,8 +279,27 @@ public final class Spool implements Closeable {
             client.getAnnouncedReceivers(),
             client.getLearnedClusterId(),
             MAX_IN_FLIGHT_BYTES - inFlightBytes,
-            !drainWaits.isEmpty());
+            !drainWaits.isEmpty(),
+            queryDue || drainWaits.stream().anyMatch(wait -> wait.untilPublished),
+            newAnswer);
+    queryDue = false;
+    newAnswer = null;
     diskExecutor.submitTask(() -> store.runCycle(request), this::finishCycle);
+  }
+
+  private void requestQuery() {
+    queryDue = true;
+    requestCycle();
+  }
+
+  private void handleMissingIds(List<IdRange> missingRanges) {
+    if (!missingRanges.isEmpty()) {
+      LOG.warn(
+          "The cluster lacks {} acknowledged records; the spool sends them again",
+          missingRanges.stream().mapToLong(IdRange::count).sum());
+    }
+    newAnswer = new SpoolRetention.Answer(client.getLearnedClusterId(), missingRanges);
+    requestCycle();
   }
 
   private void retryWrites() {
@@ -280,6 +312,9 @@ public final class Spool implements Closeable {
   private void finishCycle(SpoolStore.Result result) {
     summary = result.summary();
     result.reads().forEach(read -> new Delivery(read).sendFrames());
+    if (!result.queriedIds().isEmpty()) {
+      client.findMissingIds(result.queriedIds(), this::handleMissingIds);
+    }
     for (int count = result.storedCount(); count > 0; count--) {
       writeListeners.remove().handleAcknowledgement();
     }
@@ -332,14 +367,16 @@ public final class Spool implements Closeable {
     return elements;
   }
 
-  /** A call of {@link #awaitDrain}. */
+  /** A call of {@link #awaitFrames}. */
   private final class DrainWait {
     private final FrameListener listener;
+    private final boolean untilPublished;
     private final long earlierWriteCount = writeCount;
     private final long earlierCycleCount = startedCycleCount;
     private SpoolLog.@Nullable Position endPosition;
 
-    DrainWait(FrameListener listener) {
+    DrainWait(FrameListener listener, boolean untilPublished) {
+      this.untilPublished = untilPublished;
       this.listener = listener;
     }
 
@@ -350,7 +387,8 @@ public final class Spool implements Closeable {
       }
       return endPosition != null
           && finishedCycleCount > earlierCycleCount
-          && !summary.completePosition().isBefore(endPosition)
+          && !(untilPublished ? summary.retainedPosition() : summary.completePosition())
+              .isBefore(endPosition)
           && !summary.resendingRefusals();
     }
   }

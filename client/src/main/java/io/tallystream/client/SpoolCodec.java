@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A state is the length (4) and the CRC-32C (4) of the rest, the format version (1), and the
  * components of {@link SpoolState}. Bytes after it are ignored. Version 2 lacks the files' complete
  * offsets and the configured receivers. A state that ends before the cluster id has an empty one.
+ * The acknowledging cluster's id and each file's retention come last. Without them, nothing is
+ * retained.
  */
 final class SpoolCodec {
   private static final int FORMAT_VERSION = 3;
@@ -104,6 +106,11 @@ final class SpoolCodec {
     writeEndpoints(state.receivers(), output);
     writeEndpoints(state.configuredReceivers(), output);
     writeText(state.clusterId(), output);
+    writeText(state.acknowledgingClusterId(), output);
+    for (SyncedFile file : state.files()) {
+      output.writeVarLong(file.retainedOffset());
+      writeList(file.refusedSiteIds(), output, output::writeVarLong);
+    }
     int length = output.getLength() - STATE_HEADER_BYTES;
     output.setInt(0, length);
     output.setInt(
@@ -126,25 +133,48 @@ final class SpoolCodec {
       }
       ByteReader input = new ByteReader(payload);
       int version = readVersion(input);
+      long generation = input.readVarLong();
+      Schema schema = SiteCodec.readSchema(input);
+      List<SyncedFile> files = readList(input, () -> readFile(input, version));
+      Cursor cursor = readCursor(input);
+      List<String> losses = readList(input, () -> readText(input));
+      List<Endpoint> receivers = readEndpoints(input);
+      List<Endpoint> configuredReceivers = version < 3 ? List.of() : readEndpoints(input);
+      String clusterId = input.getRemaining() == 0 ? "" : readText(input);
+      String acknowledgingClusterId = "";
+      if (input.getRemaining() > 0) {
+        acknowledgingClusterId = readText(input);
+        files.replaceAll(
+            file ->
+                new SyncedFile(
+                    file.prefix(),
+                    file.fileId(),
+                    file.endOffset(),
+                    file.completeOffset(),
+                    input.readVarLong(),
+                    readList(input, input::readVarLong)));
+      }
       return new SpoolState(
-          input.readVarLong(),
-          SiteCodec.readSchema(input),
-          readList(
-              input,
-              () ->
-                  new SyncedFile(
-                      readText(input),
-                      input.readVarLong(),
-                      input.readVarLong(),
-                      version < 3 ? 0 : input.readVarLong())),
-          readCursor(input),
-          readList(input, () -> readText(input)),
-          readEndpoints(input),
-          version < 3 ? List.of() : readEndpoints(input),
-          input.getRemaining() == 0 ? "" : readText(input));
+          generation,
+          schema,
+          files,
+          cursor,
+          losses,
+          receivers,
+          configuredReceivers,
+          clusterId,
+          acknowledgingClusterId);
     } catch (MalformedDataException truncated) {
       return null;
     }
+  }
+
+  private static SyncedFile readFile(ByteReader input, int version) {
+    String prefix = readText(input);
+    long fileId = input.readVarLong();
+    long endOffset = input.readVarLong();
+    long completeOffset = version < 3 ? 0 : input.readVarLong();
+    return new SyncedFile(prefix, fileId, endOffset, completeOffset, completeOffset, List.of());
   }
 
   private static int readVersion(ByteReader input) throws IOException {

@@ -11,6 +11,7 @@ import io.tallystream.runtime.log.UnreadableDataException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +46,29 @@ final class SpoolLog implements Closeable {
     private long recordCount;
     private final NavigableSet<Long> inFlightOffsets = new TreeSet<>();
 
+    /** The complete entries from here on are kept for {@link SpoolRetention}. */
+    long retainedOffset;
+
+    /** The sites whose frames in this file are not retained, because one of them was refused. */
+    final Set<Long> refusedSiteIds = new TreeSet<>();
+
     private LogFile(long id) {
       this.id = id;
     }
 
-    private long getCompleteOffset() {
+    boolean hasRetainedEntries() {
+      return retainedOffset < getCompleteOffset();
+    }
+
+    long getReadOffset() {
+      return readOffset;
+    }
+
+    boolean isComplete() {
+      return readOffset == endOffset && inFlightOffsets.isEmpty();
+    }
+
+    long getCompleteOffset() {
       return inFlightOffsets.isEmpty() ? readOffset : inFlightOffsets.first();
     }
   }
@@ -62,10 +83,14 @@ final class SpoolLog implements Closeable {
     }
   }
 
-  /** An entry that was read for sending, and keeps its file until {@link #completeEntry}. */
-  record ReadEntry(LogFile file, long offset, SpoolEntry entry) {}
+  /**
+   * An entry that was read for sending, and keeps its file until {@link #completeEntry}.
+   *
+   * @param resent whether it has the lost frames of an entry that is complete already
+   */
+  record ReadEntry(LogFile file, long offset, SpoolEntry entry, boolean resent) {}
 
-  private record LocatedEntry(RecordLocation location, SpoolEntry entry) {}
+  record LocatedEntry(RecordLocation location, SpoolEntry entry) {}
 
   private final Disk disk;
   private final String prefix;
@@ -119,12 +144,19 @@ final class SpoolLog implements Closeable {
           }
         };
     log = RecordLog.openLog(disk, options, randomSeed, visitor);
+    for (SyncedFile synced : syncedFiles) {
+      LogFile file = filesById.get(synced.fileId());
+      if (file != null && synced.prefix().equals(prefix)) {
+        file.retainedOffset = synced.retainedOffset();
+        file.refusedSiteIds.addAll(synced.refusedSiteIds());
+      }
+    }
   }
 
   /** Reports those of this log's {@code expectedFiles} that recovery did not find whole. */
   void verifyFiles(List<SyncedFile> expectedFiles) {
     for (SyncedFile expected : expectedFiles) {
-      if (expected.prefix().equals(prefix)) {
+      if (expected.prefix().equals(prefix) && expected.completeOffset() < expected.endOffset()) {
         LogFile file = filesById.get(expected.fileId());
         if (file == null) {
           reportLoss(expected.fileId(), "missing or empty");
@@ -141,7 +173,15 @@ final class SpoolLog implements Closeable {
 
   List<SyncedFile> listSyncedFiles() {
     return filesById.values().stream()
-        .map(file -> new SyncedFile(prefix, file.id, file.endOffset, file.getCompleteOffset()))
+        .map(
+            file ->
+                new SyncedFile(
+                    prefix,
+                    file.id,
+                    file.endOffset,
+                    file.getCompleteOffset(),
+                    file.retainedOffset,
+                    List.copyOf(file.refusedSiteIds)))
         .toList();
   }
 
@@ -153,15 +193,32 @@ final class SpoolLog implements Closeable {
 
   /** Returns the position before which every entry is complete. */
   Position getCompletePosition() {
+    return findFirstPosition(LogFile::getCompleteOffset);
+  }
+
+  /** Returns the position before which every entry is complete, and none is retained. */
+  Position getRetainedPosition() {
+    return findFirstPosition(file -> Math.min(file.retainedOffset, file.getCompleteOffset()));
+  }
+
+  /** Returns the files, oldest first. */
+  Collection<LogFile> listFiles() {
+    return filesById.values();
+  }
+
+  boolean containsFile(LogFile file) {
+    return filesById.containsKey(file.id);
+  }
+
+  long countBytes(Predicate<LogFile> filter) {
     return filesById.values().stream()
-        .filter(file -> file.getCompleteOffset() < file.endOffset)
-        .findFirst()
-        .map(file -> new Position(file.id, file.getCompleteOffset()))
-        .orElse(Position.END);
+        .filter(filter)
+        .mapToLong(file -> file.endOffset + OVERHEAD_BYTES)
+        .sum();
   }
 
   long getByteCount() {
-    return filesById.values().stream().mapToLong(file -> file.endOffset + OVERHEAD_BYTES).sum();
+    return countBytes(file -> true);
   }
 
   long getRecordCount() {
@@ -191,7 +248,7 @@ final class SpoolLog implements Closeable {
       if (next != null) {
         file.readOffset = next.location().getEndOffset();
         file.inFlightOffsets.add(next.location().offset());
-        return new ReadEntry(file, next.location().offset(), next.entry());
+        return new ReadEntry(file, next.location().offset(), next.entry(), /* resent= */ false);
       }
       file.readOffset = file.endOffset;
     }
@@ -215,14 +272,14 @@ final class SpoolLog implements Closeable {
   }
 
   /**
-   * Forgets the files whose entries are all complete, and returns their ids for {@link
+   * Forgets the complete files that pass {@code filter}, and returns their ids for {@link
    * #deleteFiles}. The active file stays while it has fewer than {@code retainedBytes}.
    */
-  List<Long> takeCompleteFiles(long retainedBytes) {
+  List<Long> takeCompleteFiles(long retainedBytes, Predicate<LogFile> filter) {
     List<Long> fileIds = new ArrayList<>();
     for (LogFile file : filesById.values()) {
       boolean retained = file.id == log.getActiveFileId() && file.endOffset < retainedBytes;
-      if (file.readOffset == file.endOffset && file.inFlightOffsets.isEmpty() && !retained) {
+      if (file.isComplete() && !retained && filter.test(file)) {
         fileIds.add(file.id);
       }
     }
@@ -258,6 +315,14 @@ final class SpoolLog implements Closeable {
     log.close();
   }
 
+  private Position findFirstPosition(ToLongFunction<LogFile> getOffset) {
+    return filesById.values().stream()
+        .filter(file -> getOffset.applyAsLong(file) < file.endOffset)
+        .findFirst()
+        .map(file -> new Position(file.id, getOffset.applyAsLong(file)))
+        .orElse(Position.END);
+  }
+
   private LogFile addEntry(RecordLocation location, SpoolEntry entry) {
     LogFile file = filesById.computeIfAbsent(location.fileId(), LogFile::new);
     file.endOffset = location.getEndOffset();
@@ -266,7 +331,7 @@ final class SpoolLog implements Closeable {
   }
 
   /** As {@link #findIntactEntry}, and skips the pages that have a bad sector. */
-  private @Nullable LocatedEntry findEntry(LogFile file, long startOffset) throws IOException {
+  @Nullable LocatedEntry findEntry(LogFile file, long startOffset) throws IOException {
     for (long offset = startOffset;
         offset < file.endOffset;
         offset += PAGE_BYTES - offset % PAGE_BYTES) {

@@ -3,7 +3,7 @@ package io.tallystream.client;
 import java.nio.file.Path;
 
 /**
- * Where a {@link TallyClient} keeps unacknowledged records.
+ * Where a {@link TallyClient} keeps records until they are published.
  *
  * @param directory created if it is missing, and used by one client at a time
  * @param maxBytes the size of the spool's files at which new records wait

@@ -14,6 +14,8 @@ import java.util.List;
  * @param receivers the workers that the cluster announced last
  * @param configuredReceivers the options' receivers at that time; empty in format version 2
  * @param clusterId that of the cluster of {@code receivers}, or empty if it is unknown
+ * @param acknowledgingClusterId that of the cluster that acknowledged the retained entries, or
+ *     empty
  */
 record SpoolState(
     long generation,
@@ -23,14 +25,24 @@ record SpoolState(
     List<String> losses,
     List<Endpoint> receivers,
     List<Endpoint> configuredReceivers,
-    String clusterId) {
+    String clusterId,
+    String acknowledgingClusterId) {
   static SpoolState createEmpty(Schema schema) {
-    return new SpoolState(0, schema, List.of(), Cursor.NONE, List.of(), List.of(), List.of(), "");
+    return new SpoolState(
+        0, schema, List.of(), Cursor.NONE, List.of(), List.of(), List.of(), "", "");
   }
 
   /**
    * A file of the log {@code prefix}, whose entries up to {@code endOffset} were synced. Those
-   * before {@code completeOffset} are acknowledged or have moved to the refused frames.
+   * before {@code completeOffset} are acknowledged or have moved to the refused frames. Those of
+   * them from {@code retainedOffset} on may be unpublished, and are retained except for the frames
+   * of {@code refusedSiteIds}.
    */
-  record SyncedFile(String prefix, long fileId, long endOffset, long completeOffset) {}
+  record SyncedFile(
+      String prefix,
+      long fileId,
+      long endOffset,
+      long completeOffset,
+      long retainedOffset,
+      List<Long> refusedSiteIds) {}
 }

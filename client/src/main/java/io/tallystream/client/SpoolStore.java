@@ -6,6 +6,7 @@ import io.tallystream.client.SpoolEntry.Cursor;
 import io.tallystream.client.SpoolLog.Position;
 import io.tallystream.client.SpoolLog.ReadEntry;
 import io.tallystream.client.SpoolState.SyncedFile;
+import io.tallystream.protocol.site.IdRange;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.log.RecordLog;
@@ -19,6 +20,7 @@ import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,9 @@ final class SpoolStore implements Closeable {
   /** Bounds the number of files on a small disk. */
   private static final int MIN_SEAL_BYTES = 64 << 10;
 
+  /** Bounds the retained files of a client that restarts often, since each start adds one. */
+  private static final int MAX_FILE_COUNT = 2 * FILES_PER_FULL_SPOOL;
+
   /** A refused frame of {@code source}, as an entry of the refused log. */
   record Refusal(ReadEntry source, SpoolEntry entry) {}
 
@@ -65,6 +70,8 @@ final class SpoolStore implements Closeable {
    * @param completions entries of which every frame was acknowledged or is among the refusals
    * @param readBytes the room for more entries in flight
    * @param flushing whether a flush waits, for which even a small active file is deleted
+   * @param queryDue whether to ask for the publication of the retained entries
+   * @param answer that to the query of an earlier result, if it has arrived
    */
   record Request(
       List<Write> writes,
@@ -73,10 +80,17 @@ final class SpoolStore implements Closeable {
       List<Endpoint> receivers,
       String clusterId,
       long readBytes,
-      boolean flushing) {}
+      boolean flushing,
+      boolean queryDue,
+      SpoolRetention.@Nullable Answer answer) {}
 
-  /** The outcome of a cycle, which stored the oldest {@code storedCount} waiting writes. */
-  record Result(int storedCount, List<ReadEntry> reads, Summary summary) {}
+  /**
+   * The outcome of a cycle, which stored the oldest {@code storedCount} waiting writes.
+   *
+   * @param queriedIds those of a new publication query, or none
+   */
+  record Result(
+      int storedCount, List<ReadEntry> reads, List<IdRange> queriedIds, Summary summary) {}
 
   /**
    * The store between two cycles.
@@ -97,6 +111,7 @@ final class SpoolStore implements Closeable {
       boolean diskFull,
       Position endPosition,
       Position completePosition,
+      Position retainedPosition,
       boolean resendingRefusals) {}
 
   private final Disk disk;
@@ -106,6 +121,7 @@ final class SpoolStore implements Closeable {
   private final SpoolStateFiles stateFiles;
   private final SpoolLog mainLog;
   private final SpoolLog refusedLog;
+  private final SpoolRetention retention;
   private final List<Closeable> openFiles = new ArrayList<>();
   private final Deque<Write> waitingWrites = new ArrayDeque<>();
   private final Deque<Write> waitingRefusals = new ArrayDeque<>();
@@ -125,6 +141,7 @@ final class SpoolStore implements Closeable {
   private boolean version2EntryFound;
   private boolean detached;
   private boolean diskFull;
+  private boolean awaitsAnswer;
 
   /** The refused files below this id are sent again. */
   private long resendEndFileId;
@@ -149,6 +166,7 @@ final class SpoolStore implements Closeable {
       clusterId = state.clusterId();
       state.losses().forEach(this::addLoss);
       mainLog = openLog("spool", randomSeed, state);
+      retention = new SpoolRetention(mainLog, maxBytes, state.acknowledgingClusterId());
       if (recovered == null) {
         // The state precedes the refused log, which release 0.1 did not have.
         if (version2EntryFound
@@ -209,7 +227,7 @@ final class SpoolStore implements Closeable {
   Summary createSummary() {
     return new Summary(
         mainLog.getRecordCount(),
-        mainLog.getByteCount(),
+        mainLog.countBytes(file -> !file.isComplete()),
         refusedLog.getRecordCount(),
         refusedLog.getByteCount(),
         cursor,
@@ -218,6 +236,7 @@ final class SpoolStore implements Closeable {
         diskFull,
         mainLog.getEndPosition(),
         mainLog.getCompletePosition(),
+        mainLog.getRetainedPosition(),
         refusedLog.getCompletePosition().fileId() < resendEndFileId);
   }
 
@@ -227,6 +246,15 @@ final class SpoolStore implements Closeable {
     for (Refusal refusal : request.refusals()) {
       waitingRefusals.add(encodeWrite(refusal.entry()));
       refusalSources.add(refusal.source());
+      SpoolRetention.excludeSite(refusal.source().file(), refusal.entry().frames().get(0).siteId());
+    }
+    if (request.answer() != null) {
+      awaitsAnswer = false;
+      retention.applyAnswer(request.answer());
+    }
+    retention.setClusterId(request.clusterId());
+    if (request.queryDue()) {
+      retention.requestQuery();
     }
     waitingCompletions.addAll(request.completions());
     int storedCount = 0;
@@ -242,10 +270,12 @@ final class SpoolStore implements Closeable {
       completeEntries();
     }
     List<ReadEntry> reads = readEntries(waitingRefusals.isEmpty() ? request.readBytes() : 0);
+    List<IdRange> queriedIds = awaitsAnswer ? List.of() : retention.startQuery();
+    awaitsAnswer |= !queriedIds.isEmpty();
     if (losses.size() > savedLossCount && !detached) {
       saveState(true);
     }
-    return new Result(storedCount, reads, createSummary());
+    return new Result(storedCount, reads, queriedIds, createSummary());
   }
 
   /** Lets the next start forget the first {@code count} losses, which the application has seen. */
@@ -335,17 +365,17 @@ final class SpoolStore implements Closeable {
       return 0;
     }
     completeEntries();
-    boolean retainsActiveFile =
-        !request.flushing()
-            && !hasRefusals
-            && (waitingWrites.isEmpty()
-                || getChargedBytes(waitingWrites.element()) <= measureFreeBytes());
-    deleteFiles(
-        mainLog.takeCompleteFiles(retainsActiveFile ? MAX_ACKNOWLEDGED_BYTES : 0),
-        refusedLog.takeCompleteFiles(0));
+    boolean retainsActiveFile = !request.flushing() && !hasRefusals && !lacksSpace();
+    deleteUnneededFiles(retainsActiveFile ? MAX_ACKNOWLEDGED_BYTES : 0);
+    while (lacksSpace() || mainLog.listFiles().size() > MAX_FILE_COUNT) {
+      if (retention.isResending() || !evictRetainedFile()) {
+        break;
+      }
+    }
     int storedCount = storeWaitingWrites();
     if (storedCount > 0
         || hasCompletions
+        || request.answer() != null
         || !receivers.equals(request.receivers())
         || !clusterId.equals(request.clusterId())) {
       clusterId = request.clusterId();
@@ -363,7 +393,7 @@ final class SpoolStore implements Closeable {
           takeWrites(waitingRefusals, disk.getUsableBytes() - RESERVED_DISK_BYTES / 2);
       if (writes.isEmpty()) {
         completeEntries();
-        if (!deleteFiles(mainLog.takeCompleteFiles(0), refusedLog.takeCompleteFiles(0))) {
+        if (!deleteUnneededFiles(0) && (retention.isResending() || !evictRetainedFile())) {
           return false;
         }
       } else {
@@ -379,8 +409,28 @@ final class SpoolStore implements Closeable {
     incompleteEntries.addAll(refusalSources);
     waitingCompletions.stream()
         .filter(read -> !incompleteEntries.contains(read))
-        .forEach(SpoolLog::completeEntry);
+        .forEach(retention::completeEntry);
     waitingCompletions.retainAll(incompleteEntries);
+  }
+
+  private boolean lacksSpace() throws IOException {
+    return !waitingWrites.isEmpty()
+        && getChargedBytes(waitingWrites.element()) > measureFreeBytes();
+  }
+
+  /** Returns false if there is none. The active file stays below {@code minActiveBytes}. */
+  private boolean deleteUnneededFiles(long minActiveBytes) throws IOException {
+    return deleteFiles(
+        mainLog.takeCompleteFiles(minActiveBytes, file -> !file.hasRetainedEntries()),
+        refusedLog.takeCompleteFiles(0, file -> true));
+  }
+
+  /** Deletes the oldest file whose entries are all acknowledged, or returns false. */
+  private boolean evictRetainedFile() throws IOException {
+    Optional<SpoolLog.LogFile> oldest =
+        mainLog.listFiles().stream().filter(SpoolLog.LogFile::isComplete).findFirst();
+    return oldest.isPresent()
+        && deleteFiles(mainLog.takeCompleteFiles(0, oldest.get()::equals), List.of());
   }
 
   private long measureFreeBytes() throws IOException {
@@ -462,7 +512,8 @@ final class SpoolStore implements Closeable {
   }
 
   private @Nullable ReadEntry readNextEntry() throws IOException {
-    ReadEntry read = mainLog.readNextEntry(Long.MAX_VALUE);
+    ReadEntry resend = retention.readNextResend();
+    ReadEntry read = resend != null ? resend : mainLog.readNextEntry(Long.MAX_VALUE);
     return read != null ? read : refusedLog.readNextEntry(resendEndFileId);
   }
 
@@ -483,7 +534,8 @@ final class SpoolStore implements Closeable {
             unreportedLosses,
             receivers,
             configuredReceivers,
-            clusterId),
+            clusterId,
+            retention.getClusterId()),
         durable);
     savedLossCount = durable ? losses.size() : savedLossCount;
   }

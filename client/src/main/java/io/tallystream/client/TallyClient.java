@@ -2,6 +2,7 @@ package io.tallystream.client;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.site.IdRange;
 import io.tallystream.runtime.process.ProcessEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -249,13 +250,46 @@ public final class TallyClient implements AutoCloseable {
    *     holds refused frames
    */
   public void flush(Duration timeout) throws InterruptedException, TimeoutException {
+    awaitSends(timeout, /* untilPublished= */ false);
+  }
+
+  /**
+   * Like {@link #flush}, and also waits until those records are published, and archived if the
+   * cluster has an archive. The spool no longer needs them then.
+   *
+   * @throws IllegalStateException if the client has no spool
+   */
+  public void awaitPublication(Duration timeout) throws InterruptedException, TimeoutException {
+    requireSpool();
+    awaitSends(timeout, /* untilPublished= */ true);
+  }
+
+  /**
+   * For a sender that keeps its records itself. The future completes with those of the acknowledged
+   * {@code ranges} that the cluster has lost, once all others are published, and archived if it has
+   * an archive. It has no timeout, and stays incomplete if the client stops.
+   */
+  public CompletableFuture<List<IdRange>> findMissingIds(List<IdRange> ranges) {
+    List<IdRange> copy = List.copyOf(ranges);
+    for (IdRange range : copy) {
+      if (!range.isValid()) {
+        throw new IllegalArgumentException(range + IdRange.VALIDITY_RULE);
+      }
+    }
+    CompletableFuture<List<IdRange>> outcome = new CompletableFuture<>();
+    environment.getEventLoop().execute(() -> client.findMissingIds(copy, outcome::complete));
+    return outcome;
+  }
+
+  private void awaitSends(Duration timeout, boolean untilPublished)
+      throws InterruptedException, TimeoutException {
     List<CompletableFuture<?>> outcomes = new ArrayList<>();
     pendingSends.forEach(send -> outcomes.add(send.completionSignal));
     PendingSend drain = new PendingSend(1, 0, false);
     if (spool == null) {
       drain.handleAcknowledgement();
     } else {
-      startSend(drain, () -> spool.awaitDrain(drain));
+      startSend(drain, () -> spool.awaitFrames(drain, untilPublished));
     }
     outcomes.add(drain.outcome);
     try {
@@ -267,7 +301,7 @@ public final class TallyClient implements AutoCloseable {
       throw createTimeout(
           spool == null
               ? pendingSends.size() + " sends were not acknowledged"
-              : "the spool was not drained",
+              : "the spool was not " + (untilPublished ? "published" : "drained"),
           timeout);
     }
     SendException failure = drain.failure == null ? firstFailure : drain.failure;

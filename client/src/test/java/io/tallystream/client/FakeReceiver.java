@@ -3,10 +3,13 @@ package io.tallystream.client;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.site.IdRange;
 import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
 import io.tallystream.protocol.site.SiteMessage.DataFrame;
+import io.tallystream.protocol.site.SiteMessage.PublicationAnswer;
+import io.tallystream.protocol.site.SiteMessage.PublicationQuery;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
 import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.Welcome;
@@ -33,6 +36,12 @@ final class FakeReceiver {
   final List<DataFrame> frames = new CopyOnWriteArrayList<>();
   volatile Function<DataFrame, SiteMessage> responder = FakeReceiver::acknowledgeFrame;
   final AtomicInteger connectionCount = new AtomicInteger();
+  final List<PublicationQuery> queries = new CopyOnWriteArrayList<>();
+  volatile boolean answersQueries = true;
+
+  /** Those of the next answer. */
+  volatile List<IdRange> missingRanges = List.of();
+
   volatile long answerDelayMillis;
   volatile List<Endpoint> workers = List.of();
 
@@ -116,6 +125,13 @@ final class FakeReceiver {
           environment
               .getEventLoop()
               .schedule(answerDelayMillis, () -> connection.sendMessage(answer));
+        } else if (request instanceof PublicationQuery query) {
+          queries.add(query);
+          if (answersQueries) {
+            connection.sendMessage(
+                SiteCodec.encodeMessage(new PublicationAnswer(query.queryId(), missingRanges)));
+            missingRanges = List.of();
+          }
         } else {
           helloCount++;
           long nowMillis = environment.getEventLoop().getMonotonicMillis();

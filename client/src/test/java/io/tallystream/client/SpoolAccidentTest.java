@@ -145,7 +145,7 @@ class SpoolAccidentTest {
     acceptFrames();
     try (TallyClient client = openClient()) {
       sendRecords(client);
-      client.flush(TIMEOUT);
+      client.awaitPublication(TIMEOUT);
     }
     deleteFiles("state-");
 

@@ -42,7 +42,9 @@ class SpoolStoreTest {
                   List.of(),
                   "",
                   1 << 20,
-                  false));
+                  false,
+                  false,
+                  null));
 
       assertThat(result.reads()).hasSize(result.storedCount());
       assertThat(result.summary().cursor().version()).isEqualTo(result.storedCount());
@@ -58,7 +60,8 @@ class SpoolStoreTest {
     try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory)) {
       try (SpoolStore store = new SpoolStore(disk, FakeReceiver.SCHEMA, 1 << 20, 1)) {
         store.runCycle(
-            new SpoolStore.Request(List.of(), List.of(), List.of(), workers, "", 1 << 20, false));
+            new SpoolStore.Request(
+                List.of(), List.of(), List.of(), workers, "", 1 << 20, false, false, null));
       }
       try (SpoolStore store = new SpoolStore(disk, FakeReceiver.SCHEMA, 1 << 20, 1)) {
         assertThat(store.restoreReceivers(List.of(new Endpoint(configuredHost, 7000)), usesTls))

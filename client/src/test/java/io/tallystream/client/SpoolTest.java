@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
+import io.tallystream.protocol.site.IdRange;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.DataFrame;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
@@ -87,6 +88,7 @@ class SpoolTest {
     }
     assertThat(drainSpool()).isCompleted();
     assertThat(listReceivedSequences()).isNotEmpty().containsAll(storedSequences);
+    assertThat(awaitPublication()).isCompleted();
     site.killProcess();
     site.getDisk().deleteFiles(SpoolStateFiles.NAMES::contains);
     assertThat(site.getDisk().getUsedBytes()).isZero();
@@ -512,6 +514,91 @@ class SpoolTest {
         .withMessageContaining("other fields");
   }
 
+  @Test
+  void resendsOnlyTheMissingFramesAfterARestart() {
+    acknowledgeWithoutPublication(20);
+    site.killProcess();
+    receiver.missingRanges = List.of(new IdRange(7, 42, 3, 2), new IdRange(7, 42, 19, 1));
+    restartSite();
+
+    assertThat(awaitPublication()).isCompleted();
+
+    assertThat(listReceivedSequences()).containsExactly(3L, 4L, 19L);
+    assertThat(receiver.queries.get(receiver.queries.size() - 1).ranges())
+        .containsExactly(new IdRange(7, 42, 0, 20));
+  }
+
+  @Test
+  void resendsNothingToAnotherCluster() {
+    acknowledgeWithoutPublication(20);
+    simulator.runFor(31_000);
+    worker.killProcess();
+    receiver.clusterId = "other";
+    receiver.missingRanges = List.of(new IdRange(7, 42, 0, 20));
+    worker.restartProcess();
+
+    assertThat(awaitPublication()).isCompleted();
+
+    assertThat(receiver.missingRanges).as("after the answer").isEmpty();
+    assertThat(listReceivedSequences()).isEmpty();
+  }
+
+  @Test
+  void evictsTheOldestAcknowledgedFramesForNewOnes() {
+    acknowledgeWithoutPublication(500);
+    assertThat(site.getDisk().getUsedBytes()).isLessThanOrEqualTo(MAX_BYTES);
+    site.killProcess();
+    receiver.missingRanges = List.of(new IdRange(7, 42, 0, 500));
+    restartSite();
+
+    assertThat(awaitPublication()).isCompleted();
+
+    assertThat(listReceivedSequences()).hasSizeBetween(50, 200).isSorted().endsWith(499L);
+  }
+
+  @Test
+  void resendsNoRefusedFrameThatWasRemoved() {
+    receiver.responder = frame -> new Refusal(frame.requestId(), RefusalCode.FORBIDDEN_SITE, "");
+    acknowledgeWithoutPublication(3);
+    var unusedVisit = site.callOnEventLoop(() -> spool.visitRefusedFrames(refused -> {}));
+    var unusedRemoval = site.callOnEventLoop(spool::removeVisitedFrames);
+    simulator.runFor(1_000);
+    site.killProcess();
+    receiver.missingRanges = List.of(new IdRange(7, 42, 0, 3));
+    restartSite();
+
+    assertThat(awaitPublication()).isCompleted();
+
+    assertThat(listReceivedSequences()).isEmpty();
+  }
+
+  @Test
+  void sendsTwoQueriesAMinuteAtFiveFramesASecond() {
+    maxSpoolBytes = 1 << 30;
+    startHosts(1);
+    simulator.runFor(1_000);
+    for (int index = 0; index < 300; index++) {
+      storeFrames(1);
+      simulator.runFor(200);
+    }
+
+    assertThat(receiver.queries).hasSize(2).allMatch(query -> query.ranges().size() == 1);
+  }
+
+  private void acknowledgeWithoutPublication(int frameCount) {
+    receiver.answersQueries = false;
+    startHosts(1);
+    storeFrames(frameCount);
+    assertThat(drainSpool()).isDone();
+    assertThat(listReceivedSequences()).hasSize(frameCount);
+    receiver.frames.clear();
+  }
+
+  private CompletableFuture<?> awaitPublication() {
+    receiver.answersQueries = true;
+    return awaitFrames(/* untilPublished= */ true);
+  }
+
   private SiteMessage acknowledgeAndRecord(DataFrame frame) {
     acknowledgedIds.add(List.of(frame.streamId(), frame.firstSequence()));
     return FakeReceiver.acknowledgeFrame(frame);
@@ -593,11 +680,15 @@ class SpoolTest {
   }
 
   private CompletableFuture<?> drainSpool() {
+    return awaitFrames(/* untilPublished= */ false);
+  }
+
+  private CompletableFuture<?> awaitFrames(boolean untilPublished) {
     simulator.runFor(100);
     CompletableFuture<Void> drained = new CompletableFuture<>();
     site.getEnvironment()
         .getEventLoop()
-        .execute(() -> spool.awaitDrain(new FutureListener(drained)));
+        .execute(() -> spool.awaitFrames(new FutureListener(drained), untilPublished));
     simulator.runUntil("the spool is drained", 600_000, drained::isDone);
     return drained;
   }

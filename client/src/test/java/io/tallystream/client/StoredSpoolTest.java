@@ -68,7 +68,7 @@ class StoredSpoolTest {
 
     try (TallyClient client = openClient(startReceiver(receiver, server), directory)) {
       client.sendRecords(7, 1, 5, createRecords("005")).join();
-      client.flush(TIMEOUT);
+      client.awaitPublication(TIMEOUT);
     }
 
     assertThat(receiver.frames.stream().flatMap(StoredSpoolTest::formatRecords))

@@ -2,7 +2,6 @@ package io.tallystream.cli.send;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.api.data.Columns;
-import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.Polling;
 import io.tallystream.cluster.config.ClusterConfig;
@@ -12,6 +11,7 @@ import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.site.IdRange;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Credential;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -65,14 +65,6 @@ public final class AcceptedIds {
     return askCoordinators(AcceptedIdsRoute.PLANNING_DELAY_PATH, null)
         .filter(JsonNode::isNumber)
         .map(JsonNode::asLong);
-  }
-
-  /** Waits until the last of {@code runs} is in a plan, while a leader answers. */
-  void waitUntilAccepted(List<Run> runs, Duration timeout) {
-    List<Run> lastRun = runs.subList(Math.max(0, runs.size() - 1), runs.size());
-    long recordCount = lastRun.stream().mapToLong(Run::rowCount).sum();
-    Polling.waitUntil(
-        timeout, () -> countAccepted(lastRun, Duration.ZERO).orElse(recordCount) == recordCount);
   }
 
   /** Returns how many ids of {@code runs} are accepted, or nothing if no leader answers in time. */

@@ -3,6 +3,7 @@ package io.tallystream.cli.send;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.job.EarlierInput;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.protocol.site.IdRange;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.List;

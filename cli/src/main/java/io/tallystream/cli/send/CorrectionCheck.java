@@ -1,10 +1,10 @@
 package io.tallystream.cli.send;
 
 import io.tallystream.api.data.MalformedDataException;
-import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.formats.RecordReader.Correction;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.CorrectionIds.CorrectionId;
+import io.tallystream.protocol.site.IdRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;

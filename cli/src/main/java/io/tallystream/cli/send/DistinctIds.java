@@ -3,14 +3,13 @@ package io.tallystream.cli.send;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.Schema;
-import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
+import io.tallystream.protocol.site.IdRange;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -18,10 +17,6 @@ import java.util.List;
  */
 final class DistinctIds implements Closeable {
   private static final int MAX_TRACKED_STREAM_COUNT = 1 << 20;
-  private static final Comparator<IdRange> ID_ORDER =
-      Comparator.comparingLong(IdRange::siteId)
-          .thenComparingLong(IdRange::streamId)
-          .thenComparingLong(IdRange::firstSequence);
 
   private final ChunkSpool ids = new ChunkSpool(Schema.of());
   private final IdSorter sorter;
@@ -91,13 +86,12 @@ final class DistinctIds implements Closeable {
         run ->
             sorted.add(
                 new IdRange(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount())));
-    sorted.sort(ID_ORDER);
+    sorted.sort(IdRange.ID_ORDER);
     List<IdRange> merged = new ArrayList<>();
     for (IdRange range : sorted) {
       IdRange last = merged.isEmpty() ? null : merged.get(merged.size() - 1);
       if (last != null
-          && last.siteId() == range.siteId()
-          && last.streamId() == range.streamId()
+          && last.hasSameStream(range)
           && range.firstSequence() - last.firstSequence() <= last.count()) {
         long count =
             Math.max(last.count(), range.firstSequence() - last.firstSequence() + range.count());

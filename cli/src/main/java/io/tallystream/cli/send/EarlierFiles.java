@@ -1,9 +1,9 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.FileVersion;
+import io.tallystream.protocol.site.IdRange;
 import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.protocol.sources.SourceStore;
 import io.tallystream.protocol.sources.kafka.KafkaEntries;

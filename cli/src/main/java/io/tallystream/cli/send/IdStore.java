@@ -1,22 +1,13 @@
 package io.tallystream.cli.send;
 
 import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.site.IdRange;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** The cluster's set of accepted record ids. */
 interface IdStore {
-  /** Consecutive ids of one stream. */
-  record IdRange(long siteId, long streamId, long firstSequence, long count) {
-    private List<IdRange> splitRange() {
-      long firstCount = count / 2;
-      return List.of(
-          new IdRange(siteId, streamId, firstSequence, firstCount),
-          new IdRange(siteId, streamId, firstSequence + firstCount, count - firstCount));
-    }
-  }
-
   /** Returns how many ids of {@code ranges} are accepted. */
   long countIds(List<IdRange> ranges);
 
@@ -56,10 +47,17 @@ interface IdStore {
     if (acceptedCount == ranges.stream().mapToLong(IdRange::count).sum()) {
       return ranges;
     }
-    List<IdRange> parts = ranges.size() == 1 ? ranges.get(0).splitRange() : ranges;
+    List<IdRange> parts = ranges.size() == 1 ? splitRange(ranges.get(0)) : ranges;
     int middleIndex = parts.size() / 2;
     return Stream.of(parts.subList(0, middleIndex), parts.subList(middleIndex, parts.size()))
         .flatMap(half -> listAcceptedIds(half).stream())
         .toList();
+  }
+
+  private static List<IdRange> splitRange(IdRange range) {
+    long middleSequence = range.firstSequence() + range.count() / 2;
+    return List.of(
+        range.withSequences(range.firstSequence(), middleSequence - 1),
+        range.withSequences(middleSequence, range.getLastSequence()));
   }
 }

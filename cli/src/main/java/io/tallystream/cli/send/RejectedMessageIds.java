@@ -1,7 +1,7 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.formats.RecordReader;
+import io.tallystream.protocol.site.IdRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;

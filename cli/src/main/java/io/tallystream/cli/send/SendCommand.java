@@ -51,12 +51,14 @@ public final class SendCommand implements Callable<Integer> {
   /** Records are grouped by stream within a chunk, so a larger one gives longer frames. */
   private static final int CHUNK_ROW_COUNT = 1 << 19;
 
-  private static final Duration MAX_PLANNING_WAIT = Duration.ofSeconds(3);
+  /** {@code duplicateCount} counts the ids that the cluster already had, if a leader answered. */
+  private record Outcome(OptionalLong duplicateCount, boolean published) {}
 
   /** The output of {@code --json}. The two counts are null if no leader answered. */
   record Result(
       long records,
       long acknowledged,
+      boolean published,
       @Nullable Long newRecords,
       @Nullable Long duplicateIds,
       long elapsedMillis) {}
@@ -99,6 +101,13 @@ public final class SendCommand implements Callable<Integer> {
       description = "Fail after this long without an acknowledgement. Default: 60s.")
   private Duration timeout = Duration.ofMinutes(1);
 
+  @Option(
+      names = "--publication-timeout",
+      paramLabel = "DURATION",
+      description =
+          "Wait this long for the acknowledged records to be published, and resend any that are lost. Default: 15s.")
+  private Duration publicationTimeout = Duration.ofSeconds(15);
+
   @Mixin private SenderOptions senderOptions;
 
   @Option(names = "--json", description = "Print one JSON object.")
@@ -125,7 +134,7 @@ public final class SendCommand implements Callable<Integer> {
     try (ChunkSpool spool = new ChunkSpool(schema);
         FileRows fileRows = new FileRows(spool);
         RecordPrefixes prefixes = new RecordPrefixes()) {
-      OptionalLong duplicateCount = OptionalLong.empty();
+      Outcome outcome = new Outcome(OptionalLong.empty(), false);
       if (checkOnly) {
         checkFile(
             file,
@@ -135,10 +144,10 @@ public final class SendCommand implements Callable<Integer> {
             /* prefixes= */ null,
             new CorrectionCheck(ids -> OptionalLong.empty()));
       } else {
-        duplicateCount = sendFile(file, config, job, spool, fileRows, prefixes);
+        outcome = sendFile(file, config, job, spool, fileRows, prefixes);
       }
       printResult(
-          spool.getRecordCount(), duplicateCount, Duration.ofNanos(System.nanoTime() - startNanos));
+          spool.getRecordCount(), outcome, Duration.ofNanos(System.nanoTime() - startNanos));
     }
 
     return ExitCode.SUCCESS;
@@ -188,8 +197,7 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns the number of records whose ids the cluster already had, if a leader answered. */
-  private OptionalLong sendFile(
+  private Outcome sendFile(
       Path path,
       ClusterConfig config,
       LoadedJob job,
@@ -239,10 +247,10 @@ public final class SendCommand implements Callable<Integer> {
       spool.startReading(ids);
       OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
       spool.startReading(ids);
-      // The wait lets a send that follows at once count these records as duplicates.
-      acceptedIds.waitUntilAccepted(
-          sender.sendRecords(job.pipeline().window().isPresent(), holdPlan), MAX_PLANNING_WAIT);
-      return duplicateCount.stream().map(count -> count + ids.skippedCount()).findAny();
+      boolean published =
+          sender.sendRecords(job.pipeline().window().isPresent(), holdPlan, publicationTimeout);
+      return new Outcome(
+          duplicateCount.stream().map(count -> count + ids.skippedCount()).findAny(), published);
     }
   }
 
@@ -269,7 +277,8 @@ public final class SendCommand implements Callable<Integer> {
     return new MalformedDataException("%s: %s (nothing was sent)".formatted(path, reason), cause);
   }
 
-  private void printResult(long recordCount, OptionalLong duplicateCount, Duration elapsed) {
+  private void printResult(long recordCount, Outcome outcome, Duration elapsed) {
+    OptionalLong duplicateCount = outcome.duplicateCount();
     PrintWriter output = command.commandLine().getOut();
     Long duplicates = duplicateCount.isPresent() ? Long.valueOf(duplicateCount.getAsLong()) : null;
     Long newRecords = duplicates == null ? null : Long.valueOf(recordCount - duplicates);
@@ -279,6 +288,7 @@ public final class SendCommand implements Callable<Integer> {
               new Result(
                   recordCount,
                   checkOnly ? 0 : recordCount,
+                  outcome.published(),
                   newRecords,
                   duplicates,
                   elapsed.toMillis())));
@@ -298,6 +308,10 @@ public final class SendCommand implements Callable<Integer> {
       }
     } else if (!checkOnly) {
       output.println("No leader answered, so the number of new records is unknown.");
+    }
+    if (!checkOnly && !outcome.published()) {
+      output.println(
+          "Their publication is not confirmed yet. Keep the file, and send it again after a restore or a reported loss.");
     }
   }
 }

@@ -1,10 +1,13 @@
 package io.tallystream.cli.send;
 
 import io.tallystream.client.ClientOptions;
+import io.tallystream.client.IdRangeSet;
 import io.tallystream.client.TallyClient;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
+import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.site.IdRange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,7 +21,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongConsumer;
 
-/** Sends a spool with at most two chunks in flight, and waits for every acknowledgement. */
+/**
+ * Sends a spool with at most two chunks in flight, and resends what the cluster loses before its
+ * publication.
+ */
 final class SpoolSender implements AutoCloseable {
   private static final int MAX_PENDING_RUNS = 20_000;
   private static final int MAX_BUCKET_ROW_COUNT = 1 << 17;
@@ -42,21 +48,23 @@ final class SpoolSender implements AutoCloseable {
   }
 
   /**
-   * Sends the spool, and returns the runs of its last chunk.
+   * Sends the spool, and returns whether the cluster has confirmed its publication.
    *
    * @param hasWindows whether the job has windows, so that each stream's first record goes first
    */
-  List<Run> sendRecords(boolean hasWindows, Optional<HoldPlan> holdPlan)
+  boolean sendRecords(boolean hasWindows, Optional<HoldPlan> holdPlan, Duration publicationTimeout)
       throws IOException, InterruptedException {
     if (holdPlan.isEmpty()) {
-      return sendChunks(hasWindows, Long.MIN_VALUE, minMillis -> {});
+      sendChunks(hasWindows, Long.MIN_VALUE, minMillis -> {});
+      return awaitPublication(publicationTimeout);
     }
     WatermarkHolder holder = holdPlan.get().createHolder();
     try (holder) {
       holder.startChunk(holdPlan.get().minMillis());
-      List<Run> lastRuns = sendChunks(true, holdPlan.get().minValidMillis(), holder::startChunk);
+      sendChunks(true, holdPlan.get().minValidMillis(), holder::startChunk);
+      boolean isPublished = awaitPublication(publicationTimeout);
       holder.removeHold();
-      return lastRuns;
+      return isPublished;
     } catch (ClusterException failure) {
       throw holder.addNextStep(failure);
     }
@@ -71,9 +79,8 @@ final class SpoolSender implements AutoCloseable {
   }
 
   /** {@code onProgress} receives the earliest valid event time of the unacknowledged rows. */
-  private List<Run> sendChunks(boolean hasWindows, long minValidMillis, LongConsumer onProgress)
+  private void sendChunks(boolean hasWindows, long minValidMillis, LongConsumer onProgress)
       throws IOException, InterruptedException {
-    List<Run> lastRuns = List.of();
     int bucketRowCount = computeBucketRowCount(spool);
     if (hasWindows && spool.getRecordCount() > bucketRowCount) {
       try (EventTimeSorter sorter =
@@ -81,23 +88,85 @@ final class SpoolSender implements AutoCloseable {
         sorter.distributeRecords();
         while (sorter.hasNextChunk()) {
           onProgress.accept(sorter.findMinRemainingMillis());
-          lastRuns = sendChunk(sorter.readChunk(), true);
+          sendChunk(sorter.readChunk(), true);
         }
       }
     } else if (spool.getChunkCount() > 1 && spool.getGapCount() >= IdSorter.MIN_GAP_COUNT) {
       try (IdSorter sorter = new IdSorter(spool, bucketRowCount)) {
         sorter.distributeRecords();
         while (sorter.hasNextChunk()) {
-          lastRuns = sendChunk(sorter.readChunk(), hasWindows);
+          sendChunk(sorter.readChunk(), hasWindows);
         }
       }
     } else {
       while (spool.hasNextChunk()) {
-        lastRuns = sendChunk(spool.readChunk(), hasWindows);
+        sendChunk(spool.readChunk(), hasWindows);
       }
     }
     awaitAcknowledgements(0);
-    return lastRuns;
+  }
+
+  /** Returns false if the cluster leaves a query unanswered for {@code answerTimeout}. */
+  private boolean awaitPublication(Duration answerTimeout)
+      throws IOException, InterruptedException {
+    try {
+      while (resendRecords(findMissingIds(answerTimeout))) {
+        awaitAcknowledgements(0);
+      }
+      return true;
+    } catch (TimeoutException | ExecutionException unanswered) {
+      return false;
+    }
+  }
+
+  private IdRangeSet findMissingIds(Duration answerTimeout)
+      throws IOException, InterruptedException, TimeoutException, ExecutionException {
+    IdRangeSet missingIds = new IdRangeSet();
+    StreamKey stream = spool.getAssignedIds().stream();
+    if (spool.getAssignedIds().skippedCount() > 0) {
+      // Skipped rows are planned already, and any answer follows the publication of every plan.
+      client
+          .findMissingIds(List.of(new IdRange(stream.siteId(), stream.streamId(), 0, 1)))
+          .get(answerTimeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+    try (DistinctIds ids = new DistinctIds(spool, MAX_BUCKET_ROW_COUNT)) {
+      while (ids.hasNextPage() && !missingIds.isFull()) {
+        IdRangeSet queriedIds = new IdRangeSet();
+        while (ids.hasNextPage() && !queriedIds.isFull()) {
+          queriedIds.addRanges(ids.readPage());
+        }
+        missingIds.addRanges(
+            client
+                .findMissingIds(queriedIds.listRanges())
+                .get(answerTimeout.toMillis(), TimeUnit.MILLISECONDS));
+      }
+    }
+    return missingIds;
+  }
+
+  /** Returns false if {@code ids} is empty. */
+  private boolean resendRecords(IdRangeSet ids) throws IOException, InterruptedException {
+    spool.restartReading();
+    while (!ids.isEmpty() && spool.hasNextChunk()) {
+      Chunk chunk = spool.readChunk();
+      for (Run run : chunk.runs()) {
+        for (IdRange lost :
+            ids.listOverlaps(
+                new IdRange(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount()))) {
+          int firstRow = run.firstRow() + (int) (lost.firstSequence() - run.firstSequence());
+          acknowledgedCount -= lost.count();
+          sendRun(
+              chunk,
+              new Run(
+                  run.siteId(),
+                  run.streamId(),
+                  lost.firstSequence(),
+                  firstRow,
+                  (int) lost.count()));
+        }
+      }
+    }
+    return !ids.isEmpty();
   }
 
   @Override
@@ -105,7 +174,7 @@ final class SpoolSender implements AutoCloseable {
     client.close();
   }
 
-  private List<Run> sendChunk(Chunk chunk, boolean hasWindows) throws InterruptedException {
+  private void sendChunk(Chunk chunk, boolean hasWindows) throws InterruptedException {
     if (hasWindows) {
       WatermarkOrder order = WatermarkOrder.splitChunk(chunk);
       // A single run stays one frame, whose rows are planned together.
@@ -120,7 +189,6 @@ final class SpoolSender implements AutoCloseable {
       sendRuns(chunk, chunk.runs());
     }
     awaitAcknowledgements(chunk.runs().size());
-    return chunk.runs();
   }
 
   private void sendRuns(Chunk chunk, List<Run> runs) throws InterruptedException {

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
-import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.CorrectionIds.CorrectionId;
+import io.tallystream.protocol.site.IdRange;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

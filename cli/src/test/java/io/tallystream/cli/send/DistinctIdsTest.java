@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
-import io.tallystream.cli.send.IdStore.IdRange;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.TextFormat;
+import io.tallystream.protocol.site.IdRange;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -20,6 +20,7 @@ import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.SourceQuery;
 import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.proto.StreamEnd;
+import io.tallystream.protocol.site.IdRange;
 import io.tallystream.protocol.sources.SourceStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

@@ -124,7 +124,9 @@ final class ConsumerSession implements AutoCloseable {
     entriesByName = registration.selectEntries(topicIds);
     this.client = client;
     this.encoder = encoder;
-    pendingOffsets = new PendingOffsets(client::sendFrames, metrics.acknowledgedMessages);
+    pendingOffsets =
+        new PendingOffsets(
+            client::sendFrames, client::findMissingIds, metrics.acknowledgedMessages);
     committer =
         new OffsetCommitter(
             consumer, partitions, pendingOffsets, auditor, context.history(), this::handleRewind);

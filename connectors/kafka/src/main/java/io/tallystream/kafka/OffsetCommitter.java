@@ -92,6 +92,9 @@ final class OffsetCommitter {
             && (status.historyNumber() != history.status().historyNumber()
                 || !status.containsBatch(history.status().batch(), history.status().branchId()));
     history = latest;
+    if (forked) {
+      pendingOffsets.forgetIds();
+    }
     partitions.forEach(
         (partition, state) -> {
           if (forked || !state.isContainedIn(status)) {
@@ -146,6 +149,14 @@ final class OffsetCommitter {
 
   private void collectCommittable() {
     updateHistory();
+    if (pendingOffsets.hasLostRecords()) {
+      pendingOffsets.forgetIds();
+      partitions.forEach(
+          (partition, state) -> {
+            state.rewindToCommittable();
+            onRewound.handleRewind(partition);
+          });
+    }
     if (history != null) {
       pendingOffsets
           .takeCommittable(history)

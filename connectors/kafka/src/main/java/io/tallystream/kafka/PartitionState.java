@@ -102,7 +102,15 @@ final class PartitionState {
   void rewindToAncestor(TimelineStatus history) {
     boolean hasCheckpoints = !checkpoints.entries().isEmpty();
     checkpoints = checkpoints.retainAncestors(history);
-    long offset = hasCheckpoints ? checkpoints.getLastOffset() : previousOffset;
+    rewindTo(hasCheckpoints ? checkpoints.getLastOffset() : previousOffset);
+  }
+
+  /** Moves back to the last offset before which the cluster has confirmed every record. */
+  void rewindToCommittable() {
+    rewindTo(committable == null ? previousOffset : committable.getOffset());
+  }
+
+  private void rewindTo(long offset) {
     OffsetAndMetadata position = new OffsetAndMetadata(Math.max(offset, leading.getStartOffset()));
     leading.rewindTo(position);
     restartAt(position);

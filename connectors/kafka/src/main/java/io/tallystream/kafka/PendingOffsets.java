@@ -1,6 +1,8 @@
 package io.tallystream.kafka;
 
 import io.tallystream.client.Frame;
+import io.tallystream.client.IdRangeSet;
+import io.tallystream.protocol.site.IdRange;
 import io.tallystream.runtime.Metrics.Metric;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -10,12 +12,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
  * Sends frames, and holds back each position until everything that was sent before it is
  * acknowledged and the cluster has planned a later batch, which identifies the history that has it.
+ * The cluster must also have confirmed that those ids are published.
  */
 final class PendingOffsets {
   private static final long NO_BATCH = -1;
@@ -28,6 +32,7 @@ final class PendingOffsets {
   private static final class Send {
     final Map<TopicPartition, PartitionCursor> positions = new HashMap<>();
     CompletableFuture<?> outcome = CompletableFuture.completedFuture(null);
+    IdRangeSet ids = new IdRangeSet();
     long messageCount;
 
     /** A batch that was planned before the frames were sent. */
@@ -35,12 +40,16 @@ final class PendingOffsets {
 
     void mergeLater(Send later) {
       positions.putAll(later.positions);
+      if (!ids.isFull()) {
+        ids.addRanges(later.ids.listRanges());
+      }
       messageCount += later.messageCount;
       earlierBatch = Math.max(earlierBatch, later.earlierBatch);
     }
   }
 
   private final Sender sender;
+  private final Function<List<IdRange>, CompletableFuture<List<IdRange>>> findMissingIds;
   private final Metric acknowledgedMessages;
   private final Deque<Send> sends = new ArrayDeque<>();
 
@@ -50,12 +59,20 @@ final class PendingOffsets {
   /** Acknowledged after it. */
   private Send acknowledged = new Send();
 
+  /** The ids of {@link #awaiting} that the cluster has lost. */
+  private CompletableFuture<List<IdRange>> missingIds =
+      CompletableFuture.completedFuture(List.of());
+
   private long awaitingSinceNanos;
 
   /** The batch of the first history requested after it, which may precede the acknowledgement. */
   private long firstSeenBatch = NO_BATCH;
 
-  PendingOffsets(Sender sender, Metric acknowledgedMessages) {
+  PendingOffsets(
+      Sender sender,
+      Function<List<IdRange>, CompletableFuture<List<IdRange>>> findMissingIds,
+      Metric acknowledgedMessages) {
+    this.findMissingIds = findMissingIds;
     this.sender = sender;
     this.acknowledgedMessages = acknowledgedMessages;
   }
@@ -68,6 +85,7 @@ final class PendingOffsets {
       throws InterruptedException {
     Send send = new Send();
     send.positions.putAll(positions);
+    frames.forEach(frame -> send.ids.addRange(frame.getIds()));
     send.outcome = sender.sendFrames(frames);
     send.messageCount = messageCount;
     send.earlierBatch = frames.isEmpty() ? NO_BATCH : earlierBatch;
@@ -107,17 +125,37 @@ final class PendingOffsets {
   Map<TopicPartition, PartitionCursor> takeCommittable(TimelineTracker.Snapshot history) {
     collectAcknowledged();
     Map<TopicPartition, PartitionCursor> committable = Map.of();
-    if (history.requestNanos() - awaitingSinceNanos > 0 && followsAcknowledgement(history)) {
+    if (history.requestNanos() - awaitingSinceNanos > 0
+        && followsAcknowledgement(history)
+        && missingIds.isDone()
+        && !hasLostRecords()) {
       committable = Map.copyOf(awaiting.positions);
       awaiting.positions.clear();
     }
     if (awaiting.positions.isEmpty()) {
       awaiting = acknowledged;
+      missingIds =
+          awaiting.ids.isEmpty()
+              ? CompletableFuture.completedFuture(List.of())
+              : findMissingIds.apply(awaiting.ids.listRanges());
       acknowledged = new Send();
       awaitingSinceNanos = System.nanoTime();
       firstSeenBatch = NO_BATCH;
     }
     return committable;
+  }
+
+  /**
+   * Returns whether the cluster lacks acknowledged records after the last committable positions.
+   */
+  boolean hasLostRecords() {
+    return !missingIds.getNow(List.of()).isEmpty();
+  }
+
+  /** Call it when every partition is read again. */
+  void forgetIds() {
+    missingIds = CompletableFuture.completedFuture(List.of());
+    streamSends().forEach(send -> send.ids = new IdRangeSet());
   }
 
   /** Forgets the positions of partitions that are read again or that another consumer now owns. */

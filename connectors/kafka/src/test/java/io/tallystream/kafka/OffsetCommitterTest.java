@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.client.Frame;
 import io.tallystream.protocol.TimelineProgress;
 import io.tallystream.protocol.TimelineStatus;
+import io.tallystream.protocol.site.IdRange;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,9 +24,12 @@ class OffsetCommitterTest {
   private static final TopicPartition PARTITION = new TopicPartition("usage", 0);
 
   private final PartitionCursor cursor = new PartitionCursor(new Uuid(12, 5), 0);
+  private CompletableFuture<List<IdRange>> missingIds =
+      CompletableFuture.completedFuture(List.of());
   private final PendingOffsets pending =
       new PendingOffsets(
           frames -> CompletableFuture.completedFuture(null),
+          ranges -> missingIds,
           new SourceMetrics().acknowledgedMessages);
 
   @Test
@@ -77,6 +81,25 @@ class OffsetCommitterTest {
     acknowledgeWithoutHistory();
     assertThat(takeCommittable(7, Long.MAX_VALUE)).isEmpty();
     assertThat(takeCommittable(7, 500)).containsOnlyKeys(PARTITION);
+  }
+
+  @Test
+  void commitsOnlyOnceThePublicationIsConfirmed() throws InterruptedException {
+    missingIds = new CompletableFuture<>();
+    acknowledgeWithoutHistory();
+
+    assertThat(takeCommittable(8, 500)).isEmpty();
+    missingIds.complete(List.of());
+    assertThat(takeCommittable(8, 500)).containsOnlyKeys(PARTITION);
+  }
+
+  @Test
+  void commitsNoPositionAfterALostRecord() throws InterruptedException {
+    missingIds = CompletableFuture.completedFuture(List.of(new IdRange(1, 1, 0, 1)));
+    acknowledgeWithoutHistory();
+
+    assertThat(takeCommittable(8, 500)).isEmpty();
+    assertThat(pending.hasLostRecords()).isTrue();
   }
 
   private void acknowledgeWithoutHistory() throws InterruptedException {

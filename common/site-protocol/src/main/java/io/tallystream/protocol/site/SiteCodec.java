@@ -13,6 +13,8 @@ import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
 import io.tallystream.protocol.site.SiteMessage.Busy;
 import io.tallystream.protocol.site.SiteMessage.DataFrame;
 import io.tallystream.protocol.site.SiteMessage.Hello;
+import io.tallystream.protocol.site.SiteMessage.PublicationAnswer;
+import io.tallystream.protocol.site.SiteMessage.PublicationQuery;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
 import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
@@ -41,6 +43,8 @@ public final class SiteCodec {
   private static final int WORKER_LIST = 7;
   private static final int SITE_LIMITED = 8;
   private static final int BUSY = 9;
+  private static final int PUBLICATION_QUERY = 10;
+  private static final int PUBLICATION_ANSWER = 11;
 
   /** "TLLY" in ASCII, read as a little-endian integer. */
   private static final int MAGIC = 0x594C4C54;
@@ -115,6 +119,14 @@ public final class SiteCodec {
     } else if (message instanceof Busy busy) {
       output.writeByte(BUSY);
       output.writeInt(busy.delayMillis());
+    } else if (message instanceof PublicationQuery query) {
+      output.writeByte(PUBLICATION_QUERY);
+      output.writeLong(query.queryId());
+      writeRanges(query.ranges(), output);
+    } else if (message instanceof PublicationAnswer answer) {
+      output.writeByte(PUBLICATION_ANSWER);
+      output.writeLong(answer.queryId());
+      writeRanges(answer.missingRanges(), output);
     } else {
       throw new IllegalArgumentException("Cannot encode " + message);
     }
@@ -170,7 +182,14 @@ public final class SiteCodec {
       case WORKER_LIST -> readWorkerList(input);
       case SITE_LIMITED -> new SiteLimited(input.readLong(), input.readInt(), readText(input));
       case BUSY -> new Busy(input.readInt());
-      default -> throw new MalformedDataException("message type=%d must be 1 to 9".formatted(type));
+      case PUBLICATION_QUERY ->
+          new PublicationQuery(input.readLong(), readRanges(input, SiteMessage.MAX_QUERY_RANGES));
+      case PUBLICATION_ANSWER ->
+          new PublicationAnswer(
+              input.readLong(),
+              readRanges(input, SiteMessage.MAX_QUERY_RANGES * SiteMessage.MAX_MISSING_PER_RANGE));
+      default ->
+          throw new MalformedDataException("message type=%d must be 1 to 11".formatted(type));
     };
   }
 
@@ -206,6 +225,34 @@ public final class SiteCodec {
       workers.add(readEndpoint(input));
     }
     return new WorkerList(ownEndpoint, workers);
+  }
+
+  private static void writeRanges(List<IdRange> ranges, ByteWriter output) {
+    output.writeInt(ranges.size());
+    for (IdRange range : ranges) {
+      output.writeLong(range.siteId());
+      output.writeLong(range.streamId());
+      output.writeLong(range.firstSequence());
+      output.writeLong(range.count());
+    }
+  }
+
+  private static List<IdRange> readRanges(ByteReader input, int maxCount) {
+    long rangeCount = Integer.toUnsignedLong(input.readInt());
+    if (rangeCount > maxCount) {
+      throw new MalformedDataException(
+          "range_count=%d must be at most %d".formatted(rangeCount, maxCount));
+    }
+    List<IdRange> ranges = new ArrayList<>();
+    while (ranges.size() < rangeCount) {
+      IdRange range =
+          new IdRange(input.readLong(), input.readLong(), input.readLong(), input.readLong());
+      if (!range.isValid()) {
+        throw new MalformedDataException(range + IdRange.VALIDITY_RULE);
+      }
+      ranges.add(range);
+    }
+    return ranges;
   }
 
   private static void writeEndpoint(Endpoint endpoint, ByteWriter output) {

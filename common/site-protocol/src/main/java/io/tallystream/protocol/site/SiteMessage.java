@@ -14,7 +14,16 @@ public sealed interface SiteMessage {
   int WORKER_LIST_VERSION = 2;
 
   /** Adds {@link Welcome#clusterId}. */
-  int LATEST_VERSION = 3;
+  int CLUSTER_ID_VERSION = 3;
+
+  /** Adds {@link PublicationQuery} and {@link PublicationAnswer}. */
+  int LATEST_VERSION = 4;
+
+  /** The limit on the ranges in one {@link PublicationQuery}. */
+  int MAX_QUERY_RANGES = 8_192;
+
+  /** The limit on the ranges of a {@link PublicationAnswer} for each range of its query. */
+  int MAX_MISSING_PER_RANGE = 8;
 
   /** The request id of an answer that concerns the connection, which the receiver then closes. */
   long CONNECTION_REQUEST_ID = 0;
@@ -59,6 +68,18 @@ public sealed interface SiteMessage {
 
   /** The frame is durable. */
   record Acknowledgement(long requestId) implements SiteMessage {}
+
+  /**
+   * Asks whether acknowledged ids are published. It replaces the connection's unanswered query,
+   * unless that has the same {@code queryId}. The receiver may drop it, so the site repeats it.
+   */
+  record PublicationQuery(long queryId, List<IdRange> ranges) implements SiteMessage {}
+
+  /**
+   * The site resends {@code missingRanges}. All other ids of the query are in published batches,
+   * which are archived if the cluster has an archive.
+   */
+  record PublicationAnswer(long queryId, List<IdRange> missingRanges) implements SiteMessage {}
 
   /**
    * The frame may or may not be stored, and the site sends it again.

@@ -49,6 +49,8 @@ class SiteCodecTest {
           new Welcome(1, 2, 3, 4, SCHEMA, ""),
           new Welcome(3, 2, 3, 4, SCHEMA, "billing"),
           new Acknowledgement(-1),
+          new SiteMessage.PublicationQuery(1, List.of(new IdRange(7, 42, Long.MAX_VALUE, 1))),
+          new SiteMessage.PublicationAnswer(1, List.of(new IdRange(7, 42, 100, 2))),
           new SiteMessage.Busy(4_000),
           new SiteMessage.SiteLimited(6, 36, "site_id=7"),
           new SiteMessage.WorkerList(new Endpoint("a", 1), List.of(new Endpoint("b", 7410))),

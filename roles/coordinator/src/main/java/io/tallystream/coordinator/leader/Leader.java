@@ -12,6 +12,7 @@ import io.tallystream.coordinator.leader.balancing.PartitionMovePolicy;
 import io.tallystream.coordinator.leader.balancing.SiteMovePolicy;
 import io.tallystream.coordinator.leader.commit.PublicationPolicy;
 import io.tallystream.coordinator.leader.commit.Publisher;
+import io.tallystream.coordinator.leader.confirmations.ConfirmationController;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.disks.DiskLossDetector;
 import io.tallystream.coordinator.leader.health.HealthTracker;
@@ -90,6 +91,7 @@ public final class Leader {
   private final InventoryReconciler inventories;
   private final WorkerPoller poller;
   private final SourceController sources;
+  private final ConfirmationController confirmations;
   private final JobController jobs;
   private final EvictedKeyGuard evictedKeys;
   private final TimePlanner timePlanner;
@@ -155,6 +157,11 @@ public final class Leader {
             context::appendEntry,
             context.environment::getWallClockMillis);
     inventories = new InventoryReconciler(context, state, diskLosses);
+    confirmations =
+        new ConfirmationController(
+            context.metadata,
+            context.environment.getComputeExecutor(),
+            state.publication::getArchivedBatch);
     poller =
         new WorkerPoller(
             context,
@@ -166,6 +173,7 @@ public final class Leader {
                 inventories::addToPoll,
                 (worker, poll) -> archive.addToPoll(poll),
                 new PublishedBlockTracker(context.metadata, state, context::getMonotonicMillis),
+                (worker, poll) -> confirmations.addToPoll(worker.name, poll),
                 (worker, poll) -> memory.addToPoll(poll),
                 (worker, poll) -> index.addToPoll(poll),
                 (worker, poll) -> poisonSearch.addToPoll(poll),
@@ -282,6 +290,7 @@ public final class Leader {
       return;
     }
     health.handleReport(worker, report);
+    confirmations.handleReport(sender, report, context.getMonotonicMillis());
     if (report.getHeartbeat()) {
       state.workers.acceptHeartbeat(worker, report, context.getMonotonicMillis());
       return;
@@ -367,6 +376,9 @@ public final class Leader {
     timePlanner.observeAvailability(context.getMonotonicMillis());
     verifier.advanceRound();
     index.checkIndex();
+    if (forks.isVerified() && !forks.isForked()) {
+      confirmations.searchIndex(nowMillis, timePlanner.getPlanningDelayMillis());
+    }
     boolean reportsNeeded =
         forks.isForked() || PendingWork.needsFullReports(state, context.metadata, nowMillis);
     poller.pollIfDue(reportsNeeded);

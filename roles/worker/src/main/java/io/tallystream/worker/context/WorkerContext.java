@@ -15,6 +15,7 @@ import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.worker.admission.AdmissionState;
 import io.tallystream.worker.admission.InputRateLimiter;
 import io.tallystream.worker.admission.RefusedSiteSet;
+import io.tallystream.worker.confirmations.ConfirmationRelay;
 
 /**
  * What the ingest and storage components of one worker share.
@@ -33,6 +34,7 @@ public record WorkerContext(
     AdmissionState admission,
     InputReporter inputReporter,
     InputLatency inputLatency,
+    ConfirmationRelay confirmations,
     int hostWorkerCount) {
   /** The number of workers per host for which the default memory and file sizes are chosen. */
   private static final int NOMINAL_HOST_WORKER_COUNT = 8;
@@ -75,6 +77,7 @@ public record WorkerContext(
         new AdmissionState(),
         new InputReporter(environment.getRandom().nextLong(), timeline),
         new InputLatency(environment.getMetrics()),
+        new ConfirmationRelay(environment.getRandom()::nextLong),
         (int) hostWorkerCount);
   }
 

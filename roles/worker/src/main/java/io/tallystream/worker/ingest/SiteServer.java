@@ -4,12 +4,15 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.site.IdRange;
 import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
 import io.tallystream.protocol.site.SiteMessage.Busy;
 import io.tallystream.protocol.site.SiteMessage.DataFrame;
 import io.tallystream.protocol.site.SiteMessage.Hello;
+import io.tallystream.protocol.site.SiteMessage.PublicationAnswer;
+import io.tallystream.protocol.site.SiteMessage.PublicationQuery;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
 import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
@@ -22,8 +25,10 @@ import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.Network;
 import io.tallystream.runtime.Network.Audience;
+import io.tallystream.worker.confirmations.ConfirmationRelay;
 import io.tallystream.worker.context.WorkerContext;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -145,7 +150,8 @@ public final class SiteServer {
   }
 
   /** One site's connection. */
-  private final class Session extends GapRateLimiter.StreamCache implements ConnectionHandler {
+  private final class Session extends GapRateLimiter.StreamCache
+      implements ConnectionHandler, ConfirmationRelay.Site {
     private final Connection connection;
 
     /** When {@link #recordCount} started: at the connect, or at the last request to move. */
@@ -161,6 +167,7 @@ public final class SiteServer {
     private boolean readSuspended;
     private long refusalWindow;
     private boolean refusedAsDegraded;
+    private boolean supportsQueries;
     private boolean closed;
 
     Session(Connection connection) {
@@ -181,6 +188,8 @@ public final class SiteServer {
       }
       if (helloTimer == null && message instanceof DataFrame frame) {
         handleFrame(frame);
+      } else if (supportsQueries && message instanceof PublicationQuery query) {
+        handleQuery(query);
       } else if (helloTimer != null && message instanceof Hello hello) {
         handleHello(hello);
       } else {
@@ -198,6 +207,7 @@ public final class SiteServer {
       closed = true;
       cancelHelloTimer();
       version2Sessions.remove(this);
+      context.confirmations().cancelQuery(this);
       connectionGauge.set(--connectionCount);
     }
 
@@ -207,6 +217,27 @@ public final class SiteServer {
       if (version2Sessions.contains(this) && isProgressing()) {
         sendAnswer(BUSY);
       }
+    }
+
+    @Override
+    public void handlePublicationAnswer(PublicationAnswer answer) {
+      context
+          .getMetric(
+              "site_missing_records_total",
+              "Queried ids that no batch had, and that their sites were told to resend.")
+          .add(
+              answer.missingRanges().stream()
+                  .mapToLong(range -> Math.min(range.count(), Integer.MAX_VALUE))
+                  .sum());
+      sendAnswer(answer);
+    }
+
+    private void handleQuery(PublicationQuery query) {
+      List<IdRange> ownRanges =
+          query.ranges().stream()
+              .filter(range -> connection.getPrincipal().maySendForSite(range.siteId()))
+              .toList();
+      context.confirmations().submitQuery(this, new PublicationQuery(query.queryId(), ownRanges));
     }
 
     private void handleHello(Hello hello) {
@@ -223,6 +254,7 @@ public final class SiteServer {
           && (redirector.getRefusalWindow() != 0 || receiver.findRefusalReason().isPresent())) {
         sendAnswer(UNFIT_AS_HOME);
       }
+      supportsQueries = version > SiteMessage.CLUSTER_ID_VERSION;
       sendAnswer(
           new Welcome(
               version,

@@ -106,6 +106,7 @@ public final class PollDispatcher {
     session.load.handlePoll(poll);
     health.handlePoll(poll);
     ingest.handlePoll(poll);
+    worker.confirmations().handlePoll(poll);
     if (poll.getHeartbeat()) {
       sendToLeader(WorkerReport.newBuilder().setHeartbeat(true));
     } else {
@@ -139,6 +140,7 @@ public final class PollDispatcher {
         .setEpoch(session.epoch)
         .setPollNumber(session.pollNumber)
         .setIncarnation(session.incarnation);
+    worker.confirmations().addToReport(report);
     report.setHealth(health.createReport());
     report.setAdmittedRecordCount(worker.inputLimiter().getAdmittedRecordCount());
     worker.messenger().sendMessage(session.leader, Envelope.newBuilder().setWorkerReport(report));

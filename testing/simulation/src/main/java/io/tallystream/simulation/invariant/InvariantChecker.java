@@ -59,6 +59,8 @@ public final class InvariantChecker {
             new SavedRecordsAreBilledOnce(history),
             new OnlyAdmittedOffsetsAreBilled(history),
             new FilesAreBilledAsRegistered(cluster, history, publications::getPublishedBatch),
+            new SendersForgetOnlyPublishedRecords(
+                cluster, history, publications::getPublishedBatch),
             new OutputsAreVisibleOnce(cluster, history),
             new TotalsAreBatchPrefix(history),
             new NothingIsDroppedSilently(history),

@@ -5,6 +5,7 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.MetadataSnapshot;
+import io.tallystream.protocol.proto.QueriedRange;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -36,6 +37,15 @@ public final class AcceptedIdState {
   public long countAcceptedIds(long siteId, long streamId, long firstSequence, long count) {
     synchronized (sequenceIndex) {
       return sequenceIndex.countIds(siteId, streamId, firstSequence, count);
+    }
+  }
+
+  /**
+   * Returns the parts of {@code range} that are not accepted. Call it as {@link #countAcceptedIds}.
+   */
+  public List<QueriedRange> listAbsentIds(QueriedRange range) {
+    synchronized (sequenceIndex) {
+      return sequenceIndex.listAbsentIds(range);
     }
   }
 

@@ -6,6 +6,7 @@ import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.PackedIdSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.proto.QueriedRange;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -216,6 +217,23 @@ public final class SequenceIndex {
     return findOverlaps(siteId, streamId, first, last).listPresent(first - 1, last).stream()
         .mapToLong(present -> present.end() - present.start())
         .sum();
+  }
+
+  List<QueriedRange> listAbsentIds(QueriedRange range) {
+    return findOverlaps(
+            range.getSiteId(),
+            range.getStreamId(),
+            range.getFirstSequence(),
+            range.getLastSequence())
+        .listAbsent(range.getFirstSequence() - 1, range.getLastSequence())
+        .stream()
+        .map(
+            absent ->
+                range.toBuilder()
+                    .setFirstSequence(absent.start() + 1)
+                    .setLastSequence(absent.end())
+                    .build())
+        .toList();
   }
 
   /**

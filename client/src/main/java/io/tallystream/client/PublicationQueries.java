@@ -1,0 +1,95 @@
+package io.tallystream.client;
+
+import io.tallystream.protocol.site.IdRange;
+import io.tallystream.protocol.site.SiteCodec;
+import io.tallystream.protocol.site.SiteMessage;
+import io.tallystream.protocol.site.SiteMessage.PublicationAnswer;
+import io.tallystream.protocol.site.SiteMessage.PublicationQuery;
+import io.tallystream.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's publication queries. It sends one page at a time, and repeats it until it is answered.
+ */
+final class PublicationQueries {
+  private static final long REPEAT_MILLIS = 10_000;
+
+  private static final class Query {
+    final List<IdRange> missingRanges = new ArrayList<>();
+    final Consumer<List<IdRange>> listener;
+    List<IdRange> remainingRanges;
+
+    Query(List<IdRange> ranges, Consumer<List<IdRange>> listener) {
+      remainingRanges = ranges;
+      this.listener = listener;
+    }
+
+    List<IdRange> getPage() {
+      return remainingRanges.subList(
+          0, Math.min(remainingRanges.size(), SiteMessage.MAX_QUERY_RANGES));
+    }
+  }
+
+  private final EventLoop eventLoop;
+  private final Runnable transmitAction;
+  private final Deque<Query> queries = new ArrayDeque<>(1);
+  private long pageId = 1;
+  private @Nullable ReceiverConnection pageConnection;
+  private EventLoop.@Nullable Timer repeatTimer;
+
+  PublicationQueries(EventLoop eventLoop, Runnable transmitAction) {
+    this.eventLoop = eventLoop;
+    this.transmitAction = transmitAction;
+  }
+
+  void addQuery(List<IdRange> ranges, Consumer<List<IdRange>> listener) {
+    queries.add(new Query(ranges, listener));
+    transmitAction.run();
+  }
+
+  void transmitPage(ReceiverConnection connection) {
+    if (queries.isEmpty() || connection == pageConnection || !connection.supportsQueries()) {
+      return;
+    }
+    resetTransmission();
+    pageConnection = connection;
+    connection.sendFrame(
+        SiteCodec.encodeMessage(new PublicationQuery(pageId, queries.element().getPage())));
+    repeatTimer =
+        eventLoop.schedule(
+            REPEAT_MILLIS,
+            () -> {
+              resetTransmission();
+              transmitAction.run();
+            });
+  }
+
+  void handleAnswer(PublicationAnswer answer) {
+    if (queries.isEmpty() || answer.queryId() != pageId) {
+      return;
+    }
+    pageId++;
+    resetTransmission();
+    Query query = queries.element();
+    query.missingRanges.addAll(answer.missingRanges());
+    query.remainingRanges =
+        query.remainingRanges.subList(query.getPage().size(), query.remainingRanges.size());
+    if (query.remainingRanges.isEmpty()) {
+      queries.remove().listener.accept(query.missingRanges);
+    }
+    transmitAction.run();
+  }
+
+  private void resetTransmission() {
+    pageConnection = null;
+    if (repeatTimer != null) {
+      repeatTimer.cancel();
+      repeatTimer = null;
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.tallystream.client;
+
+import io.tallystream.client.SpoolLog.LocatedEntry;
+import io.tallystream.client.SpoolLog.LogFile;
+import io.tallystream.client.SpoolLog.ReadEntry;
+import io.tallystream.protocol.site.IdRange;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the acknowledged entries of a log until the cluster confirms their publication, and reads
+ * the frames that it has lost. One query runs at a time. Calls block, and must not be concurrent.
+ */
+final class SpoolRetention {
+  /** Bounds the time for which a query's scan delays new writes. */
+  private static final long MAX_QUERY_BYTES = 16 << 20;
+
+  /** Bounds the state. A file with refusals of more sites retains nothing. */
+  private static final int MAX_REFUSED_SITE_COUNT = 64;
+
+  /** The answer to the last query, from the cluster {@code clusterId}. */
+  record Answer(String clusterId, List<IdRange> missingRanges) {}
+
+  private record Span(LogFile file, long startOffset, long endOffset) {}
+
+  private final SpoolLog log;
+
+  /** The retained size at which a query starts without being due. */
+  private final long queryBytes;
+
+  /** What the current query covers. After its answer, what remains to be searched for resends. */
+  private final Deque<Span> spans = new ArrayDeque<>();
+
+  /** Null unless resends are under way. */
+  private @Nullable IdRangeSet missingIds;
+
+  private int inFlightCount;
+  private boolean queryDue;
+  private String clusterId;
+
+  SpoolRetention(SpoolLog log, long maxBytes, String clusterId) {
+    this.log = log;
+    this.clusterId = clusterId;
+    queryBytes = Math.min(MAX_QUERY_BYTES / 2, maxBytes / 4);
+  }
+
+  /** Returns the id of the cluster that acknowledged the retained entries, or the empty string. */
+  String getClusterId() {
+    return clusterId;
+  }
+
+  /** Another cluster lacks every retained record, and would bill it a second time. */
+  void setClusterId(String currentId) {
+    if (currentId.isEmpty() || currentId.equals(clusterId)) {
+      return;
+    }
+    if (!clusterId.isEmpty()) {
+      log.listFiles().forEach(file -> releaseEntries(file, file.getReadOffset()));
+      spans.clear();
+    }
+    clusterId = currentId;
+  }
+
+  /** A refused frame is missing too, but the application decides whether it is sent again. */
+  static void excludeSite(LogFile file, long siteId) {
+    file.refusedSiteIds.add(siteId);
+    if (file.refusedSiteIds.size() > MAX_REFUSED_SITE_COUNT) {
+      file.refusedSiteIds.clear();
+      releaseEntries(file, Long.MAX_VALUE);
+    }
+  }
+
+  void requestQuery() {
+    queryDue = true;
+  }
+
+  /** Returns the ids to ask for, if any. Call it only while no query awaits its answer. */
+  List<IdRange> startQuery() throws IOException {
+    long retainedBytes =
+        log.listFiles().stream()
+            .mapToLong(file -> Math.max(0, file.getCompleteOffset() - file.retainedOffset))
+            .sum();
+    if (isResending() || (!queryDue && retainedBytes < queryBytes)) {
+      return List.of();
+    }
+    IdRangeSet ids = new IdRangeSet();
+    long scannedBytes = 0;
+    for (LogFile file : log.listFiles()) {
+      long offset = file.retainedOffset;
+      while (offset < file.getCompleteOffset() && scannedBytes < MAX_QUERY_BYTES && !ids.isFull()) {
+        LocatedEntry next = findEntry(new Span(file, offset, file.getCompleteOffset()));
+        long endOffset = next == null ? file.getCompleteOffset() : next.location().getEndOffset();
+        if (next != null) {
+          listRetainedFrames(file, next).forEach(frame -> ids.addRange(frame.getIds()));
+        }
+        scannedBytes += endOffset - offset;
+        offset = endOffset;
+      }
+      if (offset > file.retainedOffset) {
+        spans.add(new Span(file, file.retainedOffset, offset));
+      }
+    }
+    queryDue = scannedBytes < retainedBytes;
+    if (ids.isEmpty()) {
+      applyAnswer(new Answer(clusterId, List.of()));
+    }
+    return ids.listRanges();
+  }
+
+  /** Entries with a missing id stay retained, so the next query also covers their resends. */
+  void applyAnswer(Answer answer) {
+    setClusterId(answer.clusterId());
+    if (answer.missingRanges().isEmpty()) {
+      spans.forEach(span -> releaseEntries(span.file(), span.endOffset()));
+      spans.clear();
+    } else {
+      missingIds = new IdRangeSet();
+      missingIds.addRanges(answer.missingRanges());
+    }
+  }
+
+  /** Returns whether the retained entries are the only copy of some records. */
+  boolean isResending() {
+    return missingIds != null;
+  }
+
+  /** Returns the lost frames of the next entry that has any, or null. */
+  @Nullable ReadEntry readNextResend() throws IOException {
+    IdRangeSet ids = missingIds;
+    while (ids != null && !spans.isEmpty()) {
+      Span span = spans.remove();
+      LocatedEntry next = findEntry(span);
+      if (next != null) {
+        spans.addFirst(new Span(span.file(), next.location().getEndOffset(), span.endOffset()));
+        List<Frame> frames =
+            listRetainedFrames(span.file(), next).stream()
+                .filter(frame -> !ids.listOverlaps(frame.getIds()).isEmpty())
+                .toList();
+        if (!frames.isEmpty()) {
+          inFlightCount++;
+          SpoolEntry entry =
+              new SpoolEntry(frames, SpoolEntry.Cursor.NONE, next.entry().storedMillis(), "");
+          return new ReadEntry(span.file(), next.location().offset(), entry, /* resent= */ true);
+        }
+      }
+    }
+    if (inFlightCount == 0) {
+      missingIds = null;
+    }
+    return null;
+  }
+
+  void completeEntry(ReadEntry read) {
+    if (read.resent()) {
+      inFlightCount--;
+    } else {
+      SpoolLog.completeEntry(read);
+    }
+  }
+
+  private @Nullable LocatedEntry findEntry(Span span) throws IOException {
+    if (span.startOffset() >= span.endOffset() || !log.containsFile(span.file())) {
+      return null;
+    }
+    LocatedEntry next = log.findEntry(span.file(), span.startOffset());
+    return next != null && next.location().offset() < span.endOffset() ? next : null;
+  }
+
+  private static List<Frame> listRetainedFrames(LogFile file, LocatedEntry located) {
+    return located.entry().frames().stream()
+        .filter(frame -> !file.refusedSiteIds.contains(frame.siteId()))
+        .toList();
+  }
+
+  private static void releaseEntries(LogFile file, long endOffset) {
+    file.retainedOffset = Math.max(file.retainedOffset, endOffset);
+  }
+}

@@ -1,0 +1,136 @@
+package io.tallystream.coordinator.leader.confirmations;
+
+import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.proto.ConfirmationRequest;
+import io.tallystream.protocol.proto.ConfirmationStatus;
+import io.tallystream.protocol.proto.ConfirmationStatus.MissingRange;
+import io.tallystream.protocol.proto.QueriedRange;
+import io.tallystream.protocol.proto.WorkerPoll;
+import io.tallystream.protocol.proto.WorkerReport;
+import io.tallystream.runtime.TaskExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers each worker's {@link ConfirmationRequest} from the sequence index. An absent id is
+ * missing only once all input that was acknowledged before the request is planned. The answer then
+ * waits until the batches that have the other ids are published and archived.
+ */
+public final class ConfirmationController {
+  private static final long NO_BATCH = -1;
+
+  private static final class Query {
+    final ConfirmationRequest request;
+    final long arrivalMillis;
+
+    /** The planned batch at the start of the last search. */
+    long searchedBatch = NO_BATCH;
+
+    /** No later batch has an id that the last search found. */
+    long awaitedBatch;
+
+    /** Null until a search is final. */
+    @Nullable List<MissingRange> missingRanges;
+
+    Query(ConfirmationRequest request, long arrivalMillis) {
+      this.request = request;
+      this.arrivalMillis = arrivalMillis;
+    }
+  }
+
+  private final Metadata metadata;
+  private final TaskExecutor executor;
+  private final LongSupplier archivedBatch;
+  private final Map<String, Query> queriesByWorker = new TreeMap<>();
+  private boolean searching;
+
+  /** {@code archivedBatch} supplies the latest batch that is published and archived. */
+  public ConfirmationController(
+      Metadata metadata, TaskExecutor executor, LongSupplier archivedBatch) {
+    this.metadata = metadata;
+    this.executor = executor;
+    this.archivedBatch = archivedBatch;
+  }
+
+  public void handleReport(String workerName, WorkerReport report, long nowMillis) {
+    ConfirmationRequest request = report.getConfirmation();
+    Query current = queriesByWorker.get(workerName);
+    if (current != null && current.request.getId() != request.getId()) {
+      queriesByWorker.remove(workerName);
+    }
+    if (request.getRangesCount() > 0) {
+      queriesByWorker.putIfAbsent(workerName, new Query(request, nowMillis));
+    }
+  }
+
+  /**
+   * Searches for the queries whose result may have changed. Call it only while no fork is
+   * suspected.
+   *
+   * @param planningDelayMillis how long an acknowledged record may have been unplanned
+   */
+  public void searchIndex(long nowMillis, long planningDelayMillis) {
+    List<Query> dueQueries =
+        queriesByWorker.values().stream()
+            .filter(query -> query.missingRanges == null)
+            .filter(
+                query ->
+                    query.searchedBatch < metadata.getPlannedBatch()
+                        || nowMillis - query.arrivalMillis > planningDelayMillis)
+            .toList();
+    if (searching || dueQueries.isEmpty()) {
+      return;
+    }
+    searching = true;
+    dueQueries.forEach(query -> query.searchedBatch = metadata.getPlannedBatch());
+    executor.submitTask(
+        () -> dueQueries.stream().map(query -> listAbsentRanges(query.request)).toList(),
+        results -> {
+          searching = false;
+          for (int index = 0; index < dueQueries.size(); index++) {
+            Query query = dueQueries.get(index);
+            // The index gets the ids of an allocation before the metadata gets its plan.
+            query.awaitedBatch =
+                metadata.getPlannedBatch() + (metadata.isPreparingAllocation() ? 1 : 0);
+            if (results.get(index).isEmpty()
+                || nowMillis - query.arrivalMillis > planningDelayMillis) {
+              query.missingRanges = results.get(index);
+            }
+          }
+        });
+  }
+
+  public void addToPoll(String workerName, WorkerPoll.Builder poll) {
+    Query query = queriesByWorker.get(workerName);
+    if (query != null) {
+      ConfirmationStatus.Builder status =
+          ConfirmationStatus.newBuilder().setRequestId(query.request.getId());
+      if (query.missingRanges != null && query.awaitedBatch <= archivedBatch.getAsLong()) {
+        status.setComplete(true).addAllMissingRanges(query.missingRanges);
+      }
+      poll.setConfirmation(status);
+    }
+  }
+
+  private List<MissingRange> listAbsentRanges(ConfirmationRequest request) {
+    List<MissingRange> absentRanges = new ArrayList<>();
+    for (int rangeIndex = 0; rangeIndex < request.getRangesCount(); rangeIndex++) {
+      List<QueriedRange> parts = metadata.getIds().listAbsentIds(request.getRanges(rangeIndex));
+      int partCount = Math.min(parts.size(), request.getMaxPartsPerRange());
+      for (int index = 0; index < partCount; index++) {
+        absentRanges.add(
+            MissingRange.newBuilder()
+                .setRangeIndex(rangeIndex)
+                .setFirstSequence(parts.get(index).getFirstSequence())
+                .setLastSequence(
+                    parts.get(index == partCount - 1 ? parts.size() - 1 : index).getLastSequence())
+                .build());
+      }
+    }
+    return absentRanges;
+  }
+}
