@@ -80,6 +80,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [The relay grid has one relay per row](shuffle-relays.md) | Two relays per row carry a batch in 3N messages where the first grid took 2N√N; below 50 workers nothing beats the direct shuffle measurably. |
 | [The simulator](simulator.md) | The whole cluster runs on one thread behind `NodeEnvironment`, and durability is checked by recovering copies of the synced bytes, because waiting for a lost record needs too many coincidences. |
 | [Site sockets are polled at an interval and bypass Netty's channels](site-socket-polling.md) | Reading a frame and acknowledging it costs about 24 µs, against 18 for a bare C loop; most of it is cache misses in the kernel, on a connection that is used once a second. |
+| [Senders ask which of their ids are missing](publication-queries.md) | Two queries a minute, answered from the sequence index, let a sender resend exactly what any restore or loss removed. |
 | [Site spool](site-spool.md) | The spool writes each frame with its id to the shared record log, sends only what it reads back from there, and deletes whole files once they are acknowledged. A state beside them lists the files and the source cursor, so that a lost file is reported. |
 | [The two-hour soak](soak.md) | Two hours at 2 million records/s with 360 random faults were exact on the release candidate; workers, the ledger and recovery time showed no upward trend, while the coordinators' audit archive grew, as it should, and their memory rose by a fifth. |
 | [The state table](state-table.md) | Rows are dense, in insertion order, behind a tagged index of ints, and are looked up 256 at a time; this beat rows stored in the hash slots on memory, on checkpoints and slightly on speed. |
