@@ -1,7 +1,9 @@
 package io.tallystream.ledger.audit;
 
 import io.tallystream.api.data.KeyHash;
+import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.proto.AuditBatchRange;
+import io.tallystream.protocol.proto.AuditIndexSegment;
 import io.tallystream.protocol.proto.AuditIndexUpdate;
 import io.tallystream.protocol.proto.AuditItem;
 import io.tallystream.protocol.proto.StoredAuditItem;
@@ -12,22 +14,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** The items of an {@link AuditStore} by batch, as a state machine without I/O. */
+/**
+ * The items of an {@link AuditStore} by batch, as a state machine without I/O. It holds the items
+ * of recent batches and all rejects. The others are in stored segments, which expire as a whole.
+ */
 final class AuditIndex {
   static final int FORMAT_VERSION = 2;
 
-  /** Bounds the index when batches are tiny. */
-  private static final long MAX_BATCH_COUNT = 1_000_000;
+  private static final int CHECKPOINTS_PER_SEGMENT = 16;
+  private static final int EXPIRED_BATCHES_PER_SEGMENT = 4096;
 
   private static final int HEAP_BYTES_PER_BATCH = 330;
 
   final NavigableMap<Long, List<StoredAuditItem>> itemsByBatch = new TreeMap<>();
+  final NavigableMap<Long, AuditIndexSegment> segmentsByStartBatch = new TreeMap<>();
   final NavigableSet<Long> checkpointBatches = new TreeSet<>();
 
   /** The size of each batch's rejects, unless a later batch has carried them. */
@@ -36,7 +44,7 @@ final class AuditIndex {
   /** By the carrying batch, the batches whose carried rejects are yet to be deleted. */
   private final NavigableMap<Long, List<Long>> replacedBatches = new TreeMap<>();
 
-  private long maxBatchCount = MAX_BATCH_COUNT;
+  private long maxBatchCount = Long.MAX_VALUE;
   private long firstBatch;
   private long lastBatch;
   private long carriedBatch;
@@ -162,7 +170,9 @@ final class AuditIndex {
     if (!keepsRejects) {
       forgetRejects(previousFirstBatch, firstBatch);
     }
-    removeExpiredItems(previousFirstBatch, firstBatch);
+    removeItems(previousFirstBatch, firstBatch, this::outlivesBatch);
+    update.getSegmentsList().forEach(this::putSegment);
+    expireSegments(previousFirstBatch);
     checkpointBatches.headSet(firstBatch).clear();
     for (StoredAuditItem item : update.getAddedItemsList()) {
       if (item.getBatch() >= firstBatch || outlivesBatch(item)) {
@@ -174,31 +184,99 @@ final class AuditIndex {
     due.clear();
   }
 
+  /** Returns an update that changes nothing. */
+  AuditIndexUpdate.Builder createUpdate() {
+    return AuditIndexUpdate.newBuilder()
+        .setFormatVersion(FORMAT_VERSION)
+        .setFirstBatch(firstBatch)
+        .setLastBatch(lastBatch)
+        .setCarriedBatch(carriedBatch);
+  }
+
   AuditIndexUpdate toImage() {
-    AuditIndexUpdate.Builder image =
-        AuditIndexUpdate.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
-            .setFirstBatch(firstBatch)
-            .setLastBatch(lastBatch)
-            .setCarriedBatch(carriedBatch);
+    AuditIndexUpdate.Builder image = createUpdate();
     itemsByBatch.values().forEach(image::addAllAddedItems);
-    return image.build();
+    return image.addAllSegments(segmentsByStartBatch.values()).build();
   }
 
   void limitHeapBytes(long maxBytes) {
-    maxBatchCount = Math.min(MAX_BATCH_COUNT, maxBytes / HEAP_BYTES_PER_BATCH);
+    maxBatchCount = maxBytes / HEAP_BYTES_PER_BATCH;
   }
 
   /** Returns the heap's limit on batches if no other limit is exceeded, and otherwise 0. */
   long findHeapBatchLimit(long retentionBytes) {
-    return expirableBytes <= retentionBytes && maxBatchCount < MAX_BATCH_COUNT ? maxBatchCount : 0;
+    return expirableBytes <= retentionBytes ? maxBatchCount : 0;
   }
 
   /** Returns the next checkpoint if the trail is over its limits, and otherwise the first batch. */
   long findRetainedBatch(long retentionBytes, long maxBatch) {
-    Long next = checkpointBatches.higher(firstBatch);
-    boolean overLimit = expirableBytes > retentionBytes || lastBatch - firstBatch > maxBatchCount;
+    Long next =
+        checkpointBatches.ceiling(
+            findSegment(firstBatch).map(AuditIndexSegment::getEndBatch).orElse(firstBatch + 1));
+    boolean overLimit =
+        expirableBytes > retentionBytes
+            || Math.min(lastBatch - firstBatch, itemsByBatch.size()) > maxBatchCount;
     return overLimit && next != null && next <= maxBatch ? next : firstBatch;
+  }
+
+  Optional<AuditIndexSegment> findSegment(long batch) {
+    return Optional.ofNullable(segmentsByStartBatch.floorEntry(batch))
+        .map(Map.Entry::getValue)
+        .filter(segment -> batch < segment.getEndBatch());
+  }
+
+  /** Returns the batches of the next segment, if one is due. All or none of them have expired. */
+  Optional<IntervalSet.Interval> findDueSegment() {
+    long storedEnd =
+        segmentsByStartBatch.isEmpty()
+            ? 0
+            : segmentsByStartBatch.lastEntry().getValue().getEndBatch();
+    long retainedStart = Math.max(storedEnd, firstBatch);
+    List<Long> expired =
+        itemsByBatch.subMap(storedEnd, retainedStart).keySet().stream()
+            .limit(EXPIRED_BATCHES_PER_SEGMENT + 1)
+            .toList();
+    if (expired.size() > EXPIRED_BATCHES_PER_SEGMENT) {
+      return Optional.of(
+          new IntervalSet.Interval(storedEnd, expired.get(EXPIRED_BATCHES_PER_SEGMENT)));
+    }
+    List<Long> checkpoints =
+        checkpointBatches.tailSet(retainedStart, false).stream()
+            .limit(2 * CHECKPOINTS_PER_SEGMENT)
+            .toList();
+    if (checkpoints.size() < 2 * CHECKPOINTS_PER_SEGMENT) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        expired.isEmpty()
+            ? new IntervalSet.Interval(retainedStart, checkpoints.get(CHECKPOINTS_PER_SEGMENT - 1))
+            : new IntervalSet.Interval(storedEnd, retainedStart));
+  }
+
+  private void putSegment(AuditIndexSegment segment) {
+    removeItems(segment.getStartBatch(), segment.getEndBatch(), AuditIndex::isRejects);
+    AuditIndexSegment replaced = segmentsByStartBatch.put(segment.getStartBatch(), segment);
+    expirableBytes +=
+        segment.getExpirableBytes() - (replaced == null ? 0 : replaced.getExpirableBytes());
+    checkpointBatches.addAll(segment.getCheckpointBatchesList());
+    if (segment.getFinalRowFileIdsCount() > 0) {
+      hasFinalRows = true;
+    }
+  }
+
+  private void expireSegments(long startBatch) {
+    for (AuditIndexSegment segment :
+        List.copyOf(segmentsByStartBatch.subMap(startBatch, firstBatch).values())) {
+      putSegment(
+          segment.toBuilder()
+              .clearExpirableBytes()
+              .clearExpirableFileIds()
+              .clearCheckpointBatches()
+              .build());
+      if (segment.getFinalRowFileIdsCount() == 0) {
+        segmentsByStartBatch.remove(segment.getStartBatch());
+      }
+    }
   }
 
   private void addItem(StoredAuditItem item) {
@@ -243,19 +321,19 @@ final class AuditIndex {
         .getOrDefault(batch, new ArrayList<>())
         .replaceAll(item -> isRejects(item) ? item.toBuilder().clearPayload().build() : item);
     if (batch < firstBatch) {
-      removeExpiredItems(batch, batch + 1);
+      removeItems(batch, batch + 1, this::outlivesBatch);
     }
   }
 
-  private void removeExpiredItems(long startBatch, long endBatch) {
-    Iterator<List<StoredAuditItem>> expired =
+  private void removeItems(long startBatch, long endBatch, Predicate<StoredAuditItem> isKept) {
+    Iterator<List<StoredAuditItem>> batches =
         itemsByBatch.subMap(startBatch, endBatch).values().iterator();
-    while (expired.hasNext()) {
-      List<StoredAuditItem> items = expired.next();
+    while (batches.hasNext()) {
+      List<StoredAuditItem> items = batches.next();
       expirableBytes -= sumExpirableBytes(items);
-      items.removeIf(item -> !outlivesBatch(item));
+      items.removeIf(isKept.negate());
       if (items.isEmpty()) {
-        expired.remove();
+        batches.remove();
       }
     }
   }
@@ -271,7 +349,7 @@ final class AuditIndex {
     return values.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  private static long sumExpirableBytes(List<StoredAuditItem> items) {
+  static long sumExpirableBytes(List<StoredAuditItem> items) {
     return items.stream()
         .filter(item -> !isFinalRows(item) && !isRejects(item))
         .mapToLong(item -> item.getPayload().getLength())

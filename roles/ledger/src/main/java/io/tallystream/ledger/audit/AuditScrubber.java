@@ -83,15 +83,19 @@ public final class AuditScrubber {
         break;
       }
     }
-    damagedItems.removeIf(item -> !store.listItems(item.getBatch()).contains(item));
+    removeDeletedItems(damagedItems);
     lackingHoldersByItem.keySet().retainAll(damagedItems);
     if (!damagedItems.isEmpty()) { // An item that no holder has must not hold up the others.
       damagedItems.add(damagedItems.remove(0));
     }
-    return damagedItems.stream()
-        .limit(MAX_REQUESTS_PER_STEP)
-        .map(item -> AuditRepair.newBuilder().setItem(identifyItem(item)).build())
-        .toList();
+    List<AuditRepair> requests = new ArrayList<>();
+    for (StoredAuditItem item : damagedItems.stream().limit(MAX_REQUESTS_PER_STEP).toList()) {
+      requests.add(
+          AuditRepair.newBuilder()
+              .setItem(identifyItem(item, store.listItems(item.getBatch())))
+              .build());
+    }
+    return requests;
   }
 
   /**
@@ -102,9 +106,10 @@ public final class AuditScrubber {
       String sender, AuditRepair repair, Predicate<Set<String>> coversOtherHolders)
       throws IOException {
     AuditItemId id = repair.getItem();
+    List<StoredAuditItem> batchItems = store.listItems(id.getBatch());
     StoredAuditItem item =
-        store.listItems(id.getBatch()).stream()
-            .filter(candidate -> identifyItem(candidate).equals(id))
+        batchItems.stream()
+            .filter(candidate -> identifyItem(candidate, batchItems).equals(id))
             .findFirst()
             .orElse(null);
     if (item == null) {
@@ -161,14 +166,22 @@ public final class AuditScrubber {
     }
   }
 
-  private List<StoredAuditItem> takeFailedReads() {
+  private List<StoredAuditItem> takeFailedReads() throws IOException {
     List<StoredAuditItem> items;
     synchronized (failedReads) {
       items = new ArrayList<>(failedReads);
       failedReads.clear();
     }
-    items.removeIf(item -> !store.listItems(item.getBatch()).contains(item));
+    removeDeletedItems(items);
     return items;
+  }
+
+  private void removeDeletedItems(List<StoredAuditItem> items) throws IOException {
+    for (StoredAuditItem item : List.copyOf(items)) {
+      if (!store.listItems(item.getBatch()).contains(item)) {
+        items.remove(item);
+      }
+    }
   }
 
   private void verifyOrErase(StoredAuditItem item) throws IOException {
@@ -179,11 +192,9 @@ public final class AuditScrubber {
     }
   }
 
-  private AuditItemId identifyItem(StoredAuditItem item) {
+  private AuditItemId identifyItem(StoredAuditItem item, List<StoredAuditItem> batchItems) {
     List<StoredAuditItem> siblings =
-        store.listItems(item.getBatch()).stream()
-            .filter(other -> other.getKind() == item.getKind())
-            .toList();
+        batchItems.stream().filter(other -> other.getKind() == item.getKind()).toList();
     return AuditItemId.newBuilder()
         .setShardIndex(shardIndex)
         .setBatch(item.getBatch())

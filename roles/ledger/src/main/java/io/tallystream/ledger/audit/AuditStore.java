@@ -7,8 +7,10 @@ import io.tallystream.ledger.store.IndexLog;
 import io.tallystream.ledger.store.Resources;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.AuditBatchRange;
+import io.tallystream.protocol.proto.AuditIndexSegment;
 import io.tallystream.protocol.proto.AuditIndexUpdate;
 import io.tallystream.protocol.proto.AuditItem;
 import io.tallystream.protocol.proto.AuditPage;
@@ -27,10 +29,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -57,6 +63,7 @@ public final class AuditStore implements Closeable {
   private final DataLog expirableLog;
   private final DataLog permanentLog;
   private final DataLog rejectLog;
+  private final IndexSegmentStore segments;
   private final AuditScrubber scrubber;
   private final List<StoredAuditItem> pendingItems = new ArrayList<>();
   private volatile AuditIndex index = new AuditIndex();
@@ -76,6 +83,7 @@ public final class AuditStore implements Closeable {
     expirableLog = resources.addResource(new DataLog(context, prefix + "-batches", 0));
     permanentLog = resources.addResource(new DataLog(context, prefix + "-final-rows", 0));
     rejectLog = resources.addResource(new DataLog(context, prefix + "-rejects", 0));
+    segments = new IndexSegmentStore(expirableLog, permanentLog);
     scrubber = new AuditScrubber(this, shardIndex);
     try {
       for (ByteSlice record : indexLog.takeRecoveredRecords()) {
@@ -142,13 +150,12 @@ public final class AuditStore implements Closeable {
           .setRejectHash(index.hashUndeletedRejects(page.getFirstRejectBatch(), start.getBatch()));
     }
     long byteCount = 0;
-    for (Map.Entry<Long, List<StoredAuditItem>> entry :
-        index.itemsByBatch.tailMap(start.getBatch(), false).entrySet()) {
-      List<StoredAuditItem> items = entry.getValue();
-      int firstIndex = entry.getKey() == start.getBatch() + 1 ? start.getItemCount() : 0;
+    for (long batch = findNextBatch(start.getBatch()); batch != 0; batch = findNextBatch(batch)) {
+      List<StoredAuditItem> items = listItems(batch);
+      int firstIndex = batch == start.getBatch() + 1 ? start.getItemCount() : 0;
       for (int itemIndex = firstIndex; itemIndex < items.size(); itemIndex++) {
         if (byteCount >= pageBytes) {
-          return page.setEnd(createPosition(entry.getKey() - 1, itemIndex)).build();
+          return page.setEnd(createPosition(batch - 1, itemIndex)).build();
         }
         StoredAuditItem item = items.get(itemIndex);
         AuditItem.Builder copy =
@@ -211,16 +218,34 @@ public final class AuditStore implements Closeable {
     return index.hasFinalRows();
   }
 
-  /** Returns the batches up to {@code lastBatch} that have final rows, newest first. */
-  public synchronized List<Long> listFinalRowBatches(long lastBatch) {
-    return index.itemsByBatch.headMap(lastBatch, true).descendingMap().entrySet().stream()
-        .filter(entry -> AuditIndex.isFinalRows(entry.getValue().get(0)))
-        .map(Map.Entry::getKey)
-        .toList();
+  /** Returns the latest batch up to {@code maxBatch} that has final rows, or 0. */
+  public synchronized long findFinalRowBatch(long maxBatch) throws IOException {
+    long batch = findFinalRowBatch(index.itemsByBatch, maxBatch);
+    Iterator<AuditIndexSegment> older =
+        index.segmentsByStartBatch.headMap(maxBatch, true).descendingMap().values().iterator();
+    while (batch == 0 && older.hasNext()) {
+      AuditIndexSegment segment = older.next();
+      batch =
+          segment.getFinalRowFileIdsCount() == 0
+              ? 0
+              : findFinalRowBatch(readSegment(segment), maxBatch);
+    }
+    return batch;
+  }
+
+  private static long findFinalRowBatch(
+      NavigableMap<Long, List<StoredAuditItem>> itemsByBatch, long maxBatch) {
+    for (List<StoredAuditItem> items :
+        itemsByBatch.headMap(maxBatch, true).descendingMap().values()) {
+      if (AuditIndex.isFinalRows(items.get(0))) {
+        return items.get(0).getBatch();
+      }
+    }
+    return 0;
   }
 
   /** Returns whether this store holds {@code batch} with another hash than {@code planHash}. */
-  public synchronized boolean hasOtherPlan(long batch, long planHash) {
+  public synchronized boolean hasOtherPlan(long batch, long planHash) throws IOException {
     return TimelineMarks.isOtherPlan(findMark(batch).getPlanHash(), planHash);
   }
 
@@ -243,7 +268,7 @@ public final class AuditStore implements Closeable {
         "Dropping the abandoned batches {} to {} of the audit trail",
         lastBatch + 1,
         index.getLastBatch());
-    AuditIndexUpdate image = index.toImage();
+    AuditIndexUpdate image = inlineSegmentsFrom(lastBatch);
     erased = true;
     indexLog.writeImage(
         lastBatch == 0
@@ -261,9 +286,27 @@ public final class AuditStore implements Closeable {
     return true;
   }
 
+  /**
+   * Returns an image in which {@code batch} is in no segment, and the later segments are absent.
+   */
+  private AuditIndexUpdate inlineSegmentsFrom(long batch) throws IOException {
+    AuditIndexUpdate image = index.toImage();
+    long startBatch = index.findSegment(batch).map(AuditIndexSegment::getStartBatch).orElse(batch);
+    AuditIndexUpdate.Builder inlined =
+        image.toBuilder()
+            .clearSegments()
+            .addAllSegments(index.segmentsByStartBatch.headMap(startBatch).values())
+            .clearAddedItems();
+    index.itemsByBatch.headMap(startBatch).values().forEach(inlined::addAllAddedItems);
+    for (long current = startBatch; current <= batch; current++) {
+      inlined.addAllAddedItems(listItems(current));
+    }
+    return inlined.build();
+  }
+
   /** Returns the mark of {@code batch}, or that of batch 0 if its summary is not stored. */
-  synchronized TimelineMark findMark(long batch) {
-    return index.itemsByBatch.getOrDefault(batch, List.of()).stream()
+  synchronized TimelineMark findMark(long batch) throws IOException {
+    return listItems(batch).stream()
         .filter(item -> item.getKind() == AuditItem.Kind.SUMMARY_VALUE)
         .findFirst()
         .map(item -> item.getMark().toBuilder().setBatch(batch).build())
@@ -277,7 +320,7 @@ public final class AuditStore implements Closeable {
 
   public synchronized void readItems(long batch, AuditItem.Kind kind, PayloadVisitor visitor)
       throws IOException {
-    for (StoredAuditItem item : index.itemsByBatch.getOrDefault(batch, List.of())) {
+    for (StoredAuditItem item : listItems(batch)) {
       if (item.getKind() == kind.getNumber()) {
         visitor.visitPayload(readItem(item));
       }
@@ -301,7 +344,7 @@ public final class AuditStore implements Closeable {
 
   /** Returns the items that {@link #readRejects} reads, for a caller that holds one at a time. */
   synchronized List<StoredAuditItem> listRejectItems(long batch, boolean own, boolean carried) {
-    return listItems(batch).stream()
+    return index.itemsByBatch.getOrDefault(batch, List.of()).stream()
         .filter(AuditIndex::isRejects)
         .filter(item -> item.getKind() == AuditItem.Kind.REJECTS_VALUE ? own : carried)
         .toList();
@@ -393,7 +436,7 @@ public final class AuditStore implements Closeable {
   }
 
   /** Drops the items of a batch that pages left unfinished, before the caller appends its own. */
-  synchronized void discardPendingItems() {
+  synchronized void discardPendingItems() throws IOException {
     pendingItems.clear();
     position = createPosition(index.getLastBatch(), 0);
   }
@@ -468,6 +511,10 @@ public final class AuditStore implements Closeable {
       index.applyUpdate(update);
       indexLog.compactIfDue(index::toImage);
     }
+    Optional<IntervalSet.Interval> dueBatches = index.findDueSegment();
+    if (dueBatches.isPresent()) {
+      storeSegment(dueBatches.get(), UnaryOperator.identity());
+    }
     position = createPosition(lastBatch, 0);
     if (index.getFirstBatch() > previousFirstBatch || deletesRejects) {
       deleteUnreferencedFiles();
@@ -484,13 +531,55 @@ public final class AuditStore implements Closeable {
     return cause;
   }
 
-  synchronized List<StoredAuditItem> listItems(long batch) {
-    return List.copyOf(index.itemsByBatch.getOrDefault(batch, List.of()));
+  /** Returns the items of {@code batch} in the order of their kinds. */
+  synchronized List<StoredAuditItem> listItems(long batch) throws IOException {
+    List<StoredAuditItem> items = new ArrayList<>();
+    Optional<AuditIndexSegment> segment = index.findSegment(batch);
+    if (segment.isPresent()) {
+      items.addAll(readSegment(segment.get()).getOrDefault(batch, List.of()));
+    }
+    int finalRowItemCount = (int) items.stream().filter(AuditIndex::isFinalRows).count();
+    items.addAll(finalRowItemCount, index.itemsByBatch.getOrDefault(batch, List.of()));
+    return items;
   }
 
   /** Returns the first batch after {@code batch} that has items, or 0. */
-  synchronized long findNextBatch(long batch) {
-    return Objects.requireNonNullElse(index.itemsByBatch.higherKey(batch), 0L);
+  synchronized long findNextBatch(long batch) throws IOException {
+    long next = Objects.requireNonNullElse(index.itemsByBatch.higherKey(batch), Long.MAX_VALUE);
+    long startBatch = index.findSegment(batch).map(AuditIndexSegment::getStartBatch).orElse(batch);
+    for (AuditIndexSegment segment : index.segmentsByStartBatch.subMap(startBatch, next).values()) {
+      Long stored = readSegment(segment).higherKey(batch);
+      if (stored != null) {
+        return Math.min(next, stored);
+      }
+    }
+    return next == Long.MAX_VALUE ? 0 : next;
+  }
+
+  private NavigableMap<Long, List<StoredAuditItem>> readSegment(AuditIndexSegment segment)
+      throws IOException {
+    try {
+      return segments.readSegment(segment);
+    } catch (CorruptDataException damage) {
+      throw eraseIndex(damage);
+    }
+  }
+
+  /** Durably moves the items of {@code batches}, as {@code change} maps them, into a segment. */
+  private void storeSegment(IntervalSet.Interval batches, UnaryOperator<StoredAuditItem> change)
+      throws IOException {
+    List<StoredAuditItem> items = new ArrayList<>();
+    for (long batch = findNextBatch(batches.start() - 1);
+        batch != 0 && batch < batches.end();
+        batch = findNextBatch(batch)) {
+      items.addAll(listItems(batch));
+    }
+    items.removeIf(AuditIndex::isRejects);
+    items.replaceAll(change);
+    AuditIndexUpdate update =
+        index.createUpdate().addSegments(segments.writeSegment(batches, items)).build();
+    indexLog.writeChange(update);
+    index.applyUpdate(update);
   }
 
   synchronized ByteSlice readPayload(StoredAuditItem item) throws IOException {
@@ -503,6 +592,13 @@ public final class AuditStore implements Closeable {
       StoredAuditItem rewritten =
           item.toBuilder().setPayload(selectLog(item).appendBytes(payload)).build();
       selectLog(item).sync();
+      AuditIndexSegment segment = index.findSegment(item.getBatch()).orElse(null);
+      if (segment != null && !AuditIndex.isRejects(item)) {
+        storeSegment(
+            new IntervalSet.Interval(segment.getStartBatch(), segment.getEndBatch()),
+            other -> other.equals(item) ? rewritten : other);
+        return;
+      }
       Collections.replaceAll(
           index.itemsByBatch.getOrDefault(item.getBatch(), new ArrayList<>()), item, rewritten);
       indexLog.writeImage(index.toImage());
@@ -527,6 +623,9 @@ public final class AuditStore implements Closeable {
 
   /** Reads the newest items, and the last item of every file. */
   private void verifyItems() throws IOException {
+    for (DataLog log : List.of(expirableLog, permanentLog)) {
+      log.checkFileIdsExist(listSegmentFileIds(log));
+    }
     long byteCount = 0;
     Set<Map.Entry<DataLog, Long>> verifiedFiles = new HashSet<>();
     for (List<StoredAuditItem> items : index.itemsByBatch.descendingMap().values()) {
@@ -555,7 +654,8 @@ public final class AuditStore implements Closeable {
                     pendingItems.stream())
                 .filter(item -> selectLog(item).equals(log) && item.getPayload().getLength() > 0)
                 .map(item -> item.getPayload().getFileId())
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(HashSet::new));
+        referencedIds.addAll(listSegmentFileIds(log));
         for (long fileId : fileIds) {
           if (fileId != log.getActiveFileId() && !referencedIds.contains(fileId)) {
             log.deleteFile(fileId);
@@ -565,6 +665,18 @@ public final class AuditStore implements Closeable {
     }
   }
 
+  private List<Long> listSegmentFileIds(DataLog log) {
+    return log.equals(rejectLog)
+        ? List.of()
+        : index.segmentsByStartBatch.values().stream()
+            .map(
+                log.equals(permanentLog)
+                    ? AuditIndexSegment::getFinalRowFileIdsList
+                    : AuditIndexSegment::getExpirableFileIdsList)
+            .flatMap(List::stream)
+            .toList();
+  }
+
   private DataLog selectLog(StoredAuditItem item) {
     if (item.getInRejectLog()) {
       return rejectLog;
@@ -572,7 +684,7 @@ public final class AuditStore implements Closeable {
     return AuditIndex.isFinalRows(item) ? permanentLog : expirableLog;
   }
 
-  private AuditPosition createPosition(long batch, int itemCount) {
+  private AuditPosition createPosition(long batch, int itemCount) throws IOException {
     return AuditPosition.newBuilder()
         .setBatch(batch)
         .setItemCount(itemCount)

@@ -35,14 +35,17 @@ final class FinalRowRestorer {
 
   void restoreRows(AuditStore audit, long lastBatch, IntToLongFunction bootstrapBatchByPartition)
       throws IOException {
-    for (long batch : audit.listFinalRowBatches(lastBatch)) {
+    for (long batch = audit.findFinalRowBatch(lastBatch);
+        batch != 0;
+        batch = audit.findFinalRowBatch(batch - 1)) {
+      long rowBatch = batch;
       audit.readItems(
           batch,
           AuditItem.Kind.FINAL_ROWS,
           page -> {
             for (PartitionRows entry :
                 ByteStrings.parseMessage(PartitionRowsPage.parser(), page).getEntriesList()) {
-              if (batch <= bootstrapBatchByPartition.applyAsLong(entry.getPartition())) {
+              if (rowBatch <= bootstrapBatchByPartition.applyAsLong(entry.getPartition())) {
                 addRows(entry);
               }
             }

@@ -1,0 +1,175 @@
+package io.tallystream.ledger.audit;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.ledger.store.StoreContext;
+import io.tallystream.protocol.proto.AuditItem;
+import io.tallystream.protocol.proto.AuditPage;
+import io.tallystream.protocol.proto.AuditPosition;
+import io.tallystream.protocol.proto.AuditRepair;
+import io.tallystream.protocol.proto.AuditTruncation;
+import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.TimelineBranch;
+import io.tallystream.protocol.proto.TimelineMark;
+import io.tallystream.protocol.proto.TimelineSnapshot;
+import io.tallystream.runtime.Metrics;
+import io.tallystream.runtime.process.FileSystemDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An audit store whose heap can index only a tenth of its batches. */
+class AuditSegmentsTest {
+  private static final int BATCH_COUNT = 3_000;
+  private static final int BATCHES_PER_PAGE = 20;
+
+  @TempDir private Path directory;
+  private FileSystemDisk disk;
+  private long openCount;
+
+  @BeforeEach
+  void openDisk() throws IOException {
+    disk = FileSystemDisk.openDirectory(directory);
+  }
+
+  @AfterEach
+  void closeDisk() throws IOException {
+    disk.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MAX_VALUE, 20_000})
+  void servesEveryRetainedItemAfterARestartAndInACopy(long retentionBytes) throws IOException {
+    writeBatches(retentionBytes);
+    try (AuditStore store = openStore(0, retentionBytes);
+        AuditStore copy = openStore(1, Long.MAX_VALUE)) {
+      long firstBatch = store.getFirstBatch();
+      assertThat(firstBatch == 0).isEqualTo(retentionBytes == Long.MAX_VALUE);
+      assertThat(firstBatch).isLessThan(BATCH_COUNT - 500);
+      while (copy.getPosition().getBatch() < BATCH_COUNT) {
+        copy.appendPage(store.readPage(copy.getPosition(), 300));
+      }
+      List<AuditItem> expected = listItems(1, BATCH_COUNT);
+      expected.removeIf(
+          item ->
+              item.getBatch() < firstBatch
+                  && item.getKindValue() >= AuditItem.Kind.CHECKPOINT_VALUE);
+      assertThat(readItems(store)).isEqualTo(expected);
+      assertThat(readItems(copy)).isEqualTo(expected);
+      for (long batch = BATCH_COUNT; batch > 0; batch--) {
+        assertThat(copy.findFinalRowBatch(batch)).isEqualTo(batch - batch % 7);
+      }
+    }
+  }
+
+  @Test
+  void truncatesWithinASegment() throws IOException {
+    writeBatches(Long.MAX_VALUE);
+    try (AuditStore store = openStore(0, Long.MAX_VALUE)) {
+      store.truncateBatches(
+          AuditTruncation.newBuilder()
+              .setLastMark(store.getPosition().getMark())
+              .setLoggedBatch(700)
+              .setTimeline(
+                  TimelineSnapshot.newBuilder()
+                      .addBranches(TimelineBranch.newBuilder().setLastBatch(700)))
+              .build());
+    }
+    try (AuditStore store = openStore(0, Long.MAX_VALUE)) {
+      assertThat(readItems(store)).isEqualTo(listItems(1, 700));
+    }
+  }
+
+  @Test
+  void repairsAnItemOfASegment() throws IOException {
+    writeBatches(Long.MAX_VALUE);
+    for (String name : disk.listFiles()) {
+      if (name.contains("final-rows")) {
+        Path file = directory.resolve(name);
+        Files.writeString(
+            file,
+            Files.readString(file, ISO_8859_1).replace("FINAL_ROWS 70;", "FINAL_ROWS 71;"),
+            ISO_8859_1);
+      }
+    }
+    try (AuditStore store = openStore(0, Long.MAX_VALUE)) {
+      List<AuditRepair> requests = store.getScrubber().verifyItems();
+      assertThat(requests).hasSize(1);
+      store
+          .getScrubber()
+          .handleRepair(
+              "peer",
+              requests.get(0).toBuilder()
+                  .setPayload(ByteString.copyFromUtf8("FINAL_ROWS 70;"))
+                  .build(),
+              holders -> false);
+    }
+    try (AuditStore store = openStore(0, Long.MAX_VALUE)) {
+      assertThat(readItems(store)).isEqualTo(listItems(1, BATCH_COUNT));
+    }
+  }
+
+  private AuditStore openStore(int shardIndex, long retentionBytes) throws IOException {
+    return AuditStore.openStore(
+        new StoreContext(disk, new Metrics(), 16 << 10, ++openCount), shardIndex, retentionBytes);
+  }
+
+  private void writeBatches(long retentionBytes) throws IOException {
+    try (AuditStore store = openStore(0, retentionBytes)) {
+      store.limitIndexToHeap(4L * 330 * BATCH_COUNT / 10, 1);
+      for (long batch = BATCHES_PER_PAGE; batch <= BATCH_COUNT; batch += BATCHES_PER_PAGE) {
+        store.appendPage(
+            AuditPage.newBuilder()
+                .setStart(store.getPosition())
+                .setEnd(AuditPosition.newBuilder().setBatch(batch))
+                .addAllItems(listItems(batch - BATCHES_PER_PAGE + 1, batch))
+                .build());
+      }
+    }
+  }
+
+  private static List<AuditItem> readItems(AuditStore store) throws IOException {
+    return store.readPage(AuditPosition.getDefaultInstance(), Long.MAX_VALUE).getItemsList();
+  }
+
+  private static List<AuditItem> listItems(long firstBatch, long lastBatch) {
+    SortedMap<AuditItem.Kind, Integer> intervals =
+        new TreeMap<>(
+            Map.of(
+                AuditItem.Kind.FINAL_ROWS,
+                7,
+                AuditItem.Kind.REJECTS,
+                50,
+                AuditItem.Kind.CHECKPOINT,
+                4));
+    List<AuditItem> items = new ArrayList<>();
+    for (long batch = firstBatch; batch <= lastBatch; batch++) {
+      AuditItem.Builder item = AuditItem.newBuilder().setBatch(batch);
+      for (Map.Entry<AuditItem.Kind, Integer> interval : intervals.entrySet()) {
+        if (batch % interval.getValue() == 0) {
+          items.add(
+              item.setKind(interval.getKey())
+                  .setPayload(ByteString.copyFromUtf8(interval.getKey().name() + " " + batch + ";"))
+                  .build());
+        }
+      }
+      BatchSummary summary =
+          BatchSummary.newBuilder().setMark(TimelineMark.newBuilder().setBatch(batch)).build();
+      items.add(item.setKind(AuditItem.Kind.SUMMARY).setPayload(summary.toByteString()).build());
+    }
+    return items;
+  }
+}
