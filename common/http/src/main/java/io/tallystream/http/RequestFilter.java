@@ -20,6 +20,7 @@ final class RequestFilter {
   static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
   static final int MAX_HEADER_BYTES = 32 << 10;
 
+  private static final Pattern PORT_SUFFIX = Pattern.compile(":\\d*$");
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("localhost|127(\\.\\d{1,3}){3}|\\[::1]", Pattern.CASE_INSENSITIVE);
 
@@ -119,7 +120,7 @@ final class RequestFilter {
   private void checkOrigin(Map<String, String> headers, boolean plaintext)
       throws RefusedRequestException {
     String authority = headers.getOrDefault("host", endpoint.toString());
-    String host = authority.replaceFirst(":\\d*$", "");
+    String host = PORT_SUFFIX.matcher(authority).replaceFirst("");
     if (plaintext
         && !LOOPBACK_HOST.matcher(host).matches()
         && !host.equalsIgnoreCase(endpoint.host())) {

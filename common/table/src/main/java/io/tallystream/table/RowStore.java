@@ -204,7 +204,7 @@ public final class RowStore {
     return stringFields[fieldIndex];
   }
 
-  long getRetainedBytes() {
+  public long getRetainedBytes() {
     return (long) capacity * fieldCount * Long.BYTES + stringHeap.getCapacityBytes();
   }
 

@@ -72,6 +72,9 @@ public final class FileSink implements StateSink {
   /** Commits omit their rows from about the size at which they, not their count, cause merges. */
   private static final long MIN_COMPACTION_BYTES_PER_OMITTED_ROW = 4096;
 
+  /** The heap for a node's cached states, relative to that for one merge. */
+  private static final int LOOKUP_CACHE_RATIO = 2;
+
   private final SinkSpec spec;
   private final Resources resources;
   private final SinkFiles files;
@@ -79,6 +82,7 @@ public final class FileSink implements StateSink {
   private final DataLog commitLog;
   private final Compactor compactor;
   private final VersionReader reader;
+  private final LookupCache lookups;
   private final OmittedRowReader omittedRows;
   private final int minOmittedRowCount;
   private volatile long replicatedAuditBatch;
@@ -94,6 +98,13 @@ public final class FileSink implements StateSink {
     index = files.index;
     commitLog = files.commitLog;
     reader = new VersionReader(spec.schemas(), files, context.metrics(), options.maxMergeBytes());
+    lookups =
+        new LookupCache(
+            spec,
+            files,
+            reader,
+            context.metrics(),
+            (long) (LOOKUP_CACHE_RATIO * (double) options.maxMergeBytes()));
     omittedRows = new OmittedRowReader(spec, index, reader);
     minOmittedRowCount =
         (int) Math.max(1, options.compactionMinBytes() / MIN_COMPACTION_BYTES_PER_OMITTED_ROW);
@@ -288,6 +299,10 @@ public final class FileSink implements StateSink {
   public Optional<TotalsPage> readTotalsPage(
       long batch, int partition, KeyFilter filter, KeyMinimum minimum, long keyPosition)
       throws IOException {
+    Optional<List<PackedRows>> cached = lookups.findTotals(batch, partition, filter);
+    if (cached.isPresent()) {
+      return Optional.of(new TotalsPage(cached.get(), 0));
+    }
     return readPartition(
         batch, partition, version -> reader.readTotalsPage(version, filter, minimum, keyPosition));
   }
@@ -399,6 +414,7 @@ public final class FileSink implements StateSink {
   @Override
   public boolean compactStorage(Retention retention) throws IOException {
     replicatedAuditBatch = retention.archivedBatch();
+    lookups.dropIdleStates(retention.floorBatch());
     try {
       return compactor.runStep(retention);
     } catch (CorruptDataException failure) {
@@ -408,6 +424,7 @@ public final class FileSink implements StateSink {
 
   @Override
   public void close() throws IOException {
+    lookups.dropIdleStates(Long.MAX_VALUE);
     resources.close();
   }
 
@@ -485,12 +502,9 @@ public final class FileSink implements StateSink {
 
   private PartitionIndex.@Nullable Version findVersion(long batch, int partition) {
     synchronized (index) {
-      PartitionIndex partitionIndex = index.getPartition(partition);
-      boolean readable =
-          !index.isRebuilding()
-              && batch <= index.getPublishedBatch()
-              && batch >= partitionIndex.getFirstBatch();
-      return readable ? partitionIndex.getVersion(batch) : null;
+      return index.isReadable(batch, partition)
+          ? index.getPartition(partition).getVersion(batch)
+          : null;
     }
   }
 

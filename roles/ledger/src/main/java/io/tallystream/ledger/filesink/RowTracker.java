@@ -20,6 +20,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +35,10 @@ final class RowTracker {
   /** For the slot of each matching row, its index in {@link Table#rows}. */
   private final Int2IntSortedMap rowIndexesBySlot = new Int2IntAVLTreeMap();
 
-  private record Table(StateShape shape, RowStore rows, DecodedStep decoded, Columns appended) {}
+  private record Table(StateShape shape, RowStore rows) {}
 
   private @Nullable Table table;
+  private @Nullable DecodedStep decodedStep;
   private int[] slots = new int[0];
 
   /** {@code filter} binds the first {@code partitionFieldCount} fields. */
@@ -56,7 +58,7 @@ final class RowTracker {
     for (StateStep step :
         ByteStrings.parseMessage(StateChanges.parser(), log.readBytes(layer.rows)).getStepsList()) {
       if (step.hasReset()) {
-        resetTable(step.getReset());
+        resetTable(step.getReset(), TableLayouts.createSchema(step.getReset().getLayout()));
         firstMovedSlot = Layer.ALL_ROWS;
       }
       if (DecodedStep.changesRows(step)) {
@@ -82,7 +84,11 @@ final class RowTracker {
     }
   }
 
-  private boolean mayConcern(Layer layer) {
+  void releaseBuffers() {
+    decodedStep = null;
+  }
+
+  boolean mayConcern(Layer layer) {
     BloomFilter keys = layer.keys;
     if (keys == null || layer.firstMovedSlot == Layer.ALL_ROWS || keys.mayContain(keyHash)) {
       return true;
@@ -95,21 +101,33 @@ final class RowTracker {
     return false;
   }
 
-  private void resetTable(StateShape shape) {
-    Schema schema = TableLayouts.createSchema(shape.getLayout());
-    table =
-        new Table(
-            shape,
-            new RowStore(schema),
-            new DecodedStep(shape.getLayout()),
-            new Columns(schema, 1));
+  void resetTable(StateShape shape, Schema schema) {
+    table = new Table(shape, new RowStore(schema));
+    decodedStep = null;
     rowIndexesBySlot.clear();
+  }
+
+  /** Starts to follow those of {@code candidates} that pass the filter. */
+  void addMatches(Columns candidates, IntUnaryOperator slotByRow) {
+    RowStore rows = getTable().rows();
+    Columns matches = new Columns(candidates.getSchema(), 0);
+    for (int row = filter.findMatch(candidates, 0);
+        row >= 0;
+        row = filter.findMatch(candidates, row + 1)) {
+      rowIndexesBySlot.put(slotByRow.applyAsInt(row), rows.getRowCount() + matches.getRowCount());
+      matches.appendRow(candidates, row);
+    }
+    rows.appendRows(matches);
+    slots = rowIndexesBySlot.keySet().toIntArray();
   }
 
   /** Returns the state's row count after {@code step}. */
   private int applyRowChanges(StateStep step, @Nullable LongArrayList hashes) {
     RowStore rows = getTable().rows();
-    DecodedStep decoded = getTable().decoded();
+    if (decodedStep == null) {
+      decodedStep = new DecodedStep(getTable().shape().getLayout());
+    }
+    DecodedStep decoded = decodedStep;
     decoded.decodeStep(step);
     int[] updateIndexes = new int[rowIndexesBySlot.size()];
     int[] rowIndexes = new int[updateIndexes.length];
@@ -125,15 +143,7 @@ final class RowTracker {
     decoded.decodeSelectedValues(step, updateIndexes, count);
     decoded.applyValues(rows, rowIndexes);
     Columns appended = decoded.getAppendedRows();
-    Columns matches = getTable().appended();
-    matches.clear();
-    for (int row = filter.findMatch(appended, 0);
-        row >= 0;
-        row = filter.findMatch(appended, row + 1)) {
-      rowIndexesBySlot.put(step.getRowCount() + row, rows.getRowCount() + matches.getRowCount());
-      matches.appendRow(appended, row);
-    }
-    rows.appendRows(matches);
+    addMatches(appended, row -> step.getRowCount() + row);
     int rowCount = step.getRowCount() + appended.getRowCount();
     for (int index = 0; index < step.getRemovedSlotsCount(); index++) {
       rowIndexesBySlot.remove(step.getRemovedSlots(index));

@@ -146,6 +146,12 @@ final class SinkIndex {
     return partitions[spec.getLocalIndex(partition)];
   }
 
+  boolean isReadable(long batch, int partition) {
+    return !rebuilding
+        && batch <= publishedBatch
+        && batch >= getPartition(partition).getFirstBatch();
+  }
+
   List<PartitionIndex> listPartitions() {
     return List.of(partitions);
   }

@@ -44,6 +44,9 @@ final class VersionReader {
   /** The cached indexes of runs take this fraction of the heap for a merge. */
   private static final int INDEX_CACHE_DIVISOR = 8;
 
+  /** Lookups decode one such delta at a time, since each takes many times its size in heap. */
+  private static final int LARGE_DELTA_BYTES = 256 << 10;
+
   private interface StateDecoder<T> {
     T decodeState() throws IOException;
   }
@@ -53,6 +56,7 @@ final class VersionReader {
   private final long maxMergeBytes;
   private final KeyFilter everyKey;
   private final RunReader runs;
+  private final Object largeDeltaLock = new Object();
   private final Metrics.Metric invalidChangelogs;
 
   VersionReader(JobSchemas schemas, SinkFiles files, Metrics metrics, long maxMergeBytes) {
@@ -97,16 +101,9 @@ final class VersionReader {
   TotalsPage readTotalsPage(
       PartitionIndex.Version stored, KeyFilter filter, KeyMinimum minimum, long position)
       throws IOException {
-    List<SortedRun> matchingRuns = new ArrayList<>(stored.keyed().runs());
-    matchingRuns.removeIf(
-        run ->
-            run.getMaximums(minimum.fieldIndex()) < minimum.value()
-                || !RunReader.mayMatch(run, filter));
     PartitionIndex.Version version =
         new PartitionIndex.Version(
-            stored.partition(),
-            new Layers(stored.keyed().chunks(), stored.keyed().deltas(), matchingRuns),
-            stored.state());
+            stored.partition(), selectRuns(stored.keyed(), filter, minimum), stored.state());
     KeyRange range =
         filter.bindsPrefix(schemas.partitionFieldCount())
             ? KeyRange.ALL
@@ -118,6 +115,27 @@ final class VersionReader {
       }
     }
     return new TotalsPage(readTotals(version, filter, range), range.getNextPosition());
+  }
+
+  /** Returns the totals of a lookup, given the matching rows of the state. */
+  List<PackedRows> mergeLookup(Columns stateRows, Layers keyed, KeyFilter filter)
+      throws IOException {
+    if (keyed.isEmpty()) {
+      return List.of(PackedRows.encodeRows(stateRows));
+    }
+    RowMerger merger = new RowMerger(schemas, 0);
+    merger.addOlderRows(stateRows, everyKey);
+    addKeyedRows(selectRuns(keyed, filter, KeyMinimum.NONE), filter, merger, Long.MAX_VALUE);
+    return merger.encodeChunks();
+  }
+
+  private static Layers selectRuns(Layers keyed, KeyFilter filter, KeyMinimum minimum) {
+    List<SortedRun> selected = new ArrayList<>(keyed.runs());
+    selected.removeIf(
+        run ->
+            run.getMaximums(minimum.fieldIndex()) < minimum.value()
+                || !RunReader.mayMatch(run, filter));
+    return new Layers(keyed.chunks(), keyed.deltas(), selected);
   }
 
   private Optional<List<PackedRows>> readMatchesWithinLimit(
@@ -261,7 +279,14 @@ final class VersionReader {
       tracker.applyLayer(chunk, files.stateLog);
     }
     for (Layer delta : layers.deltas()) {
-      tracker.applyLayer(delta, files.commitLog);
+      if (delta.rows.getLength() < LARGE_DELTA_BYTES) {
+        tracker.applyLayer(delta, files.commitLog);
+      } else if (tracker.mayConcern(delta)) {
+        synchronized (largeDeltaLock) {
+          tracker.applyLayer(delta, files.commitLog);
+          tracker.releaseBuffers();
+        }
+      }
     }
     Columns rows = new Columns(schemas.outputSchema(), 0);
     tracker.exportRows(rows);

@@ -18,6 +18,7 @@ import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
@@ -48,10 +49,14 @@ public final class LedgerReader {
   /** All rows of a query, as of {@code batch}. */
   public record Table(long batch, Columns rows) {}
 
+  private record StatusRead(Consumer<LedgerStatus> onSuccess, Consumer<ReadFailure> onFailure) {}
+
   private final NodeEnvironment environment;
   private final SinkSpec spec;
   private final QueryRouter router;
   private final BatchWaiters waiters;
+  private List<StatusRead> confirmedReads = new ArrayList<>();
+  private LedgerView confirmedView = LedgerView.getDefaultInstance();
   private long lastPublishMillis = Long.MIN_VALUE / 2;
 
   /** For the scans that read the rows of one partition key, so that exports cannot block them. */
@@ -115,11 +120,30 @@ public final class LedgerReader {
                     "no majority of the coordinators confirms which nodes hold the ledger, or all have restarted and no leader has compared their log with the workers"));
             return;
           }
-          queryAllShards(
-              shardIndex -> ShardQuery.getDefaultInstance(),
-              results -> mergeProgress(view.get(), results, onSuccess, onFailure),
-              onFailure);
+          confirmedView = view.get();
+          confirmedReads.add(new StatusRead(onSuccess, onFailure));
+          if (confirmedReads.size() == 1) {
+            environment.getEventLoop().execute(this::queryProgress);
+          }
         });
+  }
+
+  /** The reads whose view was confirmed together share one query of each shard. */
+  private void queryProgress() {
+    List<StatusRead> reads = confirmedReads;
+    LedgerView view = confirmedView;
+    confirmedReads = new ArrayList<>();
+    Consumer<ReadFailure> onFailure =
+        failure -> reads.forEach(read -> read.onFailure().accept(failure));
+    queryAllShards(
+        shardIndex -> ShardQuery.getDefaultInstance(),
+        results ->
+            mergeProgress(
+                view,
+                results,
+                status -> reads.forEach(read -> read.onSuccess().accept(status)),
+                onFailure),
+        onFailure);
   }
 
   private void mergeProgress(
