@@ -419,6 +419,7 @@ public final class Leader {
     executor.applyPolicy(StateMemoryPolicy::new);
     publisher.reportSampleMismatch();
     jobs.abortIdleLoads(nowMillis);
+    evictedKeys.decideIfNothingEvicted();
   }
 
   private void scheduleReconcile() {

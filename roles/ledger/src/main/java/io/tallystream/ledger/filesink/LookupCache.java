@@ -35,6 +35,9 @@ final class LookupCache {
    */
   private static final int IDLE_BATCH_COUNT = 600;
 
+  /** A state is cached only if this many of its size fit, because a merge needs a second copy. */
+  private static final int MIN_STATE_COUNT = 4;
+
   private final SinkSpec spec;
   private final SinkFiles files;
   private final VersionReader reader;
@@ -180,7 +183,8 @@ final class LookupCache {
           if (DecodedStep.changesRows(step)) {
             state.applyRowChanges(step);
           }
-          if (setRetainedBytes(state.getRetainedBytes()) > maxBytes) {
+          if (setRetainedBytes(state.getRetainedBytes()) > maxBytes
+              || retainedBytes > maxBytes / MIN_STATE_COUNT) {
             return false;
           }
         }

@@ -1,9 +1,11 @@
 package io.tallystream.ledger.filesink;
 
+import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.ledger.filesink.LayerStack.Layers;
@@ -18,6 +20,8 @@ import io.tallystream.protocol.proto.SortedRun;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.table.RowStore;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +59,7 @@ final class VersionReader {
   private final SinkFiles files;
   private final long maxMergeBytes;
   private final KeyFilter everyKey;
+  private final Schema partitionKeySchema;
   private final RunReader runs;
   private final Object largeDeltaLock = new Object();
   private final Metrics.Metric invalidChangelogs;
@@ -67,6 +72,8 @@ final class VersionReader {
             "Reads of intact changes that did not fit their state or its digest.");
     this.schemas = schemas;
     this.files = files;
+    partitionKeySchema =
+        new Schema(schemas.outputSchema().fields().subList(0, schemas.partitionFieldCount()));
     runs = new RunReader(files.snapshotLog, maxMergeBytes / INDEX_CACHE_DIVISOR);
     everyKey = new KeyFilter(List.of(), new Columns(schemas.outputSchema(), 0));
   }
@@ -319,10 +326,12 @@ final class VersionReader {
       Layer delta = layers.deltas().get(index);
       BloomFilter keys = delta.keys;
       if (!lookup || keys == null || keys.mayContain(hash)) {
-        Columns deltaKeys = merger.addOlderRows(files.commitLog.readRows(delta.rows), filter);
+        PackedRows rows = files.commitLog.readRows(delta.rows);
+        addRows(rows, filter, merger);
         if (lookup && keys == null) {
           delta.keys =
-              new BloomFilter(BloomFilter.hashKeys(deltaKeys, schemas.partitionFieldCount()));
+              new BloomFilter(
+                  BloomFilter.hashKeys(decodePartitionKeys(rows), schemas.partitionFieldCount()));
         }
       }
     }
@@ -344,8 +353,40 @@ final class VersionReader {
       List<RecordReference> blocks, KeyFilter filter, RowMerger merger, BooleanSupplier isComplete)
       throws IOException {
     for (int index = 0; index < blocks.size() && !isComplete.getAsBoolean(); index++) {
-      merger.addOlderRows(files.snapshotLog.readRows(blocks.get(index)), filter);
+      addRows(files.snapshotLog.readRows(blocks.get(index)), filter, merger);
     }
+  }
+
+  /**
+   * A lookup decodes only the partition keys, and the other fields of the rows that have its own.
+   */
+  private void addRows(PackedRows rows, KeyFilter filter, RowMerger merger) {
+    int fieldCount = schemas.partitionFieldCount();
+    if (!filter.bindsPrefix(fieldCount)) {
+      merger.addOlderRows(rows, filter);
+      return;
+    }
+    Columns keys = decodePartitionKeys(rows);
+    KeyFilter partitionKey =
+        new KeyFilter(filter.fieldIndexes().subList(0, fieldCount), filter.values());
+    IntList matches = new IntArrayList();
+    for (int row = partitionKey.findMatch(keys, 0);
+        row >= 0;
+        row = partitionKey.findMatch(keys, row + 1)) {
+      matches.add(row);
+    }
+    if (!matches.isEmpty()) {
+      Columns selected = new Columns(schemas.outputSchema(), matches.size());
+      selected.readSelectedRows(
+          new ByteReader(rows.bytes()), rows.rowCount(), matches.toIntArray(), matches.size());
+      merger.addOlderRows(selected, filter);
+    }
+  }
+
+  private Columns decodePartitionKeys(PackedRows rows) {
+    Columns keys = new Columns(partitionKeySchema, rows.rowCount());
+    keys.readRows(new ByteReader(rows.bytes()), rows.rowCount());
+    return keys;
   }
 
   /** Changes that do not fit their state are as useless as damaged ones. */

@@ -23,6 +23,8 @@ import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.runtime.EventLoop;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -40,10 +42,16 @@ public final class QueryExecutor {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryExecutor.class);
   private static final int MAX_RUNNING_QUERIES = 1024;
 
+  /** A lookup in the built-in sink costs less than waking a thread for it. */
+  private static final int LOOKUPS_PER_TASK = 16;
+
   /** The stores, each with the threads on which it is read. */
   public record Sources(
       Sink sink, StorageTasks.Lane sinkTasks, AuditTrail audit, StorageTasks.Lane auditTasks) {}
 
+  private record PendingQuery(Callable<ShardResult> task, Consumer<ShardResult> onResult) {}
+
+  private final List<PendingQuery> queuedLookups = new ArrayList<>();
   private final EventLoop eventLoop;
   private final SinkSpec spec;
   private final Sources sources;
@@ -88,7 +96,7 @@ public final class QueryExecutor {
         onResult.accept(createProgress(view));
       }
       case COPY_HEAD, COPY_COMMITS, COPY_TOTALS -> answerCopy(view, query, onResult);
-      case TOTALS -> submitQuery(sources.sinkTasks(), () -> readTotals(query), onResult);
+      case TOTALS -> submitTotalsQuery(query, onResult);
       case CHANGED_ROWS -> submitQuery(sources.sinkTasks(), () -> readChangedRows(query), onResult);
       case CUT_TIME -> submitQuery(sources.auditTasks(), () -> readCutTime(query), onResult);
       default ->
@@ -100,6 +108,31 @@ public final class QueryExecutor {
   public boolean isStalled() {
     return runningCount > 0
         && eventLoop.getMonotonicMillis() - progressMillis > Timeouts.RETRY_MILLIS;
+  }
+
+  private void submitTotalsQuery(ShardQuery query, Consumer<ShardResult> onResult) {
+    int fieldCount = spec.schemas().partitionFieldCount();
+    boolean isLookup =
+        query.getFilterFieldsCount() >= fieldCount
+            && query.getFilterFields(fieldCount - 1) == fieldCount - 1;
+    if (!isLookup || !(sources.sink() instanceof StateSink)) {
+      submitQuery(sources.sinkTasks(), () -> readTotals(query), onResult);
+      return;
+    }
+    queuedLookups.add(new PendingQuery(() -> readTotals(query), onResult));
+    if (queuedLookups.size() == 1) {
+      eventLoop.execute(this::submitLookups);
+    } else if (queuedLookups.size() == LOOKUPS_PER_TASK) {
+      submitLookups();
+    }
+  }
+
+  private void submitLookups() {
+    if (!queuedLookups.isEmpty()) {
+      List<PendingQuery> lookups = List.copyOf(queuedLookups);
+      queuedLookups.clear();
+      submitQueries(sources.sinkTasks(), lookups);
+    }
   }
 
   private void answerCopy(
@@ -137,20 +170,36 @@ public final class QueryExecutor {
 
   private void submitQuery(
       StorageTasks.Lane tasks, Callable<ShardResult> task, Consumer<ShardResult> onResult) {
-    if (runningCount >= MAX_RUNNING_QUERIES) {
-      onResult.accept(UNAVAILABLE);
+    submitQueries(tasks, List.of(new PendingQuery(task, onResult)));
+  }
+
+  private void submitQueries(StorageTasks.Lane tasks, List<PendingQuery> queries) {
+    if (runningCount + queries.size() > MAX_RUNNING_QUERIES) {
+      queries.forEach(query -> query.onResult().accept(UNAVAILABLE));
       return;
     }
-    if (runningCount++ == 0) {
+    if (runningCount == 0) {
       progressMillis = eventLoop.getMonotonicMillis();
     }
-    Consumer<ShardResult> onFinished =
-        result -> {
-          runningCount--;
+    runningCount += queries.size();
+    Consumer<List<ShardResult>> onFinished =
+        results -> {
+          runningCount -= queries.size();
           progressMillis = eventLoop.getMonotonicMillis();
-          onResult.accept(result);
+          for (int index = 0; index < queries.size(); index++) {
+            queries.get(index).onResult().accept(results.get(index));
+          }
         };
-    tasks.submitTask(() -> runQuery(task), onFinished, () -> onFinished.accept(UNAVAILABLE));
+    tasks.submitTask(
+        () -> {
+          List<ShardResult> results = new ArrayList<>();
+          for (PendingQuery query : queries) {
+            results.add(runQuery(query.task()));
+          }
+          return results;
+        },
+        onFinished,
+        () -> onFinished.accept(Collections.nCopies(queries.size(), UNAVAILABLE)));
   }
 
   /** An unchecked exception that left the task would halt the node. */

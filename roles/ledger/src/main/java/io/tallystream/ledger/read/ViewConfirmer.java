@@ -37,6 +37,11 @@ final class ViewConfirmer {
   private static final long ROUND_TIMEOUT_MILLIS = 1_000;
   private static final long NEVER_MILLIS = Long.MIN_VALUE / 2;
 
+  /** After a round with this many callers, the next one waits, so that more of them share it. */
+  private static final int BUSY_WAITER_COUNT = 8;
+
+  private static final long BUSY_PAUSE_MILLIS = 1;
+
   private final NodeEnvironment environment;
   private final Messenger messenger;
   private final List<String> coordinatorNames;
@@ -67,6 +72,7 @@ final class ViewConfirmer {
   private LedgerView roundView = LedgerView.getDefaultInstance();
   private long requestId;
   private long roundMillis;
+  private boolean paused;
 
   /** {@code onChanged} runs when a round has found another view than the previous one. */
   ViewConfirmer(
@@ -161,7 +167,7 @@ final class ViewConfirmer {
   }
 
   private void startRoundIfDue() {
-    if (!roundWaiters.isEmpty() || nextWaiters.isEmpty()) {
+    if (paused || !roundWaiters.isEmpty() || nextWaiters.isEmpty()) {
       return;
     }
     roundWaiters = nextWaiters;
@@ -263,6 +269,17 @@ final class ViewConfirmer {
   private void finishRound(Optional<LedgerView> result) {
     List<Consumer<Optional<LedgerView>>> waiters = roundWaiters;
     roundWaiters = List.of();
+    if (waiters.size() >= BUSY_WAITER_COUNT) {
+      paused = true;
+      environment
+          .getEventLoop()
+          .schedule(
+              BUSY_PAUSE_MILLIS,
+              () -> {
+                paused = false;
+                startRoundIfDue();
+              });
+    }
     startRoundIfDue();
     waiters.forEach(waiter -> waiter.accept(result));
   }

@@ -22,6 +22,7 @@ import io.tallystream.engine.ReduceResult;
 import io.tallystream.engine.testkit.TestRange;
 import io.tallystream.ledger.filesink.FileSink;
 import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.ledger.store.KeyMinimum;
 import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StoreContext;
@@ -257,11 +258,16 @@ class StateChangelogTest {
               new KeyFilter(
                   IntStream.range(0, fieldCount).boxed().toList(),
                   TestRows.createColumns(schema, List.of(row)));
-          assertSameRows(
-              sink.readTotals(batch, partition, filter),
+          List<List<Object>> matches =
               expected.stream()
                   .filter(other -> other.subList(0, fieldCount).equals(row.subList(0, fieldCount)))
-                  .toList());
+                  .toList();
+          assertSameRows(sink.readTotals(batch, partition, filter), matches);
+          // Only this call uses the cached state.
+          assertSameRows(
+              sink.readTotalsPage(batch, partition, filter, KeyMinimum.NONE, 0)
+                  .map(StateSink.TotalsPage::rows),
+              matches);
         }
       }
     }

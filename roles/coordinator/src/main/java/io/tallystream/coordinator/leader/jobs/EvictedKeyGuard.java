@@ -3,6 +3,7 @@ package io.tallystream.coordinator.leader.jobs;
 import io.tallystream.coordinator.leader.context.Alarms;
 import io.tallystream.coordinator.leader.state.ShardTable;
 import io.tallystream.coordinator.leader.state.ShardView;
+import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.sources.EvictedKeyDecision;
@@ -38,20 +39,30 @@ public final class EvictedKeyGuard {
   }
 
   /**
-   * Logs the decision if no key needs a tombstone, and otherwise asks the operator for it.
+   * Logs the decision if the job needs no tombstones, and asks the operator for it if keys are
+   * evicted.
    *
    * @param evictsSafely whether each key that the job evicts is closed or is meant to restart
    */
   public void checkEvictions(boolean evictsSafely) {
     if (!metadata.getSourceRegistry().awaitsEvictedKeyDecision()) {
       alarms.clearAlarm(KEYS_UNSEALED, "");
-    } else if (evictsSafely || shards.getShards().stream().allMatch(this::hasEvictedNoKey)) {
+    } else if (evictsSafely) {
       logDecision();
     } else if (shards.getShards().stream().anyMatch(shard -> shard.getStatus().getHasFinalRows())) {
       alarms.raiseAlarm(
           KEYS_UNSEALED,
           "",
           "No record is planned, because an earlier release evicted keys whose totals a record would restart.");
+    }
+  }
+
+  /** Logs the decision once every shard shows that no key was evicted, unless billing is held. */
+  public void decideIfNothingEvicted() {
+    if (metadata.getSourceRegistry().awaitsEvictedKeyDecision()
+        && !new HoldView(metadata).isBillingHeld()
+        && shards.getShards().stream().allMatch(this::hasEvictedNoKey)) {
+      logDecision();
     }
   }
 
