@@ -29,6 +29,7 @@ class DecoderInventoryTest {
   private static final Map<String, String> FUZZ_TESTS_BY_DECODER =
       Map.ofEntries(
           entry("AtomicFiles", FILES),
+          entry("VersionReader", COLUMNS),
           entry("AuditState", "AuditStateTest.decodersRefuseMutatedInputCleanly"),
           entry("BinaryRows", "DecoderFuzzTest.fuzzesBinaryRows"),
           entry("BitPacking", COLUMNS),

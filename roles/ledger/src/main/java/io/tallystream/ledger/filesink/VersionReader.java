@@ -49,7 +49,7 @@ final class VersionReader {
   private static final int INDEX_CACHE_DIVISOR = 8;
 
   /** Lookups decode one such delta at a time, since each takes many times its size in heap. */
-  private static final int LARGE_DELTA_BYTES = 256 << 10;
+  private static final int LARGE_DELTA_BYTES = 64 << 10;
 
   private interface StateDecoder<T> {
     T decodeState() throws IOException;
