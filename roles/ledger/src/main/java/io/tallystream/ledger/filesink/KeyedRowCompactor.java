@@ -100,7 +100,24 @@ record KeyedRowCompactor(VersionReader reader, RunWriter writer) {
     return runs;
   }
 
+  /** {@code chunks} have distinct keys, so they can be sorted in groups that fit in a merge. */
   private void prependRows(List<PackedRows> chunks, List<SortedRun> runs) throws IOException {
+    int start = 0;
+    long rowCount = 0;
+    long byteCount = 0;
+    for (int end = 1; end <= chunks.size(); end++) {
+      rowCount += chunks.get(end - 1).rowCount();
+      byteCount += chunks.get(end - 1).bytes().length();
+      if (end == chunks.size() || !reader.fitsInMerge(rowCount, byteCount)) {
+        prependGroup(chunks.subList(start, end), runs);
+        start = end;
+        rowCount = 0;
+        byteCount = 0;
+      }
+    }
+  }
+
+  private void prependGroup(List<PackedRows> chunks, List<SortedRun> runs) throws IOException {
     for (Map.Entry<Long, Columns> month : writer.groupByMonth(chunks).entrySet()) {
       Columns rows = absorbSmallRuns(month.getKey(), month.getValue(), runs);
       runs.add(0, writer.writeRun(month.getKey(), rows));

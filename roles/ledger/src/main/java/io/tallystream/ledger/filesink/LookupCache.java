@@ -150,7 +150,8 @@ final class LookupCache {
       while (settledCount > 0 && deltas.get(settledCount - 1).batch > settledBatch) {
         settledCount--;
       }
-      if (!applyLayers(missing.state().chunks(), files.stateLog)
+      if ((state == null && isOversized(deltas))
+          || !applyLayers(missing.state().chunks(), files.stateLog)
           || !applyLayers(deltas.subList(0, settledCount), files.commitLog)) {
         dropState();
         retryBatch = batch + IDLE_BATCH_COUNT;
@@ -168,12 +169,29 @@ final class LookupCache {
       return new Lookup(rows, missing.keyed());
     }
 
+    /** The last delta states the row count, which saves loading a state that cannot fit. */
+    private boolean isOversized(List<Layer> deltas) throws IOException {
+      if (deltas.isEmpty()) {
+        return false;
+      }
+      long rowCount =
+          readSteps(deltas.get(deltas.size() - 1), files.commitLog).stream()
+              .mapToLong(StateStep::getRowCount)
+              .max()
+              .orElse(0);
+      long byteCount = rowCount * Long.BYTES * spec.schemas().outputSchema().getFieldCount();
+      return byteCount > Math.min(maxBytes / MIN_STATE_COUNT, maxBytes - usedBytes.value().get());
+    }
+
+    private List<StateStep> readSteps(Layer layer, DataLog log) throws IOException {
+      return ByteStrings.parseMessage(StateChanges.parser(), log.readBytes(layer.rows))
+          .getStepsList();
+    }
+
     /** Returns false once the state no longer fits. */
     private boolean applyLayers(List<Layer> layers, DataLog log) throws IOException {
       for (Layer layer : layers) {
-        for (StateStep step :
-            ByteStrings.parseMessage(StateChanges.parser(), log.readBytes(layer.rows))
-                .getStepsList()) {
+        for (StateStep step : readSteps(layer, log)) {
           if (step.hasReset()) {
             state = new IndexedState(step.getReset(), spec.schemas().partitionFieldCount());
           }

@@ -88,8 +88,10 @@ final class VersionReader {
         position, 1 + estimateHeapBytes(keyed.countRows(), keyed.countBytes()) / maxMergeBytes);
   }
 
+  /** Sorting also holds the decoded rows, in columns that grow by doubling. */
   boolean fitsInMerge(long rowCount, long storedBytes) {
-    return estimateHeapBytes(rowCount, storedBytes) <= maxMergeBytes;
+    long decodedBytes = 3 * rowCount * Long.BYTES * schemas.outputSchema().getFieldCount();
+    return estimateHeapBytes(rowCount, storedBytes) + decodedBytes <= maxMergeBytes;
   }
 
   JobSchemas getSchemas() {
