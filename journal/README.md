@@ -10,6 +10,9 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [Unsealed keys and lost deferrals](unsealed-keys-and-lost-deferrals.md) | An upgraded cluster with final rows plans no record before `seal-keys`, and key expiry pauses whenever a deferral may be lost. |
 | [Prometheus metrics and latency histograms](prometheus-metrics.md) | The receiving worker measures each block's latencies; its p99 of visibility is within 4% of the benchmark's. |
 | [Parquet exports](parquet-export.md) | Apache's writer without Hadoop gives 40% of the CSV's bytes in under twice its time. |
+| [Sorted final rows](sorted-final-rows.md) | Closed months are immutable runs with an index on disk, and a standby fetches them in pages. |
+| [Cached states for lookups](lookup-cache.md) | Lookups load and advance an indexed state, which serves about 19,000 a second on 4 cores. |
+| [The audit index on disk](audit-index-segments.md) | Only recent batches and rejects are indexed in the heap. |
 | [The object store](object-store.md) | A create reports whether the object has the caller's bytes, so retries are safe; a server that ignores conditional writes is refused. |
 | [The control plane by feature](control-plane-by-feature.md) | Each feature has one package per role, and the dispatchers list them. |
 | [Summaries that find every excerpt of a file](file-summaries.md) | Column bounds and a truncatable Bloom filter have no false negatives, take 18 MB for 10,000 files, and refused no new file of 100 rows or more. |
