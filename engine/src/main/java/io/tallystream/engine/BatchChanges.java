@@ -58,6 +58,10 @@ final class BatchChanges {
   private final Columns changedFinalOutput;
 
   private int firstNewRow;
+
+/** The touched rows that are not in {@link #touchedRows}. */
+private int copiedRowCount;
+
   private boolean keepsFinalOutput;
   private PlanRules rules = PlanRules.VERSION_3;
   private int[] resetRows = new int[0];
@@ -124,7 +128,7 @@ final class BatchChanges {
 
   void startBatch(StateTables state, OperatorContext context, Expiry batchExpiry) {
     firstNewRow = state.table.getRowCount();
-    expiry = batchExpiry;
+    expiry = batchExpiry; changedOutput.clear(); copiedRowCount = 0;
     rules = context.getPlanRules();
     keepsFinalOutput =
         pipeline.finalPredicate().isPresent()
@@ -180,12 +184,18 @@ final class BatchChanges {
     return keepsFinalOutput && rules.isAtLeast(PlanRules.VERSION_3) && matchesPredicate(rowIndex);
   }
 
-  /** Fills the outputs and evicts rows. */
+  /** Stores the changed output, a copy of all rows that the batch touches, at {@code sortedRows}. */
+void storeCopy(RowStore rows, int[] sortedRows) {
+rows.scatterCells(changedOutput, layout.keyFieldCount, sortedRows);
+recorder.recordCopy(rows, firstNewRow, sortedRows, changedOutput);
+copiedRowCount = changedOutput.getRowCount(); firstNewRow = rows.getRowCount(); }
+
+/** Fills the outputs and evicts rows. */
   void finishBatch(StateTables state, OperatorContext operatorContext) {
     BatchContext context = operatorContext.getBatchContext();
     RowHashTable table = state.table;
     RowStore rows = table.getRows();
-    changedOutput.clear();
+    
     finalOutput.clear();
     changedFinalOutput.clear();
 
@@ -284,7 +294,7 @@ final class BatchChanges {
     }
     int end = Math.min(state.sweepRemainingRows, rows.getRowCount());
     int budget =
-        Math.max(MIN_SWEEP_ROWS, rows.getRowCount() / SWEEP_SHARE_DIVISOR + touchedRows.getSize());
+        Math.max(MIN_SWEEP_ROWS, rows.getRowCount() / SWEEP_SHARE_DIVISOR + touchedRows.getSize() + copiedRowCount);
     state.sweepRemainingRows = Math.max(0, end - budget);
     for (int rowIndex = state.sweepRemainingRows; rowIndex < end; rowIndex++) {
       if (!evictIfFinal(state, rowIndex, context)

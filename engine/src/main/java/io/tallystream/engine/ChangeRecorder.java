@@ -115,7 +115,7 @@ final class ChangeRecorder {
     int updatedCount = sortSavedRows(rows, firstNewRow);
     values.clear();
     rows.gatherTrailingFields(slots, updatedCount, values);
-    addBatchStep(rows, firstNewRow, reported, reportedCount);
+    addBatchStep(rows, firstNewRow, slots, reportedCount == 0 ? null : findUnreportedRows(rows, reported, reportedCount));
   }
 
   /**
@@ -132,18 +132,23 @@ final class ChangeRecorder {
     int updatedCount = sortSavedRows(rows, firstNewRow);
     int firstRow = output.getRowCount();
     rows.gatherRows(slots, count, output);
-    values.clear();
-    values.addRows(updatedCount);
-    for (int column = 0; column < valueCount; column++) {
-      System.arraycopy(
-          output.getColumn(keyFieldCount + column),
-          firstRow,
-          values.getColumn(column),
-          0,
-          updatedCount);
-    }
-    addBatchStep(rows, firstNewRow, slots, count);
-  }
+    copyValues(output, firstRow, updatedCount, values);
+addBatchStep(rows, firstNewRow, slots, ByteString.EMPTY); }
+
+/** Saves the values of a {@link SortedRows} copy that is about to change. */
+void saveCopy(Columns copy) { if (steps != null) { copyValues(copy, 0, copy.getRowCount(), savedValues); } }
+
+/** Records a batch that has changed and reported exactly the rows of the saved {@code copy}. */
+void recordCopy(RowStore rows, int firstNewRow, int[] sortedRows, Columns copy) {
+if (steps == null) { return; }
+int updatedCount = copy.getRowCount() - (rows.getRowCount() - firstNewRow);
+copyValues(copy, 0, updatedCount, values);
+savedIndexes = RowBatch.ensureLength(savedIndexes, updatedCount);
+for (int index = 0; index < updatedCount; index++) { savedIndexes[index] = index; }
+addBatchStep(rows, firstNewRow, sortedRows, ByteString.EMPTY); }
+
+private void copyValues(Columns source, int firstRow, int count, Columns target) { target.clear(); target.addRows(count);
+for (int column = 0; column < valueCount; column++) { System.arraycopy(source.getColumn(keyFieldCount + column), firstRow, target.getColumn(column), 0, count); } }
 
   /** Fills {@link #slots}, and returns how many of them existed before the batch. */
   private int sortSavedRows(RowStore rows, int firstNewRow) {
@@ -154,18 +159,17 @@ final class ChangeRecorder {
     return savedRows.getSize() - (rows.getRowCount() - firstNewRow);
   }
 
-  private void addBatchStep(RowStore rows, int firstNewRow, int[] reported, int reportedCount) {
+  /** {@code unreportedRows} is null if the batch reports no row. */
+private void addBatchStep(RowStore rows, int firstNewRow, int[] sortedRows, @Nullable ByteString unreportedRows) {
     int appendedCount = rows.getRowCount() - firstNewRow;
     StateStep.Builder step = StateStep.newBuilder().setRowCount(firstNewRow);
-    addUpdates(step, slots, /* saved= */ true);
+    addUpdates(step, sortedRows, /* saved= */ true);
     if (appendedCount > 0) {
       appendedRows.clear();
       rows.exportRows(firstNewRow, appendedCount, appendedRows);
       step.setAppendedRows(RowCodec.encodeRows(appendedRows));
     }
-    if (reportedCount > 0) {
-      step.setUnreportedRows(findUnreportedRows(rows, reported, reportedCount));
-    }
+    if (unreportedRows != null) { step.setUnreportedRows(unreportedRows); }
     Objects.requireNonNull(steps).addSteps(step);
     savedRows.clear();
   }

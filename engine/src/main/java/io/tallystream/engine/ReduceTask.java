@@ -43,7 +43,10 @@ final class ReduceTask {
   /** The rows of a slice if the chain adds strings, each of which can take 64 KiB. */
   private static final int TARGET_STRING_ROWS = 256;
 
-  private final Program program;
+  /** The most rows of a batch that is one chunk. They take about 10 MB of buffers. */
+private static final int MAX_SINGLE_CHUNK_ROWS = 1 << 16;
+
+private final Program program;
   private final BatchContexts contexts;
   private final OperatorChain chain;
 
@@ -51,7 +54,7 @@ final class ReduceTask {
   private final RowBatch input;
 
   private final int windowsPerRow;
-  private final boolean addsStrings;
+  private final boolean addsStrings; private final boolean supportsSortedRows;
   private final FieldResets fieldResets;
   private final BatchChanges changes;
   private final StateUpdater updater;
@@ -72,7 +75,8 @@ final class ReduceTask {
             .anyMatch(field -> field.type() == FieldType.STRING);
     input =
         windowsPerRow == 1 && !addsStrings ? chain.getInput() : new RowBatch(program.shuffleSchema);
-    fieldResets = new FieldResets(program);
+    supportsSortedRows = windowsPerRow == 1 && !program.expandsRecords && !program.layout.hasStatus && program.pipeline.finalPredicate().isEmpty()
+&& chain.getOutput().getColumns().getSchema().fields().stream().noneMatch(field -> field.type() == FieldType.STRING) && program.shuffleSchema.fields().stream().noneMatch(field -> field.type() == FieldType.STRING); fieldResets = new FieldResets(program);
     changes = new BatchChanges(program, fieldResets);
     updater = new StateUpdater(program, chain.getOutput(), changes, fieldResets);
   }
@@ -86,13 +90,12 @@ final class ReduceTask {
     recorder.recordLookupChanges(state.updateLookups(program, header));
     Reduction reduction = new Reduction(state, header);
     changes.startBatch(state, reduction, reduction.getEvictionExpiry());
-    for (int rangeIndex = 0; rangeIndex < shuffleBlocks.size(); rangeIndex++) {
+    reduction.isSingleChunk = supportsSortedRows && fitsSingleChunk(state, shuffleBlocks); for (int rangeIndex = 0; rangeIndex < shuffleBlocks.size(); rangeIndex++) {
       ByteSlice shuffleBlock = shuffleBlocks.get(rangeIndex);
       if (shuffleBlock.length() > 0) {
         reduction.readShuffleBlock(rangeIndex, shuffleBlock);
       }
-      if (input.getRowCount() >= TARGET_CHUNK_ROWS) {
-        reduction.reduceChunk();
+      if (!reduction.isSingleChunk && input.getRowCount() >= TARGET_CHUNK_ROWS) { reduction.reduceChunk();
       }
     }
     reduction.reduceChunk();
@@ -134,7 +137,12 @@ final class ReduceTask {
     return new PendingOutput(output.build(), reduction.summary, reduction.rejects);
   }
 
-  /** The progress of one call. */
+  /** Ranking reads one word per 64 rows of the table, which a smaller batch does not amortize. */
+private static boolean fitsSingleChunk(StateTables state, List<ByteSlice> shuffleBlocks) { long rowCount = 0;
+for (ByteSlice shuffleBlock : shuffleBlocks) { rowCount += shuffleBlock.length() == 0 ? 0 : new ByteReader(shuffleBlock).readVarLong(); }
+return rowCount <= MAX_SINGLE_CHUNK_ROWS && 4 * rowCount > state.table.getRowCount() / Long.SIZE; }
+
+/** The progress of one call. */
   private final class Reduction implements OperatorContext {
     final StateTables state;
     final BatchHeader header;
@@ -150,7 +158,7 @@ final class ReduceTask {
     final ReducerRejects rejects = new ReducerRejects();
     final Map<String, ByteSlice> bytesByReason = new HashMap<>();
 
-    final OutputHasher hasher;
+    final OutputHasher hasher; boolean isSingleChunk;
 
     Reduction(StateTables state, BatchHeader header) {
       this.state = state;
@@ -296,7 +304,7 @@ final class ReduceTask {
     private void reduceChainInput() {
       rejections.clear();
       chain.run(this, rejections, this::countFiltered);
-      updater.updateState(state, this, expiry, this::getRecordExpiry, rejections);
+      if (!isSingleChunk || !updater.tryUpdateBatch(state, this)) { updater.updateState(state, this, expiry, this::getRecordExpiry, rejections); }
       rejections.addPartialReasons();
       rejections.visitRejections(this::rejectRecord);
     }
