@@ -232,20 +232,21 @@ final class LengthClasses {
       byte[] classes,
       byte[] target,
       int firstPosition) {
-    // By leading zeros modulo 64: the class shifted left by 8, plus its stored width.
-    short[] entries = new short[Long.SIZE];
-    for (int length = 0; length <= maxWidth; length++) {
-      int lengthClass = Math.min(Math.max(0, length - lowWidth), getLastClass());
-      entries[-length & 63] = (short) (lengthClass << 8 | getStoredWidth(lengthClass));
-    }
+    // By leading zeros modulo 64: the class shifted left by 8, plus its stored width; and the mask
+// of that width, whose load is cheaper than a variable shift.
+short[] entries = new short[Long.SIZE]; long[] masks = new long[Long.SIZE];
+for (int length = 0; length <= maxWidth; length++) {
+int lengthClass = Math.min(Math.max(0, length - lowWidth), getLastClass());
+int width = getStoredWidth(lengthClass);
+entries[-length & 63] = (short) (lengthClass << 8 | width); masks[-length & 63] = ~(-1L << width); }
     int position = firstPosition;
     long word = 0;
     int bitCount = 0;
     for (int index = 0; index < count; index++) {
       long value = values[start + index] - base;
-      int entry = entries[Long.numberOfLeadingZeros(value) & 63];
+      int zeroCount = Long.numberOfLeadingZeros(value) & 63; int entry = entries[zeroCount];
       classes[index] = (byte) (entry >>> 8);
-      word |= (value & ~(-1L << entry)) << bitCount;
+      word |= (value & masks[zeroCount]) << bitCount;
       bitCount += entry & 63;
       ByteWriter.LONG_VIEW.set(target, position, word);
       position += bitCount >>> 3;
