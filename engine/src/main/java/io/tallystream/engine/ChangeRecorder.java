@@ -1,5 +1,8 @@
 package io.tallystream.engine;
 
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.api.data.ByteWriter;
+import io.tallystream.protocol.proto.EncodedRows;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
@@ -36,6 +39,9 @@ final class ChangeRecorder {
   private final Columns appendedRows;
   private final int valueCount;
 
+/** Backs the encoded updates of {@link #steps}. */
+private final ByteWriter encodedUpdates = new ByteWriter(0);
+
   /** The rows that the batch has looked up, and in the same order their values before it. */
   private final RowSet savedRows = new RowSet();
 
@@ -60,7 +66,7 @@ final class ChangeRecorder {
 
   /** Starts to record a batch. Call it before {@code state} changes. */
   void startBatch(StateTables state) {
-    steps = StateChanges.newBuilder();
+    steps = StateChanges.newBuilder(); encodedUpdates.clear();
     previousSweep = state.getSweepState();
     if (!state.hasChangelog) {
       steps.addAllSteps(state.getContent(layout).listImageSteps());
@@ -230,8 +236,11 @@ private void addBatchStep(RowStore rows, int firstNewRow, int[] sortedRows, @Nul
         step.addRelativeColumns(column);
       }
     }
-    step.setSlotGaps(RowCodec.encodeRows(gaps)).setUpdatedValues(RowCodec.encodeRows(values));
-  }
+    step.setSlotGaps(encodeUpdates(gaps)).setUpdatedValues(encodeUpdates(values)); }
+
+private EncodedRows encodeUpdates(Columns rows) { int start = encodedUpdates.getLength();
+rows.writeRows(0, rows.getRowCount(), /* compact= */ true, encodedUpdates);
+return EncodedRows.newBuilder().setRowCount(rows.getRowCount()).setColumns(ByteStrings.wrapSlice(encodedUpdates.asSlice(start, encodedUpdates.getLength() - start))).build(); }
 
   /** A sum changes by less than it is, but the latest times of all rows are near each other. */
   private boolean subtractIfNarrower(int column, int count) {

@@ -64,6 +64,9 @@ private final Program program;
   private long[] siteIds = new long[0];
   private long[] splits = new long[0];
 
+/** By range, its first row in the chunk; -1 unless {@link #recordIndexes} has its counts of dropped records. */
+private int[] firstRankedRows = new int[0];
+
   ReduceTask(Program program) {
     this.program = program;
     contexts = new BatchContexts(program.pipeline.window());
@@ -256,12 +259,7 @@ return rowCount <= MAX_SINGLE_CHUNK_ROWS && 4 * rowCount > state.table.getRowCou
         Arrays.fill(rangeIndexes, firstRow, firstRow + count, rangeIndex);
         boolean ranked = mayHaveRanks && reader.readByte() != 0;
         BitPacking.readColumn(reader, recordIndexes, firstRow, count);
-        for (int index = 0; ranked && index < count; index++) {
-          long rank = recordIndexes[firstRow + index] + index;
-          recordIndexes[firstRow + index] =
-              Integer.toUnsignedLong(
-                  RecordRanks.createReference(rank, state.partition, program.partitionCount));
-        }
+        firstRankedRows = RowBatch.ensureLength(firstRankedRows, rangeIndex + 1); firstRankedRows[rangeIndex] = ranked ? firstRow : -1;
         if (hasSiteIds) {
           siteIds = RowBatch.ensureLength(siteIds, firstRow + count);
           BitPacking.readColumn(reader, siteIds, firstRow, count);
@@ -339,8 +337,11 @@ return rowCount <= MAX_SINGLE_CHUNK_ROWS && 4 * rowCount > state.table.getRowCou
 
     @Override
     public long getRecordKey(int origin) {
-      return (long) rangeIndexes[origin] << 32 | recordIndexes[origin];
-    }
+      return (long) rangeIndexes[origin] << 32 | Integer.toUnsignedLong(getRecordIndex(origin)); }
+
+/** Returns a record index, or a reference of {@link RecordRanks}. */
+private int getRecordIndex(int origin) { int firstRow = firstRankedRows[rangeIndexes[origin]];
+return firstRow < 0 ? (int) recordIndexes[origin] : RecordRanks.createReference(recordIndexes[origin] + origin - firstRow, state.partition, program.partitionCount); }
 
     private void appendSplitRecord(int origin, PartOutcome outcome) {
       SplitRecords.appendPart(
@@ -360,7 +361,7 @@ return rowCount <= MAX_SINGLE_CHUNK_ROWS && 4 * rowCount > state.table.getRowCou
       ByteSlice reasonBytes =
           bytesByReason.computeIfAbsent(
               reason, text -> ByteSlice.wrap(text.getBytes(StandardCharsets.UTF_8)));
-      rejects.addRecord(rangeIndexes[origin], (int) recordIndexes[origin], reason);
+      rejects.addRecord(rangeIndexes[origin], getRecordIndex(origin), reason);
       hasher.addReducerReject(getRecordKey(origin), reasonBytes);
     }
   }
