@@ -59,8 +59,8 @@ final class BatchChanges {
 
   private int firstNewRow;
 
-/** The touched rows that are not in {@link #touchedRows}. */
-private int copiedRowCount;
+  /** The touched rows that are not in {@link #touchedRows}. */
+  private int copiedRowCount;
 
   private boolean keepsFinalOutput;
   private PlanRules rules = PlanRules.VERSION_3;
@@ -128,7 +128,9 @@ private int copiedRowCount;
 
   void startBatch(StateTables state, OperatorContext context, Expiry batchExpiry) {
     firstNewRow = state.table.getRowCount();
-    expiry = batchExpiry; changedOutput.clear(); copiedRowCount = 0;
+    expiry = batchExpiry;
+    changedOutput.clear();
+    copiedRowCount = 0;
     rules = context.getPlanRules();
     keepsFinalOutput =
         pipeline.finalPredicate().isPresent()
@@ -184,18 +186,22 @@ private int copiedRowCount;
     return keepsFinalOutput && rules.isAtLeast(PlanRules.VERSION_3) && matchesPredicate(rowIndex);
   }
 
-  /** Stores the changed output, a copy of all rows that the batch touches, at {@code sortedRows}. */
-void storeCopy(RowStore rows, int[] sortedRows) {
-rows.scatterCells(changedOutput, layout.keyFieldCount, sortedRows);
-recorder.recordCopy(rows, firstNewRow, sortedRows, changedOutput);
-copiedRowCount = changedOutput.getRowCount(); firstNewRow = rows.getRowCount(); }
+  /**
+   * Stores the changed output, a copy of all rows that the batch touches, at {@code sortedRows}.
+   */
+  void storeCopy(RowStore rows, int[] sortedRows) {
+    rows.scatterCells(changedOutput, layout.keyFieldCount, sortedRows);
+    recorder.recordCopy(rows, firstNewRow, sortedRows, changedOutput);
+    copiedRowCount = changedOutput.getRowCount();
+    firstNewRow = rows.getRowCount();
+  }
 
-/** Fills the outputs and evicts rows. */
+  /** Fills the outputs and evicts rows. */
   void finishBatch(StateTables state, OperatorContext operatorContext) {
     BatchContext context = operatorContext.getBatchContext();
     RowHashTable table = state.table;
     RowStore rows = table.getRows();
-    
+
     finalOutput.clear();
     changedFinalOutput.clear();
 
@@ -294,7 +300,9 @@ copiedRowCount = changedOutput.getRowCount(); firstNewRow = rows.getRowCount(); 
     }
     int end = Math.min(state.sweepRemainingRows, rows.getRowCount());
     int budget =
-        Math.max(MIN_SWEEP_ROWS, rows.getRowCount() / SWEEP_SHARE_DIVISOR + touchedRows.getSize() + copiedRowCount);
+        Math.max(
+            MIN_SWEEP_ROWS,
+            rows.getRowCount() / SWEEP_SHARE_DIVISOR + touchedRows.getSize() + copiedRowCount);
     state.sweepRemainingRows = Math.max(0, end - budget);
     for (int rowIndex = state.sweepRemainingRows; rowIndex < end; rowIndex++) {
       if (!evictIfFinal(state, rowIndex, context)

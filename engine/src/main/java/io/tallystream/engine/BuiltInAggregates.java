@@ -49,9 +49,15 @@ final class BuiltInAggregates {
     }
   }
 
-  void initializeRows(RowStore rows, int firstRow) { for (int rowIndex = firstRow; sums.length < bindings.length && rowIndex < rows.getRowCount(); rowIndex++) { initializeRow(rows, rowIndex); } }
+  void initializeRows(RowStore rows, int firstRow) {
+    for (int rowIndex = firstRow;
+        sums.length < bindings.length && rowIndex < rows.getRowCount();
+        rowIndex++) {
+      initializeRow(rows, rowIndex);
+    }
+  }
 
-/** Applies one input row. On overflow it throws, and the caller restores the state row. */
+  /** Applies one input row. On overflow it throws, and the caller restores the state row. */
   void updateRow(long[] page, int offset, int inputRow) {
     for (Binding binding : bindings) {
       int cell = offset + binding.stateField();
@@ -67,7 +73,7 @@ final class BuiltInAggregates {
 
   /** Applies all input rows and returns true or, if any step overflows, changes nothing. */
   boolean tryUpdateAll(RowStore rows, int[] rowIndexes) {
-    
+
     long overflowBits = 0;
     for (int first = 0; first < sums.length; first += 3) {
       overflowBits |= addThreeColumns(first, rows, rowIndexes);
@@ -84,21 +90,40 @@ final class BuiltInAggregates {
     return true;
   }
 
-  /** Applies all input rows to the rows of {@code copy} at {@code ranks}. On overflow it returns false, and the copy is invalid. */
-boolean tryUpdateCopy(Columns copy, int[] ranks) {
-for (Binding binding : bindings) { long[] totals = copy.getColumn(binding.stateField());
-if (binding.operation() == Operation.COUNT) { countRows(totals, ranks); }
-else if (binding.operation() != Operation.SUM) { updateExtremes(binding, totals, ranks); }
-else if (addColumn(input.getColumn(binding.inputField()), totals, ranks) < 0) { return false; } }
-return true; }
+  /**
+   * Applies all input rows to the rows of {@code copy} at {@code ranks}. On overflow it returns
+   * false, and the copy is invalid.
+   */
+  boolean tryUpdateCopy(Columns copy, int[] ranks) {
+    for (Binding binding : bindings) {
+      long[] totals = copy.getColumn(binding.stateField());
+      if (binding.operation() == Operation.COUNT) {
+        countRows(totals, ranks);
+      } else if (binding.operation() != Operation.SUM) {
+        updateExtremes(binding, totals, ranks);
+      } else if (addColumn(input.getColumn(binding.inputField()), totals, ranks) < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
 
-/** A count cannot overflow: 2^63 records take centuries. */
-private void countRows(long[] totals, int[] ranks) { for (int index = 0; index < input.getRowCount(); index++) { totals[ranks[index]]++; } }
+  /** A count cannot overflow: 2^63 records take centuries. */
+  private void countRows(long[] totals, int[] ranks) {
+    for (int index = 0; index < input.getRowCount(); index++) {
+      totals[ranks[index]]++;
+    }
+  }
 
-private long addColumn(long[] amounts, long[] totals, int[] ranks) { long overflowBits = 0;
-for (int index = 0; index < input.getRowCount(); index++) { overflowBits |= addToCell(totals, ranks[index], amounts[index]); } return overflowBits; }
+  private long addColumn(long[] amounts, long[] totals, int[] ranks) {
+    long overflowBits = 0;
+    for (int index = 0; index < input.getRowCount(); index++) {
+      overflowBits |= addToCell(totals, ranks[index], amounts[index]);
+    }
+    return overflowBits;
+  }
 
-static long addOrReject(long total, long amount) {
+  static long addOrReject(long total, long amount) {
     long sum = total + amount;
     if (((total ^ sum) & (amount ^ sum)) < 0) {
       throw new RecordRejectedException("total_overflow");
@@ -146,7 +171,12 @@ static long addOrReject(long total, long amount) {
     }
   }
 
-  private long[] getAmounts(int sumIndex) { if (ones.length < input.getRowCount()) { ones = new long[2 * input.getRowCount()]; zeros = new long[ones.length]; Arrays.fill(ones, 1); }
+  private long[] getAmounts(int sumIndex) {
+    if (ones.length < input.getRowCount()) {
+      ones = new long[2 * input.getRowCount()];
+      zeros = new long[ones.length];
+      Arrays.fill(ones, 1);
+    }
     if (sumIndex >= sums.length) {
       return zeros;
     }
@@ -154,11 +184,16 @@ static long addOrReject(long total, long amount) {
   }
 
   private void updateExtremes(Binding binding, long[] extremes, int[] ranks) {
-long[] values = input.getColumn(binding.inputField()); boolean minimum = binding.operation() == Operation.MIN;
-for (int index = 0; index < input.getRowCount(); index++) { long current = extremes[ranks[index]];
-extremes[ranks[index]] = minimum ? Math.min(current, values[index]) : Math.max(current, values[index]); } }
+    long[] values = input.getColumn(binding.inputField());
+    boolean minimum = binding.operation() == Operation.MIN;
+    for (int index = 0; index < input.getRowCount(); index++) {
+      long current = extremes[ranks[index]];
+      extremes[ranks[index]] =
+          minimum ? Math.min(current, values[index]) : Math.max(current, values[index]);
+    }
+  }
 
-private void updateExtremes(Binding binding, RowStore rows, int[] rowIndexes) {
+  private void updateExtremes(Binding binding, RowStore rows, int[] rowIndexes) {
     long[] values = input.getColumn(binding.inputField());
     boolean minimum = binding.operation() == Operation.MIN;
     for (int index = 0; index < input.getRowCount(); index++) {

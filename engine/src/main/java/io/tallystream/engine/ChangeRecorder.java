@@ -1,16 +1,16 @@
 package io.tallystream.engine;
 
-import io.tallystream.protocol.ByteStrings;
-import io.tallystream.api.data.ByteWriter;
-import io.tallystream.protocol.proto.EncodedRows;
 import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.engine.operator.RowBatch;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.changelog.DecodedStep;
 import io.tallystream.protocol.changelog.StateContent;
 import io.tallystream.protocol.changelog.TableLayouts;
+import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.LookupChange;
 import io.tallystream.protocol.proto.StateChanges;
 import io.tallystream.protocol.proto.StateStep;
@@ -39,8 +39,8 @@ final class ChangeRecorder {
   private final Columns appendedRows;
   private final int valueCount;
 
-/** Backs the encoded updates of {@link #steps}. */
-private final ByteWriter encodedUpdates = new ByteWriter(0);
+  /** Backs the encoded updates of {@link #steps}. */
+  private final ByteWriter encodedUpdates = new ByteWriter(0);
 
   /** The rows that the batch has looked up, and in the same order their values before it. */
   private final RowSet savedRows = new RowSet();
@@ -66,7 +66,8 @@ private final ByteWriter encodedUpdates = new ByteWriter(0);
 
   /** Starts to record a batch. Call it before {@code state} changes. */
   void startBatch(StateTables state) {
-    steps = StateChanges.newBuilder(); encodedUpdates.clear();
+    steps = StateChanges.newBuilder();
+    encodedUpdates.clear();
     previousSweep = state.getSweepState();
     if (!state.hasChangelog) {
       steps.addAllSteps(state.getContent(layout).listImageSteps());
@@ -121,7 +122,11 @@ private final ByteWriter encodedUpdates = new ByteWriter(0);
     int updatedCount = sortSavedRows(rows, firstNewRow);
     values.clear();
     rows.gatherTrailingFields(slots, updatedCount, values);
-    addBatchStep(rows, firstNewRow, slots, reportedCount == 0 ? null : findUnreportedRows(rows, reported, reportedCount));
+    addBatchStep(
+        rows,
+        firstNewRow,
+        slots,
+        reportedCount == 0 ? null : findUnreportedRows(rows, reported, reportedCount));
   }
 
   /**
@@ -139,22 +144,38 @@ private final ByteWriter encodedUpdates = new ByteWriter(0);
     int firstRow = output.getRowCount();
     rows.gatherRows(slots, count, output);
     copyValues(output, firstRow, updatedCount, values);
-addBatchStep(rows, firstNewRow, slots, ByteString.EMPTY); }
+    addBatchStep(rows, firstNewRow, slots, ByteString.EMPTY);
+  }
 
-/** Saves the values of a {@link SortedRows} copy that is about to change. */
-void saveCopy(Columns copy) { if (steps != null) { copyValues(copy, 0, copy.getRowCount(), savedValues); } }
+  /** Saves the values of a {@link SortedRows} copy that is about to change. */
+  void saveCopy(Columns copy) {
+    if (steps != null) {
+      copyValues(copy, 0, copy.getRowCount(), savedValues);
+    }
+  }
 
-/** Records a batch that has changed and reported exactly the rows of the saved {@code copy}. */
-void recordCopy(RowStore rows, int firstNewRow, int[] sortedRows, Columns copy) {
-if (steps == null) { return; }
-int updatedCount = copy.getRowCount() - (rows.getRowCount() - firstNewRow);
-copyValues(copy, 0, updatedCount, values);
-savedIndexes = RowBatch.ensureLength(savedIndexes, updatedCount);
-for (int index = 0; index < updatedCount; index++) { savedIndexes[index] = index; }
-addBatchStep(rows, firstNewRow, sortedRows, ByteString.EMPTY); }
+  /** Records a batch that has changed and reported exactly the rows of the saved {@code copy}. */
+  void recordCopy(RowStore rows, int firstNewRow, int[] sortedRows, Columns copy) {
+    if (steps == null) {
+      return;
+    }
+    int updatedCount = copy.getRowCount() - (rows.getRowCount() - firstNewRow);
+    copyValues(copy, 0, updatedCount, values);
+    savedIndexes = RowBatch.ensureLength(savedIndexes, updatedCount);
+    for (int index = 0; index < updatedCount; index++) {
+      savedIndexes[index] = index;
+    }
+    addBatchStep(rows, firstNewRow, sortedRows, ByteString.EMPTY);
+  }
 
-private void copyValues(Columns source, int firstRow, int count, Columns target) { target.clear(); target.addRows(count);
-for (int column = 0; column < valueCount; column++) { System.arraycopy(source.getColumn(keyFieldCount + column), firstRow, target.getColumn(column), 0, count); } }
+  private void copyValues(Columns source, int firstRow, int count, Columns target) {
+    target.clear();
+    target.addRows(count);
+    for (int column = 0; column < valueCount; column++) {
+      System.arraycopy(
+          source.getColumn(keyFieldCount + column), firstRow, target.getColumn(column), 0, count);
+    }
+  }
 
   /** Fills {@link #slots}, and returns how many of them existed before the batch. */
   private int sortSavedRows(RowStore rows, int firstNewRow) {
@@ -166,7 +187,8 @@ for (int column = 0; column < valueCount; column++) { System.arraycopy(source.ge
   }
 
   /** {@code unreportedRows} is null if the batch reports no row. */
-private void addBatchStep(RowStore rows, int firstNewRow, int[] sortedRows, @Nullable ByteString unreportedRows) {
+  private void addBatchStep(
+      RowStore rows, int firstNewRow, int[] sortedRows, @Nullable ByteString unreportedRows) {
     int appendedCount = rows.getRowCount() - firstNewRow;
     StateStep.Builder step = StateStep.newBuilder().setRowCount(firstNewRow);
     addUpdates(step, sortedRows, /* saved= */ true);
@@ -175,7 +197,9 @@ private void addBatchStep(RowStore rows, int firstNewRow, int[] sortedRows, @Nul
       rows.exportRows(firstNewRow, appendedCount, appendedRows);
       step.setAppendedRows(RowCodec.encodeRows(appendedRows));
     }
-    if (unreportedRows != null) { step.setUnreportedRows(unreportedRows); }
+    if (unreportedRows != null) {
+      step.setUnreportedRows(unreportedRows);
+    }
     Objects.requireNonNull(steps).addSteps(step);
     savedRows.clear();
   }
@@ -236,11 +260,19 @@ private void addBatchStep(RowStore rows, int firstNewRow, int[] sortedRows, @Nul
         step.addRelativeColumns(column);
       }
     }
-    step.setSlotGaps(encodeUpdates(gaps)).setUpdatedValues(encodeUpdates(values)); }
+    step.setSlotGaps(encodeUpdates(gaps)).setUpdatedValues(encodeUpdates(values));
+  }
 
-private EncodedRows encodeUpdates(Columns rows) { int start = encodedUpdates.getLength();
-rows.writeRows(0, rows.getRowCount(), /* compact= */ true, encodedUpdates);
-return EncodedRows.newBuilder().setRowCount(rows.getRowCount()).setColumns(ByteStrings.wrapSlice(encodedUpdates.asSlice(start, encodedUpdates.getLength() - start))).build(); }
+  private EncodedRows encodeUpdates(Columns rows) {
+    int start = encodedUpdates.getLength();
+    rows.writeRows(0, rows.getRowCount(), /* compact= */ true, encodedUpdates);
+    return EncodedRows.newBuilder()
+        .setRowCount(rows.getRowCount())
+        .setColumns(
+            ByteStrings.wrapSlice(
+                encodedUpdates.asSlice(start, encodedUpdates.getLength() - start)))
+        .build();
+  }
 
   /** A sum changes by less than it is, but the latest times of all rows are near each other. */
   private boolean subtractIfNarrower(int column, int count) {

@@ -44,9 +44,9 @@ final class ReduceTask {
   private static final int TARGET_STRING_ROWS = 256;
 
   /** The most rows of a batch that is one chunk. They take about 10 MB of buffers. */
-private static final int MAX_SINGLE_CHUNK_ROWS = 1 << 16;
+  private static final int MAX_SINGLE_CHUNK_ROWS = 1 << 16;
 
-private final Program program;
+  private final Program program;
   private final BatchContexts contexts;
   private final OperatorChain chain;
 
@@ -54,7 +54,8 @@ private final Program program;
   private final RowBatch input;
 
   private final int windowsPerRow;
-  private final boolean addsStrings; private final boolean supportsSortedRows;
+  private final boolean addsStrings;
+  private final boolean supportsSortedRows;
   private final FieldResets fieldResets;
   private final BatchChanges changes;
   private final StateUpdater updater;
@@ -64,8 +65,11 @@ private final Program program;
   private long[] siteIds = new long[0];
   private long[] splits = new long[0];
 
-/** By range, its first row in the chunk; -1 unless {@link #recordIndexes} has its counts of dropped records. */
-private int[] firstRankedRows = new int[0];
+  /**
+   * By range, its first row in the chunk; -1 unless {@link #recordIndexes} has its counts of
+   * dropped records.
+   */
+  private int[] firstRankedRows = new int[0];
 
   ReduceTask(Program program) {
     this.program = program;
@@ -78,8 +82,16 @@ private int[] firstRankedRows = new int[0];
             .anyMatch(field -> field.type() == FieldType.STRING);
     input =
         windowsPerRow == 1 && !addsStrings ? chain.getInput() : new RowBatch(program.shuffleSchema);
-    supportsSortedRows = windowsPerRow == 1 && !program.expandsRecords && !program.layout.hasStatus && program.pipeline.finalPredicate().isEmpty()
-&& chain.getOutput().getColumns().getSchema().fields().stream().noneMatch(field -> field.type() == FieldType.STRING) && program.shuffleSchema.fields().stream().noneMatch(field -> field.type() == FieldType.STRING); fieldResets = new FieldResets(program);
+    supportsSortedRows =
+        windowsPerRow == 1
+            && !program.expandsRecords
+            && !program.layout.hasStatus
+            && program.pipeline.finalPredicate().isEmpty()
+            && chain.getOutput().getColumns().getSchema().fields().stream()
+                .noneMatch(field -> field.type() == FieldType.STRING)
+            && program.shuffleSchema.fields().stream()
+                .noneMatch(field -> field.type() == FieldType.STRING);
+    fieldResets = new FieldResets(program);
     changes = new BatchChanges(program, fieldResets);
     updater = new StateUpdater(program, chain.getOutput(), changes, fieldResets);
   }
@@ -93,12 +105,14 @@ private int[] firstRankedRows = new int[0];
     recorder.recordLookupChanges(state.updateLookups(program, header));
     Reduction reduction = new Reduction(state, header);
     changes.startBatch(state, reduction, reduction.getEvictionExpiry());
-    reduction.isSingleChunk = supportsSortedRows && fitsSingleChunk(state, shuffleBlocks); for (int rangeIndex = 0; rangeIndex < shuffleBlocks.size(); rangeIndex++) {
+    reduction.isSingleChunk = supportsSortedRows && fitsSingleChunk(state, shuffleBlocks);
+    for (int rangeIndex = 0; rangeIndex < shuffleBlocks.size(); rangeIndex++) {
       ByteSlice shuffleBlock = shuffleBlocks.get(rangeIndex);
       if (shuffleBlock.length() > 0) {
         reduction.readShuffleBlock(rangeIndex, shuffleBlock);
       }
-      if (!reduction.isSingleChunk && input.getRowCount() >= TARGET_CHUNK_ROWS) { reduction.reduceChunk();
+      if (!reduction.isSingleChunk && input.getRowCount() >= TARGET_CHUNK_ROWS) {
+        reduction.reduceChunk();
       }
     }
     reduction.reduceChunk();
@@ -141,11 +155,16 @@ private int[] firstRankedRows = new int[0];
   }
 
   /** Ranking reads one word per 64 rows of the table, which a smaller batch does not amortize. */
-private static boolean fitsSingleChunk(StateTables state, List<ByteSlice> shuffleBlocks) { long rowCount = 0;
-for (ByteSlice shuffleBlock : shuffleBlocks) { rowCount += shuffleBlock.length() == 0 ? 0 : new ByteReader(shuffleBlock).readVarLong(); }
-return rowCount <= MAX_SINGLE_CHUNK_ROWS && 4 * rowCount > state.table.getRowCount() / Long.SIZE; }
+  private static boolean fitsSingleChunk(StateTables state, List<ByteSlice> shuffleBlocks) {
+    long rowCount = 0;
+    for (ByteSlice shuffleBlock : shuffleBlocks) {
+      rowCount += shuffleBlock.length() == 0 ? 0 : new ByteReader(shuffleBlock).readVarLong();
+    }
+    return rowCount <= MAX_SINGLE_CHUNK_ROWS
+        && 4 * rowCount > state.table.getRowCount() / Long.SIZE;
+  }
 
-/** The progress of one call. */
+  /** The progress of one call. */
   private final class Reduction implements OperatorContext {
     final StateTables state;
     final BatchHeader header;
@@ -161,7 +180,8 @@ return rowCount <= MAX_SINGLE_CHUNK_ROWS && 4 * rowCount > state.table.getRowCou
     final ReducerRejects rejects = new ReducerRejects();
     final Map<String, ByteSlice> bytesByReason = new HashMap<>();
 
-    final OutputHasher hasher; boolean isSingleChunk;
+    final OutputHasher hasher;
+    boolean isSingleChunk;
 
     Reduction(StateTables state, BatchHeader header) {
       this.state = state;
@@ -259,7 +279,8 @@ return rowCount <= MAX_SINGLE_CHUNK_ROWS && 4 * rowCount > state.table.getRowCou
         Arrays.fill(rangeIndexes, firstRow, firstRow + count, rangeIndex);
         boolean ranked = mayHaveRanks && reader.readByte() != 0;
         BitPacking.readColumn(reader, recordIndexes, firstRow, count);
-        firstRankedRows = RowBatch.ensureLength(firstRankedRows, rangeIndex + 1); firstRankedRows[rangeIndex] = ranked ? firstRow : -1;
+        firstRankedRows = RowBatch.ensureLength(firstRankedRows, rangeIndex + 1);
+        firstRankedRows[rangeIndex] = ranked ? firstRow : -1;
         if (hasSiteIds) {
           siteIds = RowBatch.ensureLength(siteIds, firstRow + count);
           BitPacking.readColumn(reader, siteIds, firstRow, count);
@@ -302,7 +323,9 @@ return rowCount <= MAX_SINGLE_CHUNK_ROWS && 4 * rowCount > state.table.getRowCou
     private void reduceChainInput() {
       rejections.clear();
       chain.run(this, rejections, this::countFiltered);
-      if (!isSingleChunk || !updater.tryUpdateBatch(state, this)) { updater.updateState(state, this, expiry, this::getRecordExpiry, rejections); }
+      if (!isSingleChunk || !updater.tryUpdateBatch(state, this)) {
+        updater.updateState(state, this, expiry, this::getRecordExpiry, rejections);
+      }
       rejections.addPartialReasons();
       rejections.visitRejections(this::rejectRecord);
     }
@@ -337,11 +360,17 @@ return rowCount <= MAX_SINGLE_CHUNK_ROWS && 4 * rowCount > state.table.getRowCou
 
     @Override
     public long getRecordKey(int origin) {
-      return (long) rangeIndexes[origin] << 32 | Integer.toUnsignedLong(getRecordIndex(origin)); }
+      return (long) rangeIndexes[origin] << 32 | Integer.toUnsignedLong(getRecordIndex(origin));
+    }
 
-/** Returns a record index, or a reference of {@link RecordRanks}. */
-private int getRecordIndex(int origin) { int firstRow = firstRankedRows[rangeIndexes[origin]];
-return firstRow < 0 ? (int) recordIndexes[origin] : RecordRanks.createReference(recordIndexes[origin] + origin - firstRow, state.partition, program.partitionCount); }
+    /** Returns a record index, or a reference of {@link RecordRanks}. */
+    private int getRecordIndex(int origin) {
+      int firstRow = firstRankedRows[rangeIndexes[origin]];
+      return firstRow < 0
+          ? (int) recordIndexes[origin]
+          : RecordRanks.createReference(
+              recordIndexes[origin] + origin - firstRow, state.partition, program.partitionCount);
+    }
 
     private void appendSplitRecord(int origin, PartOutcome outcome) {
       SplitRecords.appendPart(

@@ -55,30 +55,60 @@ final class RowSet {
    */
   void sortMembers(int rowLimit, int[] sortedRows, int[] memberIndexes) {
     rankWords(rowLimit);
-for (int index = 0; index < size; index++) { int rank = getRank(members[index]); sortedRows[rank] = members[index]; memberIndexes[rank] = index; } }
+    for (int index = 0; index < size; index++) {
+      int rank = getRank(members[index]);
+      sortedRows[rank] = members[index];
+      memberIndexes[rank] = index;
+    }
+  }
 
-/**
- * Stores the distinct values of {@code rowIndexes[0..count)} that are not negative in ascending order in {@code sortedRows}, and the index there of each in {@code ranks}. Returns their number. The set must be empty, and stays so.
- */
-int rankRows(int rowLimit, int[] rowIndexes, int count, int[] sortedRows, int[] ranks) {
-reserveRows(rowLimit, 0); setBits(rowIndexes, count);
-int distinctCount = rankWords(rowLimit);
-for (int index = 0; index < count; index++) { int rowIndex = rowIndexes[index];
-if (rowIndex >= 0) { int rank = getRank(rowIndex); sortedRows[rank] = rowIndex; ranks[index] = rank; } }
-Arrays.fill(bits, 0); return distinctCount; }
+  /**
+   * Stores the distinct values of {@code rowIndexes[0..count)} that are not negative in ascending
+   * order in {@code sortedRows}, and the index there of each in {@code ranks}. Returns their
+   * number. The set must be empty, and stays so.
+   */
+  int rankRows(int rowLimit, int[] rowIndexes, int count, int[] sortedRows, int[] ranks) {
+    reserveRows(rowLimit, 0);
+    setBits(rowIndexes, count);
+    int distinctCount = rankWords(rowLimit);
+    for (int index = 0; index < count; index++) {
+      int rowIndex = rowIndexes[index];
+      if (rowIndex >= 0) {
+        int rank = getRank(rowIndex);
+        sortedRows[rank] = rowIndex;
+        ranks[index] = rank;
+      }
+    }
+    Arrays.fill(bits, 0);
+    return distinctCount;
+  }
 
-private void setBits(int[] rowIndexes, int count) {
-for (int index = 0; index < count; index++) { int rowIndex = rowIndexes[index]; if (rowIndex >= 0) { bits[rowIndex >>> 6] |= 1L << rowIndex; } } }
+  private void setBits(int[] rowIndexes, int count) {
+    for (int index = 0; index < count; index++) {
+      int rowIndex = rowIndexes[index];
+      if (rowIndex >= 0) {
+        bits[rowIndex >>> 6] |= 1L << rowIndex;
+      }
+    }
+  }
 
-/** Returns the number of set bits. */
-private int rankWords(int rowLimit) {
-int wordCount = (rowLimit + 63) >>> 6; wordRanks = RowBatch.ensureLength(wordRanks, wordCount); int rank = 0;
-for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) { wordRanks[wordIndex] = rank; rank += Long.bitCount(bits[wordIndex]); }
-return rank; }
+  /** Returns the number of set bits. */
+  private int rankWords(int rowLimit) {
+    int wordCount = (rowLimit + 63) >>> 6;
+    wordRanks = RowBatch.ensureLength(wordRanks, wordCount);
+    int rank = 0;
+    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+      wordRanks[wordIndex] = rank;
+      rank += Long.bitCount(bits[wordIndex]);
+    }
+    return rank;
+  }
 
-private int getRank(int rowIndex) { return wordRanks[rowIndex >>> 6] + Long.bitCount(bits[rowIndex >>> 6] & ~(-1L << rowIndex)); }
+  private int getRank(int rowIndex) {
+    return wordRanks[rowIndex >>> 6] + Long.bitCount(bits[rowIndex >>> 6] & ~(-1L << rowIndex));
+  }
 
-void clear() {
+  void clear() {
     if (size > bits.length / 8) {
       Arrays.fill(bits, 0);
     } else {

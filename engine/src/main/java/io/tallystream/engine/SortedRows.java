@@ -40,7 +40,8 @@ final class SortedRows {
     int presentCount = copyRows(table, rowIndexes, keyCount);
     boolean hasMismatch = false;
     for (int field = 0; field < table.getKeyFieldCount(); field++) {
-      hasMismatch |= removeMismatches(keys.getColumn(field), copy.getColumn(field), rowIndexes, keyCount);
+      hasMismatch |=
+          removeMismatches(keys.getColumn(field), copy.getColumn(field), rowIndexes, keyCount);
     }
     if (presentCount == keyCount && !hasMismatch) {
       return;

@@ -26,8 +26,9 @@ import java.util.function.IntFunction;
 /**
  * Folds chunks of rows into a partition's table. All rows of one origin apply, or none does.
  *
- * <p>Built-in aggregates run column by column: on {@link SortedRows} if the chunk is the whole batch, and otherwise in place. A chunk that overflows, and any job with functions
- * or expiry, runs row by row with an undo log.
+ * <p>Built-in aggregates run column by column: on {@link SortedRows} if the chunk is the whole
+ * batch, and otherwise in place. A chunk that overflows, and any job with functions or expiry, runs
+ * row by row with an undo log.
  */
 final class StateUpdater {
   private static final String STEP_NAME = "the keyed function";
@@ -45,7 +46,8 @@ final class StateUpdater {
   private final LostFieldGuard lostFieldGuard;
   private final Columns probeRow;
   private final BatchChanges changes;
-  private final FieldResets fieldResets; private final SortedRows sortedRows;
+  private final FieldResets fieldResets;
+  private final SortedRows sortedRows;
   private final int rowWidth;
   private final long[] cellsBeforeCall;
   private final boolean hasBuiltIns;
@@ -60,7 +62,8 @@ final class StateUpdater {
     layout = program.layout;
     pipeline = program.pipeline;
     this.input = input;
-    this.changes = changes; sortedRows = new SortedRows(changes.getChangedOutput());
+    this.changes = changes;
+    sortedRows = new SortedRows(changes.getChangedOutput());
     this.fieldResets = fieldResets;
     keyFields = Program.getFieldIndexes(input.getColumns().getSchema(), pipeline.keyFields());
     keys = new Columns(new Schema(pipeline.keyFields()), 0);
@@ -81,18 +84,35 @@ final class StateUpdater {
     cellsBeforeCall = new long[rowWidth];
   }
 
-  /** Applies a chunk that is the whole batch. If a record must be rejected, it only adds the new keys and returns false. */
-boolean tryUpdateBatch(StateTables state, OperatorContext context) {
-loadKeys(state.table);
-sortedRows.loadRows(state.table, keys, rowIndexes, builtIns);
-finalRows.clear(); changes.findFinalRows(state, keys, rowIndexes, context, finalRows);
-Columns copy = changes.getChangedOutput(); changes.getRecorder().saveCopy(copy);
-if (copy.getRowCount() == 0 || finalRows.getSize() > 0 || !builtIns.tryUpdateCopy(copy, sortedRows.getRanks())) { copy.clear(); return false; }
-changes.storeCopy(rows, sortedRows.getSortedRows()); return true; }
+  /**
+   * Applies a chunk that is the whole batch. If a record must be rejected, it only adds the new
+   * keys and returns false.
+   */
+  boolean tryUpdateBatch(StateTables state, OperatorContext context) {
+    loadKeys(state.table);
+    sortedRows.loadRows(state.table, keys, rowIndexes, builtIns);
+    finalRows.clear();
+    changes.findFinalRows(state, keys, rowIndexes, context, finalRows);
+    Columns copy = changes.getChangedOutput();
+    changes.getRecorder().saveCopy(copy);
+    if (copy.getRowCount() == 0
+        || finalRows.getSize() > 0
+        || !builtIns.tryUpdateCopy(copy, sortedRows.getRanks())) {
+      copy.clear();
+      return false;
+    }
+    changes.storeCopy(rows, sortedRows.getSortedRows());
+    return true;
+  }
 
-private void loadKeys(RowHashTable table) { rows = table.getRows(); keys.clear(); RowBatch.appendProjection(input.getColumns(), keyFields, keys); rowIndexes = RowBatch.ensureLength(rowIndexes, input.getRowCount()); }
+  private void loadKeys(RowHashTable table) {
+    rows = table.getRows();
+    keys.clear();
+    RowBatch.appendProjection(input.getColumns(), keyFields, keys);
+    rowIndexes = RowBatch.ensureLength(rowIndexes, input.getRowCount());
+  }
 
-void updateState(
+  void updateState(
       StateTables state,
       OperatorContext context,
       Expiry expiry,

@@ -28,14 +28,22 @@ class SortedRowsTest {
   private static final Field KEY = Field.ofInteger("key");
   private static final Field AMOUNT = Field.ofInteger("amount");
   private static final Schema SCHEMA = Schema.of(PERIOD, KEY, AMOUNT);
-  private static final Pipeline PIPELINE = Pipeline.readFrom(SCHEMA).keyBy(PERIOD, KEY)
-      .aggregate(Aggregate.sum(AMOUNT), Aggregate.count("count"), Aggregate.min(AMOUNT), Aggregate.max(AMOUNT));
+  private static final Pipeline PIPELINE =
+      Pipeline.readFrom(SCHEMA)
+          .keyBy(PERIOD, KEY)
+          .aggregate(
+              Aggregate.sum(AMOUNT),
+              Aggregate.count("count"),
+              Aggregate.min(AMOUNT),
+              Aggregate.max(AMOUNT));
 
   private final Map<Long, long[]> expectedRows = new LinkedHashMap<>();
   private final Random random = new Random(1);
   private long expectedRejectCount;
 
-  /** With about 300,000 keys a tag has 13 bits, so each large batch has several false candidates. */
+  /**
+   * With about 300,000 keys a tag has 13 bits, so each large batch has several false candidates.
+   */
   @Test
   void changelogHasExactTotalsInTheOrderOfArrival() {
     CompiledJob job = JobCompiler.compileJob(parameters -> PIPELINE, 1);
@@ -44,20 +52,29 @@ class SortedRowsTest {
     int[] recordCounts = {60_000, 70_000, 60_000, 10, 60_000, 2_000, 60_000};
     long rejectCount = 0;
     for (int batch = 1; batch <= 2 * recordCounts.length; batch++) {
-      Columns records = createRecords(recordCounts[(batch - 1) % recordCounts.length], batch % 5 == 0);
+      Columns records =
+          createRecords(recordCounts[(batch - 1) % recordCounts.length], batch % 5 == 0);
       TestRange range = TestRange.encodeRange(0, 1, 100_000L * batch, records, 500);
-      BatchHeader header = BatchHeader.newBuilder().setBatch(batch).setPlanVersion(4).setRangeCount(1).build();
-      ByteSlice[] shuffleBlocks = job.mapRange(header, range.plan(), range.blocks(), BitSet.valueOf(new long[] {1}));
+      BatchHeader header =
+          BatchHeader.newBuilder().setBatch(batch).setPlanVersion(4).setRangeCount(1).build();
+      ByteSlice[] shuffleBlocks =
+          job.mapRange(header, range.plan(), range.blocks(), BitSet.valueOf(new long[] {1}));
       ReduceResult result = state.applyBatchWithChanges(header, List.of(shuffleBlocks), 1);
       Map<Integer, ByteSlice> rejects = new TreeMap<>();
-      result.getRejectedRecordIndexes().forEach((index, indexes) -> rejects.put(index, job.extractRecords(range.blocks(), indexes)));
+      result
+          .getRejectedRecordIndexes()
+          .forEach(
+              (index, indexes) -> rejects.put(index, job.extractRecords(range.blocks(), indexes)));
       PartitionOutput output = result.completeOutput(rejects);
       rejectCount += output.getTotals().getRejected();
       replica.applyChanges(ByteSlice.wrap(output.getStateChanges().toByteArray()), null);
     }
 
     RowStore rows = replica.getContent().rows();
-    long[] cells = IntStream.range(0, 6 * rows.getRowCount()).mapToLong(cell -> rows.getLong(cell % 6, cell / 6)).toArray();
+    long[] cells =
+        IntStream.range(0, 6 * rows.getRowCount())
+            .mapToLong(cell -> rows.getLong(cell % 6, cell / 6))
+            .toArray();
     long[] expectedCells = expectedRows.values().stream().flatMapToLong(Arrays::stream).toArray();
     assertThat(Arrays.mismatch(cells, expectedCells)).isEqualTo(-1);
     assertThat(rejectCount).isEqualTo(expectedRejectCount).isPositive();
@@ -73,7 +90,9 @@ class SortedRowsTest {
       records.setLong(0, index, key % 2);
       records.setLong(1, index, key / 2);
       records.setLong(2, index, amount);
-      long[] row = expectedRows.computeIfAbsent(key, unused -> new long[] {key % 2, key / 2, 0, 0, amount, amount});
+      long[] row =
+          expectedRows.computeIfAbsent(
+              key, unused -> new long[] {key % 2, key / 2, 0, 0, amount, amount});
       if (large && row[3] == 2) {
         expectedRejectCount++;
       } else {

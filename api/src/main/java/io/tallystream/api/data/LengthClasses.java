@@ -233,18 +233,22 @@ final class LengthClasses {
       byte[] target,
       int firstPosition) {
     // By leading zeros modulo 64: the class shifted left by 8, plus its stored width; and the mask
-// of that width, whose load is cheaper than a variable shift.
-short[] entries = new short[Long.SIZE]; long[] masks = new long[Long.SIZE];
-for (int length = 0; length <= maxWidth; length++) {
-int lengthClass = Math.min(Math.max(0, length - lowWidth), getLastClass());
-int width = getStoredWidth(lengthClass);
-entries[-length & 63] = (short) (lengthClass << 8 | width); masks[-length & 63] = ~(-1L << width); }
+    // of that width, whose load is cheaper than a variable shift.
+    short[] entries = new short[Long.SIZE];
+    long[] masks = new long[Long.SIZE];
+    for (int length = 0; length <= maxWidth; length++) {
+      int lengthClass = Math.min(Math.max(0, length - lowWidth), getLastClass());
+      int width = getStoredWidth(lengthClass);
+      entries[-length & 63] = (short) (lengthClass << 8 | width);
+      masks[-length & 63] = ~(-1L << width);
+    }
     int position = firstPosition;
     long word = 0;
     int bitCount = 0;
     for (int index = 0; index < count; index++) {
       long value = values[start + index] - base;
-      int zeroCount = Long.numberOfLeadingZeros(value) & 63; int entry = entries[zeroCount];
+      int zeroCount = Long.numberOfLeadingZeros(value) & 63;
+      int entry = entries[zeroCount];
       classes[index] = (byte) (entry >>> 8);
       word |= (value & masks[zeroCount]) << bitCount;
       bitCount += entry & 63;

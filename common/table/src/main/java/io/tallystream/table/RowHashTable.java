@@ -88,21 +88,35 @@ public final class RowHashTable {
   }
 
   /**
- * As {@link #findRows}, but reads no row, so the caller must compare the keys. A candidate is rarely the row of another key.
- */
-public void findCandidateRows(Columns keys, int[] rowIndexes) {
-int keyCount = keys.getRowCount(); long[] hashes = new long[Math.min(keyCount, GROUP_SIZE)]; int[] pending = new int[hashes.length];
-for (int start = 0; start < keyCount; start += GROUP_SIZE) { probeGroup(keys, start, hashes, pending, rowIndexes); } }
+   * As {@link #findRows}, but reads no row, so the caller must compare the keys. A candidate is
+   * rarely the row of another key.
+   */
+  public void findCandidateRows(Columns keys, int[] rowIndexes) {
+    int keyCount = keys.getRowCount();
+    long[] hashes = new long[Math.min(keyCount, GROUP_SIZE)];
+    int[] pending = new int[hashes.length];
+    for (int start = 0; start < keyCount; start += GROUP_SIZE) {
+      probeGroup(keys, start, hashes, pending, rowIndexes);
+    }
+  }
 
-/** As {@link #findOrAddRows}, for the keys whose element of {@code rowIndexes} is ABSENT. */
-public void resolveAbsentRows(Columns keys, int[] rowIndexes) {
-int keyCount = keys.getRowCount(); long[] hashes = new long[Math.min(keyCount, GROUP_SIZE)];
-for (int keyRow = 0, start = -GROUP_SIZE; keyRow < keyCount; keyRow++) {
-if (rowIndexes[keyRow] == ABSENT) {
-if (keyRow >= start + GROUP_SIZE) { start = keyRow; KeyHash.hashRows(keys, keyFieldCount, start, Math.min(GROUP_SIZE, keyCount - start), SEED, hashes); }
-rowIndexes[keyRow] = resolveRow(hashes[keyRow - start], keys, keyRow, true); } } }
+  /** As {@link #findOrAddRows}, for the keys whose element of {@code rowIndexes} is ABSENT. */
+  public void resolveAbsentRows(Columns keys, int[] rowIndexes) {
+    int keyCount = keys.getRowCount();
+    long[] hashes = new long[Math.min(keyCount, GROUP_SIZE)];
+    for (int keyRow = 0, start = -GROUP_SIZE; keyRow < keyCount; keyRow++) {
+      if (rowIndexes[keyRow] == ABSENT) {
+        if (keyRow >= start + GROUP_SIZE) {
+          start = keyRow;
+          KeyHash.hashRows(
+              keys, keyFieldCount, start, Math.min(GROUP_SIZE, keyCount - start), SEED, hashes);
+        }
+        rowIndexes[keyRow] = resolveRow(hashes[keyRow - start], keys, keyRow, true);
+      }
+    }
+  }
 
-/** Inserts or replaces all rows of {@code source} and stores their indexes in rowIndexes. */
+  /** Inserts or replaces all rows of {@code source} and stores their indexes in rowIndexes. */
   public void putRows(Columns source, int[] rowIndexes) {
     findOrAddRows(source, rowIndexes);
     int fieldCount = schema.getFieldCount();
@@ -187,14 +201,20 @@ rowIndexes[keyRow] = resolveRow(hashes[keyRow - start], keys, keyRow, true); } }
   }
 
   /** Finds the candidates for the group of keys from {@code start}, and returns its size. */
-private int probeGroup(Columns keys, int start, long[] hashes, int[] pending, int[] rowIndexes) {
-int count = Math.min(GROUP_SIZE, keys.getRowCount() - start);
-KeyHash.hashRows(keys, keyFieldCount, start, count, SEED, hashes); prefetchSlots(hashes, count); probeTags(hashes, count, pending, rowIndexes, start); return count; }
+  private int probeGroup(Columns keys, int start, long[] hashes, int[] pending, int[] rowIndexes) {
+    int count = Math.min(GROUP_SIZE, keys.getRowCount() - start);
+    KeyHash.hashRows(keys, keyFieldCount, start, count, SEED, hashes);
+    prefetchSlots(hashes, count);
+    probeTags(hashes, count, pending, rowIndexes, start);
+    return count;
+  }
 
-private int resolveRow(long hash, Columns keys, int keyRow, boolean addAbsent) {
-int rowIndex = probeKey(hash, keys, keyRow); return rowIndex == ABSENT && addAbsent ? addRow(hash, keys, keyRow) : rowIndex; }
+  private int resolveRow(long hash, Columns keys, int keyRow, boolean addAbsent) {
+    int rowIndex = probeKey(hash, keys, keyRow);
+    return rowIndex == ABSENT && addAbsent ? addRow(hash, keys, keyRow) : rowIndex;
+  }
 
-/** Loads each first slot. No branch depends on the values, so the misses overlap. */
+  /** Loads each first slot. No branch depends on the values, so the misses overlap. */
   private void prefetchSlots(long[] hashes, int count) {
     int[] table = slots;
     int sum = 0;

@@ -147,19 +147,34 @@ public final class RowStore {
     }
   }
 
-  /** Sets the fields from {@code firstField}, which are no strings and not part of the key, of the rows at {@code rowIndexes} to those of {@code source}. */
-public void scatterCells(Columns source, int firstField, int[] rowIndexes) {
-for (int field = firstField; field < fieldCount; field += 3) { scatterThreeFields(source, field, rowIndexes); } }
+  /**
+   * Sets the fields from {@code firstField}, which are no strings and not part of the key, of the
+   * rows at {@code rowIndexes} to those of {@code source}.
+   */
+  public void scatterCells(Columns source, int firstField, int[] rowIndexes) {
+    for (int field = firstField; field < fieldCount; field += 3) {
+      scatterThreeFields(source, field, rowIndexes);
+    }
+  }
 
-/** If fewer than three fields remain, the last one repeats. */
-private void scatterThreeFields(Columns source, int field0, int[] rowIndexes) {
-int field1 = Math.min(field0 + 1, fieldCount - 1); int field2 = Math.min(field0 + 2, fieldCount - 1);
-long[] column0 = source.getColumn(field0); long[] column1 = source.getColumn(field1); long[] column2 = source.getColumn(field2);
-int count = source.getRowCount();
-for (int index = 0; index < count; index++) { long[] page = getPage(rowIndexes[index]); int offset = getOffset(rowIndexes[index]);
-page[offset + field0] = column0[index]; page[offset + field1] = column1[index]; page[offset + field2] = column2[index]; } }
+  /** If fewer than three fields remain, the last one repeats. */
+  private void scatterThreeFields(Columns source, int field0, int[] rowIndexes) {
+    int field1 = Math.min(field0 + 1, fieldCount - 1);
+    int field2 = Math.min(field0 + 2, fieldCount - 1);
+    long[] column0 = source.getColumn(field0);
+    long[] column1 = source.getColumn(field1);
+    long[] column2 = source.getColumn(field2);
+    int count = source.getRowCount();
+    for (int index = 0; index < count; index++) {
+      long[] page = getPage(rowIndexes[index]);
+      int offset = getOffset(rowIndexes[index]);
+      page[offset + field0] = column0[index];
+      page[offset + field1] = column1[index];
+      page[offset + field2] = column2[index];
+    }
+  }
 
-/** Appends {@code count} consecutive rows to a table of the leading fields. */
+  /** Appends {@code count} consecutive rows to a table of the leading fields. */
   public void exportRows(int firstRow, int count, Columns target) {
     int shift = target.addRows(count) - firstRow;
     int endRow = firstRow + count;
