@@ -189,10 +189,17 @@ final class BatchChanges {
   /**
    * Stores the changed output, a copy of all rows that the batch touches, at {@code sortedRows}.
    */
-  void storeCopy(RowStore rows, int[] sortedRows) {
+  void storeCopy(StateTables state, int[] sortedRows) {
+    RowStore rows = state.table.getRows();
     rows.scatterCells(changedOutput, layout.keyFieldCount, sortedRows);
     recorder.recordCopy(rows, firstNewRow, sortedRows, changedOutput);
     copiedRowCount = changedOutput.getRowCount();
+    if (state.imageChanges.isIncrementPossible()) {
+      touchedRows.reserveRows(rows.getRowCount(), copiedRowCount);
+      touchedRows.addRows(sortedRows, copiedRowCount);
+      state.imageChanges.markRows(touchedRows, rows.getRowCount());
+      touchedRows.clear();
+    }
     firstNewRow = rows.getRowCount();
   }
 

@@ -101,7 +101,7 @@ final class StateUpdater {
       copy.clear();
       return false;
     }
-    changes.storeCopy(rows, sortedRows.getSortedRows());
+    changes.storeCopy(state, sortedRows.getSortedRows());
     return true;
   }
 
