@@ -123,9 +123,7 @@ class RestartedTotalsTest {
         .get(0);
   }
 
-  private static void assumeNotRestarted(Outcome actual, long restartedTotal) {
-    assumeFalse(actual.equals(new Outcome(restartedTotal, 0)), "failed as expected: " + actual);
-  }
+  
 
   private record Outcome(long total, long rejectCount) {}
 }
