@@ -1,7 +1,6 @@
 package io.tallystream.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
@@ -122,8 +121,6 @@ class RestartedTotalsTest {
             header.build(), List.of(TestRange.encodeRange(0, 1, header.getBatch(), records, 1)))
         .get(0);
   }
-
-  
 
   private record Outcome(long total, long rejectCount) {}
 }

@@ -3,6 +3,7 @@ package io.tallystream.table;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.Schema;
+import java.util.Arrays;
 
 /**
  * A hash table of primitive rows whose leading fields are the key. Not thread-safe, even for reads.
@@ -79,7 +80,11 @@ public final class RowHashTable {
 
   /** Sets {@code rowIndexes[i]} to the row of each key {@code i}, or to {@link #ABSENT}. */
   public void findRows(Columns keys, int[] rowIndexes) {
-    resolveRows(keys, rowIndexes, false);
+    if (getRowCount() == 0) {
+      Arrays.fill(rowIndexes, 0, keys.getRowCount(), ABSENT);
+    } else {
+      resolveRows(keys, rowIndexes, false);
+    }
   }
 
   /** As {@link #findRows}, but appends a row with zero values for each absent key. */

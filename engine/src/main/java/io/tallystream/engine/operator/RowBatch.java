@@ -60,7 +60,10 @@ public final class RowBatch {
   /** Replaces the rows by those of {@code source} from {@code start} to before {@code end}. */
   public void copySlice(RowBatch source, int start, int end) {
     columns.clear();
-    columns.addRows(end - start); for (int index = 0; index < columns.getSchema().getFieldCount(); index++) { copyCells(source.columns, index, start, columns, index, 0, end - start); }
+    columns.addRows(end - start);
+    for (int index = 0; index < columns.getSchema().getFieldCount(); index++) {
+      copyCells(source.columns, index, start, columns, index, 0, end - start);
+    }
     System.arraycopy(source.getOrigins(), start, getOrigins(), 0, end - start);
   }
 
@@ -101,16 +104,29 @@ public final class RowBatch {
 
   /** Copies the first {@code count} cells of a field to existing rows from {@code targetRow}. */
   public static void copyColumn(
-      Columns source, int sourceField, Columns target, int targetField, int targetRow, int count) { copyCells(source, sourceField, 0, target, targetField, targetRow, count); }
+      Columns source, int sourceField, Columns target, int targetField, int targetRow, int count) {
+    copyCells(source, sourceField, 0, target, targetField, targetRow, count);
+  }
 
-private static void copyCells(Columns source, int sourceField, int sourceRow, Columns target, int targetField, int targetRow, int count) {
+  private static void copyCells(
+      Columns source,
+      int sourceField,
+      int sourceRow,
+      Columns target,
+      int targetField,
+      int targetRow,
+      int count) {
     if (source.getSchema().getField(sourceField).type() == FieldType.STRING) {
       for (int index = 0; index < count; index++) {
         target.copyCell(targetField, targetRow + index, source, sourceField, sourceRow + index);
       }
     } else {
       System.arraycopy(
-          source.getColumn(sourceField), sourceRow, target.getColumn(targetField), targetRow, count);
+          source.getColumn(sourceField),
+          sourceRow,
+          target.getColumn(targetField),
+          targetRow,
+          count);
     }
   }
 
