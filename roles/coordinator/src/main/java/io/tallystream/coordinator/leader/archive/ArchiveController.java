@@ -17,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Archives each batch between its publish intent and its publication, and carries out the
@@ -60,7 +61,11 @@ public final class ArchiveController {
   /** Set from the check of a new archive until its start is logged or has failed. */
   private boolean starting;
 
-  private String startUrl = "";
+  /** The last batch that may get an intent before the pending change is logged. */
+private long barrierBatch = Long.MAX_VALUE;
+
+private @Nullable Runnable deferredAppend;
+private String startUrl = "";
   private String startError = "";
   private long startFailureMillis = Long.MIN_VALUE / 2;
   private long nextPositionMillis = Long.MIN_VALUE;
@@ -97,9 +102,9 @@ public final class ArchiveController {
       writer = new ManifestWriter(context);
       uploads = new BlockUploads(context, writerUrl);
     }
-    if (isWriting()) {
-      long batch = getNextBatch();
-      uploads.advanceUploads(batch);
+    Runnable append = deferredAppend;
+if (append != null && state.publication.getPublishedBatch() >= barrierBatch) { deferredAppend = null; append.run(); }
+if (isWriting()) { long batch = getNextBatch(); uploads.advanceUploads(batch);
       writeManifestIfReady(batch);
     }
     state.publication.setArchiveLimits(computeLimits());
@@ -268,13 +273,13 @@ public final class ArchiveController {
     }
   }
 
-  private void appendChange(ArchiveChange.Builder change, Runnable onFinished) {
-    context
-        .appender()
-        .accept(
-            MetadataEntry.newBuilder().setArchiveChange(change),
-            () -> context.runCallback(onFinished));
-  }
+  /** No archive gets a batch whose intent precedes its start, so that batch is published first. */
+private void appendChange(ArchiveChange.Builder change, Runnable onFinished) {
+Runnable append = () -> context.appender().accept(MetadataEntry.newBuilder().setArchiveChange(change), () -> { barrierBatch = Long.MAX_VALUE; context.runCallback(onFinished); });
+if (!needsStart() && (change.hasStart() || !archive.isEnabled())) {
+barrierBatch = Math.min(context.metadata().getPlannedBatch(), context.metadata().getIntentBatch() + 1);
+deferredAppend = append;
+} else { append.run(); } }
 
   private void startArchive(String url) {
     if (starting || logging || !isLogConfirmed()) {
@@ -321,19 +326,14 @@ public final class ArchiveController {
         current == ArchiveStatus.State.UNAVAILABLE || current == ArchiveStatus.State.FENCED;
     long unlimited = Long.MAX_VALUE;
     if (!archive.isEnabled()) {
-      return needsStart()
-          ? new ArchiveLimits(unlimited, 0, unlimited, unlimited, blocked)
-          : ArchiveLimits.NONE;
+      return new ArchiveLimits(unlimited, needsStart() ? 0 : barrierBatch, unlimited, unlimited, blocked);
     }
     long archivedBatch = getNextBatch() - 1;
     // A release also drops plans, which a later leader needs from the logged position on.
     long loggedBatch = archive.getNextBatch(0) - 1;
     return archive.isPaused()
         ? new ArchiveLimits(
-            archivedBatch,
-            unlimited,
-            unlimited,
-            keepsPausedBatches() ? loggedBatch : unlimited,
+            archivedBatch, barrierBatch, unlimited, keepsPausedBatches() ? loggedBatch : unlimited,
             false)
         : new ArchiveLimits(
             archivedBatch,
