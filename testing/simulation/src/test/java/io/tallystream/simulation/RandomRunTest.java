@@ -24,6 +24,10 @@ class RandomRunTest {
 
   private static final List<String> REQUIRED_COVERAGE =
       List.of(
+          "archive_claim",
+          "archive_fault",
+          "archive_gap",
+          "archived_batch",
           "attempts_adopted_total",
           "attempts_redriven_total",
           "bit_rot",

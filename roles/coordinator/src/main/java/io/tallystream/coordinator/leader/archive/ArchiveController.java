@@ -62,10 +62,10 @@ public final class ArchiveController {
   private boolean starting;
 
   /** The last batch that may get an intent before the pending change is logged. */
-private long barrierBatch = Long.MAX_VALUE;
+  private long barrierBatch = Long.MAX_VALUE;
 
-private @Nullable Runnable deferredAppend;
-private String startUrl = "";
+  private @Nullable Runnable deferredAppend;
+  private String startUrl = "";
   private String startError = "";
   private long startFailureMillis = Long.MIN_VALUE / 2;
   private long nextPositionMillis = Long.MIN_VALUE;
@@ -103,8 +103,13 @@ private String startUrl = "";
       uploads = new BlockUploads(context, writerUrl);
     }
     Runnable append = deferredAppend;
-if (append != null && state.publication.getPublishedBatch() >= barrierBatch) { deferredAppend = null; append.run(); }
-if (isWriting()) { long batch = getNextBatch(); uploads.advanceUploads(batch);
+    if (append != null && state.publication.getPublishedBatch() >= barrierBatch) {
+      deferredAppend = null;
+      append.run();
+    }
+    if (isWriting()) {
+      long batch = getNextBatch();
+      uploads.advanceUploads(batch);
       writeManifestIfReady(batch);
     }
     state.publication.setArchiveLimits(computeLimits());
@@ -274,12 +279,25 @@ if (isWriting()) { long batch = getNextBatch(); uploads.advanceUploads(batch);
   }
 
   /** No archive gets a batch whose intent precedes its start, so that batch is published first. */
-private void appendChange(ArchiveChange.Builder change, Runnable onFinished) {
-Runnable append = () -> context.appender().accept(MetadataEntry.newBuilder().setArchiveChange(change), () -> { barrierBatch = Long.MAX_VALUE; context.runCallback(onFinished); });
-if (!needsStart() && (change.hasStart() || !archive.isEnabled())) {
-barrierBatch = Math.min(context.metadata().getPlannedBatch(), context.metadata().getIntentBatch() + 1);
-deferredAppend = append;
-} else { append.run(); } }
+  private void appendChange(ArchiveChange.Builder change, Runnable onFinished) {
+    Runnable append =
+        () ->
+            context
+                .appender()
+                .accept(
+                    MetadataEntry.newBuilder().setArchiveChange(change),
+                    () -> {
+                      barrierBatch = Long.MAX_VALUE;
+                      context.runCallback(onFinished);
+                    });
+    if (!needsStart() && (change.hasStart() || !archive.isEnabled())) {
+      barrierBatch =
+          Math.min(context.metadata().getPlannedBatch(), context.metadata().getIntentBatch() + 1);
+      deferredAppend = append;
+    } else {
+      append.run();
+    }
+  }
 
   private void startArchive(String url) {
     if (starting || logging || !isLogConfirmed()) {
@@ -326,14 +344,18 @@ deferredAppend = append;
         current == ArchiveStatus.State.UNAVAILABLE || current == ArchiveStatus.State.FENCED;
     long unlimited = Long.MAX_VALUE;
     if (!archive.isEnabled()) {
-      return new ArchiveLimits(unlimited, needsStart() ? 0 : barrierBatch, unlimited, unlimited, blocked);
+      return new ArchiveLimits(
+          unlimited, needsStart() ? 0 : barrierBatch, unlimited, unlimited, blocked);
     }
     long archivedBatch = getNextBatch() - 1;
     // A release also drops plans, which a later leader needs from the logged position on.
     long loggedBatch = archive.getNextBatch(0) - 1;
     return archive.isPaused()
         ? new ArchiveLimits(
-            archivedBatch, barrierBatch, unlimited, keepsPausedBatches() ? loggedBatch : unlimited,
+            archivedBatch,
+            barrierBatch,
+            unlimited,
+            keepsPausedBatches() ? loggedBatch : unlimited,
             false)
         : new ArchiveLimits(
             archivedBatch,
