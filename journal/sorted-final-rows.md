@@ -17,3 +17,15 @@ The first version limited a merge by the heap of its keys alone. With `-Xmx80m`,
 ## The stall after a lost ledger disk
 
 With 24 months of 270,000 keys in each of two partitions and `-Xmx80m`, the old code lost a ledger disk. Both ledger nodes exited with `OutOfMemoryError`, so billing stopped. A standby fetched all final rows of a partition, about 57 MB, in one response. It now fetches one key range of one month at a time.
+In the same run, the repair then took 5.6 s, billing stalled for 0.5 s, and the totals were exact.
+
+## Heap
+
+Eight partitions of 270,000 keys a month, with lookups and `-Xmx80m`, completed 21 months with exact totals in one run. Release 0.3.0 exited in months 13 and 19.
+
+| Closed months | 1 | 6 | 12 | 18 |
+|---|---:|---:|---:|---:|
+| Live heap of 0.3.0, MB | 13 | 28 | 38 | 48 |
+| Now, MB | 13 | 18 | 21 | 22 |
+
+With the same input rate on only two partitions, lookups still exhausted that heap in month 6, in three runs. They preceded the limit on sorting above, and were not repeated. Replaced runs also leave more garbage: 262 MB of files instead of 114 MB after 24 months, although the old code had merged only some of its deltas.

@@ -94,6 +94,8 @@ class StoredFormatsIT {
                       .contains("00,2025-01-01,0,0,6,60,6", "09,2025-02-05,0,0,105,1050,6")
                       .anyMatch(row -> row.matches("00,2025-01-01,0,[1-9]\\d*,7,70,1")));
 
+      checkInvoiceExports();
+
       List<String> allMetrics = new ArrayList<>();
       for (NodeSpec node : cluster.openCluster().getConfig().spec().nodes()) {
         String metrics = cluster.getPath(node.name(), "/metrics").body();
@@ -210,6 +212,23 @@ class StoredFormatsIT {
       Files.writeString(file, header + "07,1767225600000,1,2\n");
       assertThat(cluster.sendFile(file, "--assign-ids").requireSuccess()).contains("1 new, 0 with");
     }
+  }
+
+  /** January has one adjustment, which belongs in exactly one later invoice. */
+  private void checkInvoiceExports() {
+    List<String> adjustments = readCsvRows("ledger", "export", "--adjustments-after-batch=0");
+    assertThat(adjustments).singleElement().asString().endsWith(",7,70,1");
+    long batch = Long.parseLong(adjustments.get(0).split(",", -1)[3]);
+    List<String> expected = new ArrayList<>(listTotals());
+    expected.removeIf(row -> !row.contains("2025-02-01"));
+    assertThat(exportInvoice(batch)).containsExactlyInAnyOrderElementsOf(expected);
+    expected.addAll(adjustments);
+    assertThat(exportInvoice(batch - 1)).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  private List<String> exportInvoice(long invoicedBatch) {
+    return readCsvRows(
+        "ledger", "export", "--period=2025-02-01", "--adjustments-after-batch=" + invoicedBatch);
   }
 
   private void extractCluster(String release) {
