@@ -106,6 +106,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [Modules, and three hash tables](module-layout.md) | The site client and the nodes lost unused dependencies; two special hash tables stay for their speed. |
 | [Modules in groups, and five modules from `cluster`](repository-layout.md) | The modules that users do not name are grouped by layer, and `cluster` is five modules without a package cycle. |
 | [Hashes of logical values](logical-digest.md) | Output hashes cover no encoding, and the sum of row digests does not depend on the partition count. |
+| [The engine's loops](engine-loops.md) | Pages per partition and a sorted copy of a batch's rows make map and reduce 1.35 times as fast; aligned rows and buckets gained nothing. |
 | [Lookups have their own limit](lookups-beside-scans.md) | Slow exports no longer make lookups fail, and all scans share one budget of tasks. |
 | [The peak rate on several machines](peak-rate.md) | Fewer bytes, two batches per interval and less background work took six machines to 20 million records/s; thirty level off at 85 million, limited by CPU. |
 | [The leader's decisions are functions of its state](pure-scheduler.md) | Policies return commands and are tested by tables; measuring them found that one slow CPU stalled every batch for 10 s. |

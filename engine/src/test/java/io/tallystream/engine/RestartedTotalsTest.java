@@ -21,10 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * A key has the amounts 100 and 150. Each test passes its case without the trigger, and is then
- * expected to fail; see docs/known-issues.md.
- */
+/** A key has the amounts 100 and 150. Each test runs its case with and without the trigger. */
 class RestartedTotalsTest {
   private static final Field PERIOD = Field.ofInteger("period");
   private static final Field AMOUNT = Field.ofInteger("amount");

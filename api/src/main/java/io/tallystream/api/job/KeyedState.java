@@ -11,7 +11,9 @@ public interface KeyedState extends MutableRow {
    * rejected if the function reads such a field before it sets it, or finds {@link #isNew} true
    * before it has set them all.
    */
-  boolean hasLostFields();
+  default boolean hasLostFields() {
+    return false;
+  }
 
   /**
    * Drops the key's private fields once the function returns. Name those that may start again in
