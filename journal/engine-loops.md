@@ -37,6 +37,8 @@ The sorted copy replaces five passes over scattered rows (prefetch, compare, sav
 
 The last four rows are one run each, without the last two changes. The gain is a factor of 1.35, against the prototype's 2.3. Of the remaining reduce time, the codec takes 28%, reading and writing rows 24% and the index 16%.
 
+A cluster of three workers on four CPUs ran the same keys at 2 million records/s, alternating with `dba0b4f9`. It did 1.45, 1.41 and 1.53 million records per CPU-second against 1.35, 1.46 and 1.31, all with exact totals. The ranges overlap, the runs measured only 12 s, and the newer builds had other changes too. The full `peak.json` and Flink were not run, and this gain is far from four times Flink's efficiency.
+
 ## What failed
 
 | attempt | result |
