@@ -130,8 +130,8 @@ final class PublishedBatchesAreArchived implements Invariant {
           ? recordCount < range.getRecordCount()
           : recordCount != range.getRecordCount()) {
         throw createViolation(
-            "batch=%d has recordCount=%d for %s"
-                .formatted(manifest.getBatch(), recordCount, range));
+            "batch=%d has recordCount=%d in rangeIndex=%d"
+                .formatted(manifest.getBatch(), recordCount, range.getRangeIndex()));
       }
     }
   }
