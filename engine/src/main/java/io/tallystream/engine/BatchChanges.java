@@ -223,7 +223,6 @@ final class BatchChanges {
     monitor.startStep(STEP_NAME, stateRow, null, operatorContext);
     try {
       collectTouchedRows(state, context);
-      state.imageChanges.markRows(touchedRows, rows.getRowCount());
       removeEvictedRows(state);
       sweepRows(state, context);
     } finally {
@@ -315,7 +314,6 @@ final class BatchChanges {
       if (!evictIfFinal(state, rowIndex, context)
           && layout.hasStatus
           && freeExpiredFields(rows, rowIndex)) {
-        state.imageChanges.requireFullImage();
         clearedRows.reserveRows(rows.getRowCount(), 1);
         clearedRows.addRow(rowIndex);
       }
@@ -454,7 +452,6 @@ final class BatchChanges {
     recorder.recordRemovals(state.table.getRows(), members, evictedRows.getSize());
     for (int index = evictedRows.getSize() - 1; index >= 0; index--) {
       state.table.removeRow(members[index]);
-      state.imageChanges.requireFullImage();
     }
     evictedRows.clear();
   }

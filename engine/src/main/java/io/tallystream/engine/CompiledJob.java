@@ -52,7 +52,7 @@ public interface CompiledJob {
   /** Returns the state of {@code partition} before batch 1. */
   PartitionState createState(int partition);
 
-  /** Rebuilds a state from the chunks of a full image and of any increments, in order. */
+  /** Rebuilds a state from the chunks of a checkpoint of any format. */
   PartitionState readCheckpoint(List<ByteSlice> chunks);
 
   /** Returns the state of {@code head}, which takes over the content of {@code replica}. */

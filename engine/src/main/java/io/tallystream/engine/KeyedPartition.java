@@ -1,5 +1,7 @@
 package io.tallystream.engine;
 
+import io.tallystream.protocol.proto.ImageHeader;
+import io.tallystream.protocol.changelog.StateImage;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
@@ -71,30 +73,18 @@ final class KeyedPartition implements PartitionState {
 
   @Override
   public List<ByteSlice> writeCheckpoint() {
-    return StateImages.writeImage(state, job.getInitialProgram().partitionCount);
-  }
-
-  @Override
-  public List<ByteSlice> writeCopy() {
-    List<ByteSlice> chunks = writeCheckpoint();
-    state.imageChanges.requireFullImage();
+    Program program = job.getInitialProgram();
+    ImageHeader header = ImageHeader.newBuilder().setPartition(state.partition).setPartitionCount(program.partitionCount)
+        .setBatch(state.batch).setOutputHash(state.outputHash).setHasChangelog(state.hasChangelog).build();
+    List<ByteSlice> chunks = new ArrayList<>();
+    new StateImage(header, state.getContent(program.layout)).writeImage(chunks::add);
     return chunks;
-  }
-
-  @Override
-  public boolean canWriteIncrement() {
-    return state.imageChanges.isIncrementPossible();
-  }
-
-  @Override
-  public List<ByteSlice> writeIncrement() {
-    return StateImages.writeIncrement(state, job.getInitialProgram().partitionCount);
   }
 
   @Override
   public List<ByteSlice> exportChangelogImage() {
     return state.hasChangelog
-        ? state.getContent(job.getInitialProgram().layout).writeImage()
+        ? state.getContent(job.getInitialProgram().layout).encodeImageSteps()
         : List.of();
   }
 

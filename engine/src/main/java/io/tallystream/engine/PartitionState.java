@@ -35,23 +35,8 @@ public interface PartitionState {
   /** Changes the state as {@link #applyBatch} does, for a batch whose output is not needed. */
   void replayBatch(BatchHeader header, List<ByteSlice> shuffleBlocks);
 
-  /** Returns an image of the state as one or more chunks of at most about 4 MiB. */
+  /** Returns the chunks of the state's {@code StateImage}. */
   List<ByteSlice> writeCheckpoint();
-
-  /**
-   * Returns whether this object has written an image and, since the last one, has removed no key
-   * and changed no lookup table.
-   */
-  boolean canWriteIncrement();
-
-  /**
-   * Returns the chunks that, appended to those of the last full image and of the increments after
-   * it, make an image of the present state. Requires {@link #canWriteIncrement}.
-   */
-  List<ByteSlice> writeIncrement();
-
-  /** Returns a full image that no increment will extend. The next checkpoint is full too. */
-  List<ByteSlice> writeCopy();
 
   /**
    * Returns the image with which a changelog can start here; empty if the changes of a later batch

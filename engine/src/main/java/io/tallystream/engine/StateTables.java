@@ -25,7 +25,6 @@ final class StateTables {
   final int partition;
   final RowHashTable table;
   final LookupTables lookups;
-  final ImageChanges imageChanges = new ImageChanges();
   final ClosedWindows closedWindows = new ClosedWindows();
   long batch;
   long outputHash;
@@ -55,7 +54,7 @@ final class StateTables {
     StateLayout layout = program.layout;
     if (!content.shape().equals(layout.getShape())) {
       throw new MalformedDataException(
-          "the ledger's state of partition=%d does not match the job's state fields"
+          "the stored state of partition=%d does not match the job's state fields"
               .formatted(partition));
     }
     StateTables state =
@@ -164,7 +163,6 @@ final class StateTables {
 
   private void applyChange(LookupChange change, List<LookupChange> changes) {
     lookups.applyChange(change);
-    imageChanges.requireFullImage();
     changes.add(change);
   }
 

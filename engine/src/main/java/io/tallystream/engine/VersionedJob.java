@@ -1,5 +1,8 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.proto.ImageHeader;
+import io.tallystream.protocol.changelog.StateImage;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
@@ -112,7 +115,19 @@ final class VersionedJob implements CompiledJob {
 
   @Override
   public PartitionState readCheckpoint(List<ByteSlice> chunks) {
-    return new KeyedPartition(this, StateImages.readImage(initial, chunks));
+    if (EarlierCheckpoints.hasEarlierFormat(chunks)) {
+      return new KeyedPartition(this, EarlierCheckpoints.readImage(initial, chunks));
+    }
+    StateImage image = StateImage.readImage(chunks);
+    ImageHeader header = image.header();
+    if (header.getPartitionCount() != initial.partitionCount) {
+      throw new MalformedDataException("checkpoint has partitionCount=%d, expected %d".formatted(header.getPartitionCount(), initial.partitionCount));
+    }
+    StateTables state = StateTables.adoptContent(initial, header.getPartition(), image.content());
+    state.batch = header.getBatch();
+    state.outputHash = header.getOutputHash();
+    state.hasChangelog = header.getHasChangelog();
+    return new KeyedPartition(this, state);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -139,10 +140,12 @@ class CompiledJobTest {
     PartitionState state = createFilledState(job, 700_000);
     List<ByteSlice> chunks = state.writeCheckpoint();
 
-    assertThat(chunks).hasSize(2);
+    assertThat(chunks).hasSizeGreaterThan(4).allMatch(chunk -> chunk.length() < 1_200_000);
+List<ByteSlice> reordered = new ArrayList<>(chunks);
+Collections.swap(reordered, 1, 2);
     assertThat(job.readCheckpoint(chunks).getKeyCount()).isEqualTo(700_000);
     for (List<ByteSlice> damaged :
-        List.of(chunks.subList(0, 1), List.of(chunks.get(1), chunks.get(0)))) {
+        List.of(chunks.subList(0, 1), chunks.subList(0, chunks.size() - 1), reordered)) {
       assertThatThrownBy(() -> job.readCheckpoint(damaged))
           .isInstanceOf(MalformedDataException.class);
     }
@@ -152,37 +155,18 @@ class CompiledJobTest {
   }
 
   @Test
-  void restoresChangedAndAppendedRowsFromIncrements() {
-    CompiledJob job = JobCompiler.compileJob(JOB, 1);
-    PartitionState state = createFilledState(job, 5_000);
-    assertThat(state.canWriteIncrement()).isFalse();
-    ByteSlice fullImage = state.writeCheckpoint().get(0);
-    replayRange(job, state, 600);
-    ByteSlice first = state.writeIncrement().get(0);
-    replayRange(job, state, 6_000);
-    ByteSlice second = state.writeIncrement().get(0);
-
-    assertThat(first.length()).isLessThan(fullImage.length() / 20);
-    PartitionState restored = job.readCheckpoint(List.of(fullImage, first, second));
-    assertThat(restored.writeCheckpoint().get(0).asByteBuffer())
-        .isEqualTo(state.writeCheckpoint().get(0).asByteBuffer());
-    for (List<ByteSlice> damaged :
-        List.of(List.of(first), List.of(fullImage, second), List.of(fullImage, fullImage))) {
-      assertThatThrownBy(() -> job.readCheckpoint(damaged))
-          .isInstanceOf(MalformedDataException.class);
-    }
-  }
-
-  @Test
   void refusesEveryTruncationAndBitFlipOfACheckpoint() {
     CompiledJob job = JobCompiler.compileJob(JOB, 1);
-    ByteSlice image = createFilledState(job, 5).writeCheckpoint().get(0);
+    List<ByteSlice> chunks = createFilledState(job, 5).writeCheckpoint();
+for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
+ByteSlice image = chunks.get(chunkIndex);
     for (int bitIndex = 0; bitIndex < 8 * image.length(); bitIndex++) {
       byte[] flipped = image.toByteArray();
       flipped[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
       for (ByteSlice damaged : List.of(ByteSlice.wrap(flipped), image.slice(0, bitIndex / 8))) {
-        assertThatThrownBy(() -> job.readCheckpoint(List.of(damaged)))
-            .isInstanceOf(MalformedDataException.class);
+        List<ByteSlice> damagedChunks = new ArrayList<>(chunks);
+damagedChunks.set(chunkIndex, damaged);
+assertThatThrownBy(() -> job.readCheckpoint(damagedChunks)).isInstanceOf(MalformedDataException.class);}
       }
     }
   }

@@ -19,13 +19,11 @@ import java.util.TreeMap;
 public final class LocalRunner {
   private final CompiledJob job;
   private final List<PartitionState> states = new ArrayList<>();
-  private final List<List<ByteSlice>> checkpoints = new ArrayList<>();
 
   public LocalRunner(CompiledJob job, int partitionCount) {
     this.job = job;
     for (int partition = 0; partition < partitionCount; partition++) {
       states.add(job.createState(partition));
-      checkpoints.add(new ArrayList<>());
     }
   }
 
@@ -42,7 +40,7 @@ public final class LocalRunner {
     List<ByteSlice[]> shuffleBlocks = mapRanges(header, ranges, 0, states.size());
     List<PartitionOutput> outputs = new ArrayList<>();
     for (int partition = 0; partition < states.size(); partition++) {
-      PartitionState recovered = job.readCheckpoint(updateCheckpoint(partition));
+      PartitionState recovered = job.readCheckpoint(states.get(partition).writeCheckpoint());
       ReduceResult result =
           states.get(partition).applyBatch(header, select(shuffleBlocks, partition));
       Map<Integer, ByteSlice> records = new TreeMap<>();
@@ -61,25 +59,12 @@ public final class LocalRunner {
             "the job is nondeterministic: recomputing partition=%d of batch=%d gave another output"
                 .formatted(partition, header.getBatch()));
       }
-      // A restored state must continue as the original would. The batches between form a chain.
+      // A restored state must continue as the original would.
       if (header.getBatch() % 3 == 0) {
         states.set(partition, recovered);
       }
     }
     return outputs;
-  }
-
-  /** Returns the chunks of a checkpoint that is incremental where the state allows it. */
-  private List<ByteSlice> updateCheckpoint(int partition) {
-    PartitionState state = states.get(partition);
-    List<ByteSlice> chunks = checkpoints.get(partition);
-    if (state.canWriteIncrement()) {
-      chunks.addAll(state.writeIncrement());
-    } else {
-      chunks.clear();
-      chunks.addAll(state.writeCheckpoint());
-    }
-    return chunks;
   }
 
   private List<ByteSlice[]> mapRanges(

@@ -1,5 +1,13 @@
 package io.tallystream.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tallystream.protocol.proto.StateImageHeader;
+import io.tallystream.protocol.proto.TableLayout;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.data.BitPacking;
+import io.tallystream.protocol.changelog.TableLayouts;
+import io.tallystream.table.RowStore;
+import io.tallystream.protocol.changelog.StateImage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -100,11 +108,57 @@ class DecoderFuzzTest {
   void fuzzesCheckpoints() {
     PartitionState state = job.createState(0);
     state.replayBatch(HEADER, List.of(mapBlock(block, RECORD_COUNT)));
-    ByteSlice fullImage = state.writeCheckpoint().get(0);
+    List<ByteSlice> chunks = state.writeCheckpoint();
+    fuzzLastChunk(chunks.subList(0, 1), chunks.get(1));
+    fuzzLastChunk(List.of(), job.createState(0).writeCheckpoint().get(0));
+  }
+
+  @Test
+  void fuzzesCheckpointsOfFormat3() {
+    ByteSlice fullImage = createFormat3Image(1);
+    ByteSlice first = createFormat3Image(2);
+    ByteSlice second = createFormat3Image(3);
+
+    RowStore rows = StateImage.readImage(job.readCheckpoint(List.of(fullImage, first, second)).writeCheckpoint()).content().rows();
+    assertThat(IntStream.range(0, rows.getRowCount()).mapToObj(row -> List.of(rows.getLong(0, row), rows.getLong(1, row))))
+        .containsExactly(List.of(1L, 30L), List.of(2L, 2L), List.of(3L, 3L));
+    for (List<ByteSlice> damaged : List.of(List.of(first), List.of(fullImage, second), List.of(fullImage, fullImage))) {
+      assertThatThrownBy(() -> job.readCheckpoint(damaged)).isInstanceOf(MalformedDataException.class);
+    }
     fuzzLastChunk(List.of(), fullImage);
-    state.replayBatch(
-        HEADER.toBuilder().setBatch(2).build(), List.of(mapBlock(block, RECORD_COUNT)));
-    fuzzLastChunk(List.of(fullImage), state.writeIncrement().get(0));
+    fuzzLastChunk(List.of(fullImage), first);
+  }
+
+  /** Each batch appends a row. From batch 2 on, the image is an increment that also updates row 0. */
+  private ByteSlice createFormat3Image(int batch) {
+    TableLayout layout = StateImage.readImage(job.createState(0).writeCheckpoint()).content().shape().getLayout();
+    Schema schema = TableLayouts.createSchema(layout);
+    StateImageHeader.Builder header = StateImageHeader.newBuilder().setPartitionCount(job.getPartitionCount())
+        .setBatch(batch).setOutputHash(batch).setState(layout.toBuilder().setRowCount(batch));
+    if (batch > 1) {
+      header.setIncrement(StateImageHeader.Increment.newBuilder().setParentOutputHash(batch - 1L).setChangedRowCount(1));
+    }
+    ByteWriter output = new ByteWriter(0);
+    output.writeByte(3);
+    output.writeVarLong(0);
+    output.writeVarLong(header.build().getSerializedSize());
+    output.writeBytes(ByteSlice.wrap(header.build().toByteArray()));
+    if (batch > 1) {
+      output.writeVarLong(1);
+      BitPacking.writeColumn(new long[] {1}, 0, 1, /* compact= */ true, output);
+      writeConstantRow(TableLayouts.getValueSchema(schema, layout.getKeyFieldCount()), 10L * batch, output);
+    }
+    output.writeVarLong(1);
+    writeConstantRow(schema, batch, output);
+    output.writeInt(Checksums.computeNestedChecksum(output.asSlice()));
+    return output.asSlice();
+  }
+
+  private static void writeConstantRow(Schema schema, long value, ByteWriter output) {
+    Columns row = new Columns(schema, 1);
+    row.addRows(1);
+    IntStream.range(0, schema.getFieldCount()).forEach(field -> row.setLong(field, 0, value));
+    row.writeRows(0, 1, /* compact= */ true, output);
   }
 
   private void fuzzLastChunk(List<ByteSlice> earlierChunks, ByteSlice chunk) {

@@ -74,7 +74,8 @@ class DecoderInventoryTest {
           entry(
               "TwoSlotFile",
               "TwoSlotFileTest.recoversThePreviousValueAfterAnyDamageToTheLaterSlot"),
-          entry("StateImages", "DecoderFuzzTest.fuzzesCheckpoints"),
+          entry("StateImage", "DecoderFuzzTest.fuzzesCheckpoints"),
+entry("EarlierCheckpoints", "DecoderFuzzTest.fuzzesCheckpointsOfFormat3"),
           entry("StringDictionary", "ColumnsTest.decodesOrRefusesMutatedDictionary"));
 
   @Test

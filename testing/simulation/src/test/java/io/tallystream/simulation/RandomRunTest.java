@@ -35,7 +35,6 @@ class RandomRunTest {
           "block_log_deleted_files_total",
           "block_repaired_bytes_total",
           "checkpoint_repaired_bytes_total",
-          "checkpoints_incremental_total",
           "checkpoints_loaded_total",
           "coordinator_moved",
           "crash_in_task",

@@ -79,7 +79,17 @@ public final class DecodedStep {
           -1;
     }
     decodeKeyedRows(step.getAppendedRows(), appendedRows);
-    int rowCount = step.getRowCount() + appendedRows.getRowCount();
+    checkRemovedSlots(step);
+  }
+
+  public static void checkRowCount(StateStep step, int stateRowCount) {
+    if (step.getRowCount() != stateRowCount) {
+      throw new MalformedDataException("a step expects row_count=%d, but the state has %d".formatted(step.getRowCount(), stateRowCount));
+    }
+  }
+
+  public static void checkRemovedSlots(StateStep step) {
+    int rowCount = step.getRowCount() + step.getAppendedRows().getRowCount();
     for (int index = 0; index < step.getRemovedSlotsCount(); index++) {
       checkIndex("removed slot", step.getRemovedSlots(index), rowCount - index);
     }

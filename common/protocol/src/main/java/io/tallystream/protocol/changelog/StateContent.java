@@ -44,22 +44,20 @@ public record StateContent(
     return steps;
   }
 
-  /** Returns {@link #listImageSteps} as encoded {@link StateChanges} of one step each. */
-  public List<ByteSlice> writeImage() {
-    List<ByteSlice> chunks = new ArrayList<>();
-    writeImage(chunks::add);
-    return chunks;
+  /** Returns {@link #encodeStep} of each of {@link #listImageSteps}. */
+  public List<ByteSlice> encodeImageSteps() {
+    List<ByteSlice> records = new ArrayList<>();
+    visitImageSteps(step -> records.add(encodeStep(step)));
+    return records;
   }
 
-  /** Passes the chunks of {@link #writeImage()} to {@code onChunk}, and retains none. */
-  public void writeImage(Consumer<ByteSlice> onChunk) {
-    visitImageSteps(
-        step ->
-            onChunk.accept(
-                ByteSlice.wrap(StateChanges.newBuilder().addSteps(step).build().toByteArray())));
+  /** Returns a {@link StateChanges} of only {@code step}, as the ledger stores an image's steps. */
+  public static ByteSlice encodeStep(StateStep step) {
+    return ByteSlice.wrap(StateChanges.newBuilder().addSteps(step).build().toByteArray());
   }
 
-  private void visitImageSteps(Consumer<StateStep> onStep) {
+  /** Passes each of {@link #listImageSteps} to {@code onStep}, and retains none. */
+  public void visitImageSteps(Consumer<StateStep> onStep) {
     onStep.accept(StateStep.newBuilder().setReset(shape).setSweep(sweep).build());
     lookups
         .getTables()
@@ -68,12 +66,17 @@ public record StateContent(
               addLookupSteps(name, lookup.current(), true, onStep);
               addLookupSteps(name, lookup.staged(), false, onStep);
             });
+    visitRowSteps(0, onStep);
+  }
+
+  /** Passes on the steps that append {@link #rows} to a state of {@code firstSlot} rows. */
+  public void visitRowSteps(int firstSlot, Consumer<StateStep> onStep) {
     encodeChunks(
         rows,
         shape.getLayout(),
         (chunk, firstRow) ->
             onStep.accept(
-                StateStep.newBuilder().setRowCount(firstRow).setAppendedRows(chunk).build()));
+                StateStep.newBuilder().setRowCount(firstSlot + firstRow).setAppendedRows(chunk).build()));
   }
 
   /** Returns the number of rows that {@link #computeDigest} reads. */

@@ -48,7 +48,10 @@ public final class StateReplica {
    * @param changedOutput if not null, receives the rows that the batch reports as changed
    */
   public void applyChanges(ByteSlice encoded, @Nullable Columns changedOutput) {
-    StateChanges changes = ByteStrings.parseMessage(StateChanges.parser(), encoded);
+    applyChanges(ByteStrings.parseMessage(StateChanges.parser(), encoded), changedOutput);
+  }
+
+  void applyChanges(StateChanges changes, @Nullable Columns changedOutput) {
     for (StateStep step : changes.getStepsList()) {
       if (step.hasReset()) {
         TableLayout layout = step.getReset().getLayout();
@@ -76,12 +79,8 @@ public final class StateReplica {
 
   private void applyRowChanges(StateStep step, @Nullable Columns changedOutput) {
     RowStore rows = getTable().rows();
-    if (step.getRowCount() != rows.getRowCount()) {
-      throw new MalformedDataException(
-          "a step expects row_count=%d, but the state has %d"
-              .formatted(step.getRowCount(), rows.getRowCount()));
-    }
-    DecodedStep decoded = getTable().decoded();
+    DecodedStep.checkRowCount(step, rows.getRowCount());
+DecodedStep decoded = getTable().decoded();
     decoded.decodeStep(step);
     int[] slots = decoded.getUpdatedSlots();
     int updatedCount = decoded.getUpdatedCount();

@@ -65,6 +65,9 @@ record StatusReporter(
             && state.workers.getWorkers().stream().allMatch(WorkerView::isReconciled)
             && state.workers.getWorkers().stream().noneMatch(WorkerView::hasBadSector)
             && state.workers.getWorkers().stream().noneMatch(WorkerView::hasLostData)
+            // The loss of a directory leaves no evidence until its first version is logged.
+            && streamLiveWorkers()
+                .allMatch(worker -> context.metadata.getWorkerDisks().getVersion(worker.name) > 0)
             && hasAllPartitions()
             && !forks.isForked();
     Map<String, Integer> partitionCounts = new HashMap<>();

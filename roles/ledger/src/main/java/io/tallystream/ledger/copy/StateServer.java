@@ -41,16 +41,14 @@ public record StateServer(Sink sink, StorageTasks.Lane tasks) {
                 request.getPartition())
             : Optional.empty();
     if (state.isEmpty()) {
-      state = states.readState(source.getBatch(), source.getPlanHash(), request.getPartition());
+      state = states.readState(source.getBatch(), source.getPlanHash(), request.getPartition(), request.getPosition());
     }
-    return state
-        .map(
-            found ->
-                StateResponse.newBuilder()
-                    .setFound(true)
-                    .setOutputHash(found.outputHash())
-                    .addAllChunks(found.chunks().stream().map(ByteStrings::wrapSlice).toList())
-                    .build())
-        .orElse(StateResponse.getDefaultInstance());
+    StateResponse.Builder response = StateResponse.newBuilder().setFound(state.isPresent());
+    if (state.isPresent()) {
+      response.setOutputHash(state.get().outputHash());
+      state.get().chunks().forEach(chunk -> response.addChunks(ByteStrings.wrapSlice(chunk)));
+      state.get().nextPosition().ifPresent(response::setNextPosition);
+    }
+    return response.build();
   }
 }

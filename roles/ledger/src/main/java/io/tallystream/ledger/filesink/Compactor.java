@@ -152,9 +152,7 @@ final class Compactor {
     return files.writeStateImage(
         version.partition(),
         merge.batch(),
-        version.state().isEmpty()
-            ? onChunk -> {}
-            : reader.readContent(version.state())::writeImage);
+        onRecord -> reader.writeImage(version.state(), onRecord));
   }
 
   private StoredSnapshot mergeKeyedRows(Merge merge) throws IOException {

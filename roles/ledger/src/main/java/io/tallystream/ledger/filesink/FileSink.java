@@ -1,5 +1,6 @@
 package io.tallystream.ledger.filesink;
 
+import io.tallystream.protocol.proto.StatePosition;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.sink.Commit;
 import io.tallystream.api.sink.CommitSummary;
@@ -350,20 +351,17 @@ public final class FileSink implements StateSink {
   }
 
   @Override
-  public Optional<PublishedState> readState(long batch, long planHash, int partition)
+  public Optional<PublishedState> readState(long batch, long planHash, int partition, StatePosition position)
       throws IOException {
     SinkIndex.Hashes hashes = findRecentHashes(batch);
     if (hashes == null || hashes.planHash() != planHash) {
       return Optional.empty();
     }
-    return readPartition(batch, partition, version -> reader.readState(version.state()))
+    long outputHash = hashes.outputHashes().get(spec.getLocalIndex(partition));
+    return readPartition(batch, partition, version -> reader.readState(version.state(), outputHash, position))
         // A rebuild during the read may have replaced the batch.
-        .filter(chunks -> !chunks.isEmpty() && hashes.equals(findRecentHashes(batch)))
-        .map(
-            chunks ->
-                new PublishedState(
-                    hashes.outputHashes().get(spec.getLocalIndex(partition)), chunks));
-  }
+        .filter(state -> !state.chunks().isEmpty() && hashes.equals(findRecentHashes(batch)));
+}
 
   @Override
   public Optional<PublishedState> readChanges(
@@ -395,7 +393,7 @@ public final class FileSink implements StateSink {
       return Optional.empty(); // A read of the whole state tells which.
     }
     return Optional.of(
-        new PublishedState(hashes.outputHashes().get(spec.getLocalIndex(partition)), changes));
+        new PublishedState(hashes.outputHashes().get(spec.getLocalIndex(partition)), changes, Optional.empty()));
   }
 
   /** Deriving rows is slow, so none are omitted while the history has a batch that was followed. */

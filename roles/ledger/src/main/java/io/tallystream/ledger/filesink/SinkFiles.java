@@ -36,6 +36,10 @@ import org.slf4j.LoggerFactory;
  * is held only briefly, so reads never wait for a sync. The index changes under both.
  */
 final class SinkFiles {
+  interface ImageSource {
+ void writeImage(Consumer<ByteSlice> onRecord) throws IOException;
+}
+
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkFiles.class);
   private static final int RECYCLED_FILE_COUNT = 8;
@@ -159,11 +163,11 @@ final class SinkFiles {
 
   /** Writes the chunks of a state's image to the state log and syncs it. */
   StoredSnapshot writeStateImage(
-      int partition, long batch, Consumer<Consumer<ByteSlice>> chunkSource) throws IOException {
+      int partition, long batch, ImageSource source) throws IOException {
     StoredSnapshot.Builder image =
         StoredSnapshot.newBuilder().setPartition(partition).setBatch(batch);
     try {
-      chunkSource.accept(
+      source.writeImage(
           chunk -> {
             try {
               image.addChunks(stateLog.appendBytes(chunk));

@@ -1,6 +1,8 @@
 package io.tallystream.ledger.filesink;
 
 import io.tallystream.api.data.ByteReader;
+import io.tallystream.ledger.store.StateSink.PublishedState;
+import io.tallystream.protocol.proto.StatePosition;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
@@ -200,28 +202,34 @@ final class VersionReader {
 
   /** Returns an image of a state; none if {@code layers} hold no state. */
   List<ByteSlice> mergeState(Layers layers) throws IOException {
-    return layers.isEmpty() ? List.of() : readContent(layers).writeImage();
+    List<ByteSlice> image = new ArrayList<>();
+    writeImage(layers, image::add);
+    return image;
   }
 
-  /** Returns the state in {@code layers}, which must not be empty. */
-  StateContent readContent(Layers layers) throws IOException {
-    return decodeOrFail(() -> replayLayers(layers).getContent());
+  /** As {@link #mergeState}, but retains no record. */
+  void writeImage(Layers layers, Consumer<ByteSlice> onRecord) throws IOException {
+    decodeOrFail(() -> {
+      getRecords(layers).writeImage(onRecord);
+      return layers;
+    });
   }
 
-  /** As {@link #mergeState}, but a few changes may follow the image. */
-  List<ByteSlice> readState(Layers layers) throws IOException {
-    if (Layer.sumLengths(layers.deltas())
-        > Layer.sumLengths(layers.chunks()) / UNMERGED_DELTA_DIVISOR) {
-      return mergeState(layers);
+  /** Returns a page of an image and the changes after it; no chunks if {@code position} is outdated. */
+  PublishedState readState(Layers layers, long outputHash, StatePosition position) throws IOException {
+    StateRecords records = getRecords(layers);
+    int firstIndex = position.getRecordIndex();
+    if (firstIndex < 0 || (firstIndex > 0 && !position.equals(records.createPosition(firstIndex)))) {
+      return new PublishedState(outputHash, List.of(), Optional.empty());
     }
-    List<ByteSlice> records = new ArrayList<>();
-    for (Layer chunk : layers.chunks()) {
-      records.add(files.stateLog.readBytes(chunk.rows));
+    if (firstIndex == 0 && records.fitsInHeap()
+        && Layer.sumLengths(layers.deltas()) > Layer.sumLengths(layers.chunks()) / UNMERGED_DELTA_DIVISOR) {
+      return new PublishedState(outputHash, mergeState(layers), Optional.empty());
     }
-    for (Layer delta : layers.deltas()) {
-      records.add(files.commitLog.readBytes(delta.rows));
-    }
-    return records;
+    List<ByteSlice> page = records.readPage(firstIndex);
+    int endIndex = firstIndex + page.size();
+    return new PublishedState(outputHash, page,
+        endIndex < records.countRecords() ? Optional.of(records.createPosition(endIndex)) : Optional.empty());
   }
 
   /**
@@ -232,7 +240,7 @@ final class VersionReader {
       throws IOException {
     return decodeOrFail(
         () -> {
-          StateReplica replica = replayLayers(new Layers(layers.chunks(), List.of()));
+          StateReplica replica = getRecords(new Layers(layers.chunks(), List.of())).replayRecords();
           Map<Long, PackedRows> rowsByBatch = new TreeMap<>();
           Columns changed = new Columns(schemas.outputSchema(), 0);
           long byteCount = 0;
@@ -264,7 +272,13 @@ final class VersionReader {
       onRows.accept(decodeOrFail(() -> trackRows(layers, filter)));
       return;
     }
-    StateContent content = readContent(layers);
+    decodeOrFail(() -> {
+      getRecords(layers).visitRanges((range, firstSlot) -> visitOutputRows(range, onRows));
+      return layers;
+    });
+  }
+
+  private void visitOutputRows(StateContent content, Consumer<Columns> onRows) {
     RowStore rows = content.rows();
     Columns chunk = new Columns(schemas.outputSchema(), 0);
     int[] rowIndexes = new int[CHUNK_ROW_COUNT];
@@ -302,15 +316,8 @@ final class VersionReader {
     return rows;
   }
 
-  private StateReplica replayLayers(Layers layers) throws IOException {
-    StateReplica replica = new StateReplica();
-    for (Layer chunk : layers.chunks()) {
-      replica.applyChanges(files.stateLog.readBytes(chunk.rows), null);
-    }
-    for (Layer delta : layers.deltas()) {
-      replica.applyChanges(files.commitLog.readBytes(delta.rows), null);
-    }
-    return replica;
+  private StateRecords getRecords(Layers layers) {
+    return new StateRecords(files, layers, maxMergeBytes);
   }
 
   /** Stops early once {@code merger} exceeds {@code maxHeapBytes}. */

@@ -1,5 +1,6 @@
 package io.tallystream.ledger.store;
 
+import io.tallystream.protocol.proto.StatePosition;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
@@ -24,7 +25,7 @@ public interface StateSink extends Sink {
   record PartitionImage(List<PackedRows> rows, List<ByteSlice> state) {}
 
   /** Encoded {@code StateChanges} that build a partition's state, and the hash of its outputs. */
-  record PublishedState(long outputHash, List<ByteSlice> chunks) {}
+  record PublishedState(long outputHash, List<ByteSlice> chunks, Optional<StatePosition> nextPosition) {}
 
   /** Some totals of a partition; {@code nextKeyPosition} is 0 if they are the last. */
   record TotalsPage(List<PackedRows> rows, long nextKeyPosition) {}
@@ -62,7 +63,12 @@ public interface StateSink extends Sink {
   Optional<ImagePage> readImage(long batch, int partition, long position) throws IOException;
 
   /** Returns a state, or empty unless the sink has recently published that batch and plan. */
-  Optional<PublishedState> readState(long batch, long planHash, int partition) throws IOException;
+  default Optional<PublishedState> readState(long batch, long planHash, int partition) throws IOException {
+    return readState(batch, planHash, partition, StatePosition.getDefaultInstance());
+  }
+
+  /** Continues a large state at a {@code nextPosition}. Empty if a compaction has intervened. */
+  Optional<PublishedState> readState(long batch, long planHash, int partition, StatePosition position) throws IOException;
 
   /**
    * As {@link #readState}, but returns only the changes after {@code baseBatch}. It is empty too if

@@ -9,7 +9,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt's requested checkpoint, from the request until it is stored, and the stored chain.
+ * One attempt's requested checkpoint, from the request until it is stored.
  */
 final class AttemptCheckpoints {
   /** Empty if no checkpoint is requested. */
@@ -17,9 +17,6 @@ final class AttemptCheckpoints {
 
   /** An image that is stored once its batch is published with this attempt's output. */
   private @Nullable CheckpointImage image;
-
-  /** The images that were stored since the last full one. */
-  private @Nullable CheckpointChain chain;
 
   void requestCheckpoint(List<String> newReplicas) {
     replicas = newReplicas;
@@ -34,25 +31,11 @@ final class AttemptCheckpoints {
   }
 
   /**
-   * Returns the task that writes the image of an idle {@code attempt}, as an increment if the chain
-   * allows it.
+   * Returns the task that writes the image of an idle {@code attempt}.
    */
   Callable<CheckpointImage> createImageTask(ExecutorContext context, PartitionAttempt attempt) {
     PartitionState state = attempt.getState();
     long batch = state.getBatch();
-    CheckpointChain stored = chain;
-    if (stored != null
-        && TimelineMarks.getBranchId(stored.latest()) == attempt.getBranchId()
-        && state.canWriteIncrement()
-        && stored.acceptsIncrement(
-            batch,
-            replicas,
-            context.cluster().getSetting(ExecutionSettings.CHECKPOINT_INCREMENT_PERCENT))
-        && context.storage().canExtendCheckpoint(stored.latest())) {
-      CheckpointRef checkpoint = stored.latest().toBuilder().setBatch(batch).build();
-      return () ->
-          new CheckpointImage(checkpoint, stored.latest().getBatch(), state.writeIncrement());
-    }
     CheckpointRef checkpoint =
         CheckpointRef.newBuilder()
             .setPartition(attempt.partition)
@@ -89,13 +72,5 @@ final class AttemptCheckpoints {
         .getMetric(
             "checkpoints_taken_total", "Checkpoints that this worker sent to their replicas.")
         .increment();
-    if (chain == null || written.parentBatch() == 0) {
-      chain = CheckpointChain.startChain(written, replicas);
-    } else {
-      chain = chain.addIncrement(written);
-      context
-          .getMetric("checkpoints_incremental_total", "Checkpoints that held only changed rows.")
-          .increment();
-    }
   }
 }

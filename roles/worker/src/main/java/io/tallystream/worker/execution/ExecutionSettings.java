@@ -5,14 +5,6 @@ import java.util.List;
 
 /** The tuning parameters of a worker's tasks. */
 public final class ExecutionSettings {
-  public static final Setting CHECKPOINT_INCREMENT_PERCENT =
-      new Setting(
-          "checkpoint_increment_percent",
-          60,
-          0,
-          1_000,
-          "Size of a partition's incremental checkpoints, relative to its full one, at which the next is full again. A higher value saves CPU, and costs disk space and loading time.");
-
   public static final Setting FUNCTION_TIMEOUT_MILLIS =
       new Setting(
           "function_timeout_millis",
@@ -22,7 +14,7 @@ public final class ExecutionSettings {
           "CPU time of one call of a job's function, after which its record is rejected as `poison_record`.");
 
   public static final List<Setting> ALL =
-      List.of(FUNCTION_TIMEOUT_MILLIS, CHECKPOINT_INCREMENT_PERCENT);
+      List.of(FUNCTION_TIMEOUT_MILLIS);
 
   private ExecutionSettings() {}
 }

@@ -1,5 +1,8 @@
 package io.tallystream.worker.execution;
 
+import io.tallystream.engine.PartitionState;
+import java.util.function.Supplier;
+import java.util.Optional;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.changelog.StateReplica;
@@ -113,6 +116,10 @@ final class StateFetcher {
             .setPartition(attempt.partition)
             .setSource(attempt.spec.getStateSource());
     warmStates.findBase(attempt.partition).ifPresent(request::setBase);
+    sendRequest(attempt, node, request.build(), () -> warmStates.takeReplica(attempt.partition, request.getBase()));
+  }
+
+  private void sendRequest(PartitionAttempt attempt, String node, StateRequest request, Supplier<StateReplica> replica) {
     Requests.Call call =
         context
             .messenger()
@@ -126,7 +133,7 @@ final class StateFetcher {
                         ? Requests.Deadline.LONG
                         : Requests.Deadline.SHORT),
                 Envelope.newBuilder().setStateRequest(request),
-                response -> handleResponse(attempt, request.getBase(), response.getStateResponse()),
+                response -> handleResponse(attempt, node, request, replica, response.getStateResponse()),
                 () -> {
                   fetches.remove(attempt);
                   unansweredAttempts.add(attempt);
@@ -134,20 +141,20 @@ final class StateFetcher {
     fetches.put(attempt, new Fetch(node, call, request.hasBase()));
   }
 
-  private void handleResponse(PartitionAttempt attempt, StateSource base, StateResponse response) {
+  private void handleResponse(PartitionAttempt attempt, String node, StateRequest request, Supplier<StateReplica> replica, StateResponse response) {
     if (needsState(attempt) && response.getFound()) {
-      loadState(attempt, warmStates.takeReplica(attempt.partition, base), response);
-    } else {
+      loadPage(attempt, node, request, replica.get(), response);
+} else {
       attempt.sourceFailed = true;
       onProgress.run();
     }
   }
 
-  private void loadState(PartitionAttempt attempt, StateReplica replica, StateResponse response) {
+  private void loadPage(PartitionAttempt attempt, String node, StateRequest request, StateReplica replica, StateResponse response) {
     PartitionHead head =
         new PartitionHead(
             attempt.partition, attempt.spec.getStateSource().getBatch(), response.getOutputHash());
-    if (replica.hasContent()) {
+    if (replica.hasContent() && request.hasBase()) {
       context
           .getMetric("warm_states_used_total", "Attempts whose worker had kept their state ready.")
           .increment();
@@ -161,11 +168,15 @@ final class StateFetcher {
               response
                   .getChunksList()
                   .forEach(chunk -> replica.applyChanges(ByteStrings.toSlice(chunk), null));
-              return context.job().adoptReplica(head, replica);
+              return response.hasNextPosition() ? Optional.<PartitionState>empty() : Optional.of(context.job().adoptReplica(head, replica));
             },
             state -> {
               attempt.finishTask();
-              attempt.setLoadedState(state);
+              if (state.isEmpty()) {
+sendRequest(attempt, node, request.toBuilder().clearBase().setPosition(response.getNextPosition()).build(), () -> replica);
+return;
+}
+attempt.setLoadedState(state.get());
               context
                   .getMetric(
                       "states_restored_total", "Attempts that started from the ledger's state.")

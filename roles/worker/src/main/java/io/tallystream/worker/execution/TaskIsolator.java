@@ -176,7 +176,7 @@ final class TaskIsolator {
       addIsolatedRun(
           task,
           input.header(),
-          () -> context.sandbox().isolateTask(request, state.writeCopy(), shuffleBlocks),
+          () -> context.sandbox().isolateTask(request, state.writeCheckpoint(), shuffleBlocks),
           attempt::finishTask);
     }
   }

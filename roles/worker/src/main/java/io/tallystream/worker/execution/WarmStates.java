@@ -140,6 +140,11 @@ final class WarmStates {
     }
     state.updating = true;
     runningCount++;
+    sendRequest(state, request.build());
+  }
+
+  private void sendRequest(WarmState state, StateRequest request) {
+    StateSource source = request.getSource();
     context
         .messenger()
         .getRequests()
@@ -167,8 +172,13 @@ final class WarmStates {
               return source;
             },
             applied -> {
-              state.base = applied;
-              finishUpdate(state);
+              state.base = response.hasNextPosition() ? null : applied;
+if (response.hasNextPosition() && attempts.findAttempt(state.partition) == null) {
+state.applying = false;
+sendRequest(state, StateRequest.newBuilder().setPartition(state.partition).setSource(source).setPosition(response.getNextPosition()).build());
+} else {
+finishUpdate(state);
+}
             },
             failure -> {
               LOGGER.warn(

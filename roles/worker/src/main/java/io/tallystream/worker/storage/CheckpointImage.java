@@ -5,7 +5,7 @@ import io.tallystream.protocol.proto.CheckpointRef;
 import java.util.List;
 
 /**
- * A new full image or increment.
+ * An image that is offered to its holders.
  *
  * @param parentBatch the batch of the image that this one extends; 0 for a full image
  */

@@ -136,11 +136,6 @@ public final class StorageService implements WorkerStorage {
   }
 
   @Override
-  public boolean canExtendCheckpoint(CheckpointRef checkpoint) {
-    return checkpoints.containsCheckpoint(checkpoint) && !diskSpace.isNearReserve();
-  }
-
-  @Override
   public StorageInventory applyCommands(StorageCommands commands) {
     if (commands.getRepairedStart().equals(ownSegment.toProto())) {
       blocks.getStore().markScanRepaired();

@@ -30,11 +30,7 @@ public interface WorkerStorage {
    */
   void storeCheckpoint(CheckpointImage image, List<String> holders);
 
-  /**
-   * Returns whether this worker can supply the chain of {@code checkpoint} to a holder that lacks
-   * it, and has the disk space to keep it.
-   */
-  boolean canExtendCheckpoint(CheckpointRef checkpoint);
+  
 
   /** Starts to carry out {@code commands} and returns the inventory with the requested runs. */
   StorageInventory applyCommands(StorageCommands commands);

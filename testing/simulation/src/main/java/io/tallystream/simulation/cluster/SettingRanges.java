@@ -62,7 +62,6 @@ final class SettingRanges {
           new Range(StorageSettings.MAX_UNSYNCED_BYTES, 0.2, 1_024, 20_000),
           new Range(StorageSettings.PEER_TIMEOUT_MILLIS, 0.3, 50, 600),
           new Range(StorageSettings.BLOCK_CACHE_BYTES, 0.5, 1, 20_000),
-          new Range(ExecutionSettings.CHECKPOINT_INCREMENT_PERCENT, 0.5, 1, 1_000),
           new Range(StorageSettings.RUN_PAGE_BYTES, 0.3, 200, 2_000),
           new Range(StorageSettings.COPY_PAGE_BYTES, 0.5, 1, 4_000),
           new Range(StorageSettings.REPAIR_BYTES_PER_SECOND, 0.2, 20_000, 200_000),

@@ -36,7 +36,7 @@ final class ChangelogModel {
     if (replica.hasContent()) {
       images.put(
           new StateKey(output.getPlanHash(), output.getPartition()),
-          replica.getContent().writeImage());
+          replica.getContent().encodeImageSteps());
     }
     return Rows.listRows(changedRows);
   }

@@ -58,8 +58,18 @@ class StateChangelogTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void restoresTheStateOfLineageAndServesItsRows(int seed) throws IOException {
-    try (Run run = new Run(seed)) {
-      for (int batch = 1; batch <= BATCH_COUNT; batch++) {
+    checkBatches(seed, Long.MAX_VALUE);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void mergesAndSendsAStateThatExceedsTheHeapInParts(int seed) throws IOException {
+    checkBatches(seed, 256);
+  }
+
+  private static void checkBatches(int seed, long maxMergeBytes) throws IOException {
+    try (Run run = new Run(seed, maxMergeBytes)) {
+for (int batch = 1; batch <= BATCH_COUNT; batch++) {
         run.publishNextBatch();
         run.compactAndReopen();
         run.checkReads();
@@ -157,10 +167,16 @@ class StateChangelogTest {
     final Map<Long, List<List<Object>>> changedRowsByBatch = new HashMap<>();
     final Map<Integer, StateReplica> warmStates = new HashMap<>();
     final Map<Integer, Long> warmBatches = new HashMap<>();
+    final long maxMergeBytes;
     FileSink sink;
     long batch;
 
     Run(int seed) throws IOException {
+this(seed, Long.MAX_VALUE);
+}
+
+Run(int seed, long maxMergeBytes) throws IOException {
+this.maxMergeBytes = maxMergeBytes;
       scenario = new EngineModelTest.Scenario(seed);
       random = scenario.random;
       disk = new PageCacheDisk(seed);
@@ -284,13 +300,19 @@ class StateChangelogTest {
             sink.readState(batch, getPlanHash(batch), partition);
         assertThat(stored.isPresent()).isEqualTo(batch > version1BatchCount);
         if (stored.isPresent()) {
+StateSink.PublishedState page = stored.get();
+List<ByteSlice> chunks = new ArrayList<>(page.chunks());
+while (page.nextPosition().isPresent()) {
+page = sink.readState(batch, getPlanHash(batch), partition, page.nextPosition().get()).orElseThrow();
+chunks.addAll(page.chunks());
+}
           PartitionState restored =
               scenario.job.adoptReplica(
                   new PartitionHead(partition, batch, stored.get().outputHash()),
-                  StateReplica.applyChunks(stored.get().chunks()));
+                  StateReplica.applyChunks(chunks));
           assertThat(encodeImage(restored)).isEqualTo(encodeImage(lineageStates.get(partition)));
           restoredStates.set(partition, restored);
-          updateWarmState(partition, stored.get().chunks());
+          updateWarmState(partition, chunks);
         }
       }
     }
@@ -357,7 +379,7 @@ class StateChangelogTest {
       return FileSink.openSink(
           spec,
           new StoreContext(disk, metrics, 16_384, random.nextLong()),
-          new FileSink.Options(200, 1));
+          new FileSink.Options(200, 1, FileSink.DEFAULT_PREFIX, maxMergeBytes));
     }
 
     private void assertSameRows(Optional<List<PackedRows>> chunks, List<List<Object>> expected) {
@@ -373,7 +395,7 @@ class StateChangelogTest {
     }
 
     private static List<ByteString> encodeImage(PartitionState state) {
-      return state.writeCopy().stream().map(ByteStrings::wrapSlice).toList();
+      return state.writeCheckpoint().stream().map(ByteStrings::wrapSlice).toList();
     }
   }
 }

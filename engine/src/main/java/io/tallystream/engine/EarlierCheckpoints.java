@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.protocol.changelog.StateImage;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
@@ -21,7 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Writes and reads checkpoint images. Rows keep their order, so equal states give equal images.
+ * Reads the checkpoints of formats 1 to 3, which precede {@link StateImage}.
  *
  * <p>A chunk is the format version (1 byte), the chunk's index (varint), items, and a checksum of
  * all that. The first item is the length (varint) and bytes of a {@link StateImageHeader}; each
@@ -31,69 +32,20 @@ import java.util.List;
  * (varint), then as packed columns each row's distance from the previous one and the fields after
  * the key. The appended rows follow.
  */
-final class StateImages {
+final class EarlierCheckpoints {
   /**
    * Version 1 has no expiry in the header, and no lookup table that the job does not join. Version
    * 2 has no tombstones, closed windows, restart horizon or {@link StateLayout#PRIVATE_LOSS}.
    */
   private static final int FORMAT_VERSION = 3;
 
-  private static final int TARGET_CHUNK_BYTES = 4 << 20;
   private static final int MAX_GROUP_ROWS = 512;
 
-  /** Small enough that a group of the longest strings stays near the chunk size. */
-  private static final int MAX_STRING_GROUP_ROWS = 32;
+  private EarlierCheckpoints() {}
 
-  private StateImages() {}
-
-  static List<ByteSlice> writeImage(StateTables state, int partitionCount) {
-    StateImageHeader.Builder header = createHeader(state, partitionCount);
-    List<RowHashTable> tables = new ArrayList<>(List.of(state.table));
-    state
-        .lookups
-        .getTables()
-        .forEach(
-            (name, lookup) -> {
-              header.addLookups(
-                  StateImageHeader.Lookup.newBuilder()
-                      .setTableName(name)
-                      .setCurrent(describeTable(lookup.current()))
-                      .setStaged(describeTable(lookup.staged())));
-              tables.add(lookup.current());
-              tables.add(lookup.staged());
-            });
-    ImageWriter writer = new ImageWriter(state.table.getRetainedBytes() * 3 / 8);
-    writer.writeHeader(header.build());
-    tables.forEach(table -> writer.writeTable(table, 0));
-    writer.finishChunk();
-    state.imageChanges.recordImage(state);
-    return writer.chunks;
-  }
-
-  static List<ByteSlice> writeIncrement(StateTables state, int partitionCount) {
-    ImageChanges changes = state.imageChanges;
-    if (!changes.isIncrementPossible()) {
-      throw new IllegalStateException(
-          "partition=%d requires a full image at batch=%d".formatted(state.partition, state.batch));
-    }
-    BitSet changedRows = changes.getChangedRows();
-    int changedRowCount = changedRows.cardinality();
-    long writtenRowCount =
-        (long) changedRowCount + state.table.getRowCount() - changes.getImageRowCount();
-    ImageWriter writer =
-        new ImageWriter(writtenRowCount * state.table.getSchema().getFieldCount() * 3);
-    writer.writeHeader(
-        createHeader(state, partitionCount)
-            .setIncrement(
-                StateImageHeader.Increment.newBuilder()
-                    .setParentOutputHash(changes.getImageOutputHash())
-                    .setChangedRowCount(changedRowCount))
-            .build());
-    writer.writeChangedRows(state.table, changedRows);
-    writer.writeTable(state.table, changes.getImageRowCount());
-    writer.finishChunk();
-    changes.recordImage(state);
-    return writer.chunks;
+  /** Returns whether {@code chunks} start with a version byte. No protobuf tag is that low. */
+  static boolean hasEarlierFormat(List<ByteSlice> chunks) {
+    return !chunks.isEmpty() && new ByteReader(chunks.get(0)).readByte() <= FORMAT_VERSION;
   }
 
   static StateTables readImage(Program program, List<ByteSlice> chunks) {
@@ -146,23 +98,6 @@ final class StateImages {
     reader.readTable(state.table, header.getState());
   }
 
-  private static StateImageHeader.Builder createHeader(StateTables state, int partitionCount) {
-    StateImageHeader.Builder header = StateImageHeader.newBuilder();
-    if (state.expiry != null) {
-      header.setExpiry(state.expiry);
-    }
-    return header
-        .setPartition(state.partition)
-        .setPartitionCount(partitionCount)
-        .setBatch(state.batch)
-        .setOutputHash(state.outputHash)
-        .setHasChangelog(state.hasChangelog)
-        .addAllClosedWindowBounds(state.closedWindows.listBounds())
-        .setSweepTrigger(state.sweepTrigger)
-        .setSweepRemainingRows(state.sweepRemainingRows)
-        .setState(describeTable(state.table));
-  }
-
   private static void applyHeader(StateImageHeader header, StateTables state) {
     state.batch = header.getBatch();
     state.outputHash = header.getOutputHash();
@@ -181,85 +116,6 @@ final class StateImages {
     return TableLayouts.describeSchema(table.getSchema(), table.getKeyFieldCount()).toBuilder()
         .setRowCount(table.getRowCount())
         .build();
-  }
-
-  private static final class ImageWriter {
-    final List<ByteSlice> chunks = new ArrayList<>();
-    private final int initialCapacity;
-    private ByteWriter output;
-
-    ImageWriter(long estimatedBytes) {
-      initialCapacity = (int) Math.min(estimatedBytes, TARGET_CHUNK_BYTES * 17L / 16) + 256;
-      output = startChunk();
-    }
-
-    void writeHeader(StateImageHeader header) {
-      output.writeVarLong(header.getSerializedSize());
-      output.writeBytes(ByteSlice.wrap(header.toByteArray()));
-    }
-
-    void writeTable(RowHashTable table, int firstRow) {
-      int groupSize = getGroupSize(table);
-      Columns group = new Columns(table.getSchema(), 0);
-      for (int start = firstRow; start < table.getRowCount(); start += groupSize) {
-        int count = Math.min(groupSize, table.getRowCount() - start);
-        group.clear();
-        table.getRows().exportRows(start, count, group);
-        startGroup(count);
-        group.writeRows(0, count, /* compact= */ true, output);
-      }
-    }
-
-    void writeChangedRows(RowHashTable table, BitSet changedRows) {
-      int[] rowIndexes = new int[getGroupSize(table)];
-      long[] distances = new long[rowIndexes.length];
-      Columns values = new Columns(getValueSchema(table), 0);
-      int previousRow = -1;
-      int nextRow = changedRows.nextSetBit(0);
-      while (nextRow >= 0) {
-        int count = 0;
-        for (; count < rowIndexes.length && nextRow >= 0; count++) {
-          rowIndexes[count] = nextRow;
-          distances[count] = (long) nextRow - previousRow;
-          previousRow = nextRow;
-          nextRow = changedRows.nextSetBit(nextRow + 1);
-        }
-        values.clear();
-        table.getRows().gatherTrailingFields(rowIndexes, count, values);
-        startGroup(count);
-        BitPacking.writeColumn(distances, 0, count, /* compact= */ true, output);
-        values.writeRows(0, count, /* compact= */ true, output);
-      }
-    }
-
-    private static int getGroupSize(RowHashTable table) {
-      for (Field field : table.getSchema().fields()) {
-        if (field.type() == FieldType.STRING) {
-          return MAX_STRING_GROUP_ROWS;
-        }
-      }
-      return MAX_GROUP_ROWS;
-    }
-
-    private void startGroup(int rowCount) {
-      if (output.getLength() >= TARGET_CHUNK_BYTES) {
-        finishChunk();
-        output = startChunk();
-      }
-      output.writeVarLong(rowCount);
-    }
-
-    void finishChunk() {
-      output.writeInt(Checksums.computeNestedChecksum(output.asSlice()));
-      chunks.add(output.asSlice());
-    }
-
-    private ByteWriter startChunk() {
-      ByteWriter chunk = new ByteWriter(initialCapacity);
-      chunk.writeByte(FORMAT_VERSION);
-      chunk.writeVarLong(chunks.size());
-      return chunk;
-    }
   }
 
   private static final class ImageReader {
@@ -336,14 +192,8 @@ final class StateImages {
       if (nextChunk == chunks.size()) {
         throw new MalformedDataException("checkpoint lacks chunk index=" + nextChunk);
       }
-      ByteReader chunk = new ByteReader(chunks.get(nextChunk));
-      ByteSlice content = chunk.readSlice(chunk.getRemaining() - Integer.BYTES);
-      if (chunk.readInt() != Checksums.computeNestedChecksum(content)) {
-        throw new MalformedDataException(
-            "checkpoint chunk=%d has a wrong checksum".formatted(nextChunk));
-      }
-      input = new ByteReader(content);
-      int version = input.readByte();
+      input = new ByteReader(StateImage.verifyChecksum(chunks.get(nextChunk)));
+int version = input.readByte();
       long chunkIndex = input.readVarLong();
       if (version < 1 || version > FORMAT_VERSION || chunkIndex != nextChunk - imageFirstChunk) {
         throw new MalformedDataException(
