@@ -1,24 +1,18 @@
 package io.tallystream.engine;
 
-import io.tallystream.protocol.changelog.StateImage;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
-import io.tallystream.api.data.Field;
-import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.changelog.LookupTables;
+import io.tallystream.protocol.changelog.StateImage;
 import io.tallystream.protocol.changelog.TableLayouts;
 import io.tallystream.protocol.proto.StateImageHeader;
 import io.tallystream.protocol.proto.TableLayout;
-import io.tallystream.runtime.Checksums;
 import io.tallystream.table.RowHashTable;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -193,7 +187,7 @@ final class EarlierCheckpoints {
         throw new MalformedDataException("checkpoint lacks chunk index=" + nextChunk);
       }
       input = new ByteReader(StateImage.verifyChecksum(chunks.get(nextChunk)));
-int version = input.readByte();
+      int version = input.readByte();
       long chunkIndex = input.readVarLong();
       if (version < 1 || version > FORMAT_VERSION || chunkIndex != nextChunk - imageFirstChunk) {
         throw new MalformedDataException(

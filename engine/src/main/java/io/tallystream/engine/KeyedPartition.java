@@ -1,7 +1,5 @@
 package io.tallystream.engine;
 
-import io.tallystream.protocol.proto.ImageHeader;
-import io.tallystream.protocol.changelog.StateImage;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
@@ -9,8 +7,10 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.changelog.LookupTables;
+import io.tallystream.protocol.changelog.StateImage;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.protocol.proto.ImageHeader;
 import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
 import java.util.ArrayList;
@@ -74,8 +74,14 @@ final class KeyedPartition implements PartitionState {
   @Override
   public List<ByteSlice> writeCheckpoint() {
     Program program = job.getInitialProgram();
-    ImageHeader header = ImageHeader.newBuilder().setPartition(state.partition).setPartitionCount(program.partitionCount)
-        .setBatch(state.batch).setOutputHash(state.outputHash).setHasChangelog(state.hasChangelog).build();
+    ImageHeader header =
+        ImageHeader.newBuilder()
+            .setPartition(state.partition)
+            .setPartitionCount(program.partitionCount)
+            .setBatch(state.batch)
+            .setOutputHash(state.outputHash)
+            .setHasChangelog(state.hasChangelog)
+            .build();
     List<ByteSlice> chunks = new ArrayList<>();
     new StateImage(header, state.getContent(program.layout)).writeImage(chunks::add);
     return chunks;

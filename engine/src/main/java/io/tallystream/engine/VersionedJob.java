@@ -1,17 +1,17 @@
 package io.tallystream.engine;
 
-import io.tallystream.api.data.MalformedDataException;
-import io.tallystream.protocol.proto.ImageHeader;
-import io.tallystream.protocol.changelog.StateImage;
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Window;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.changelog.StateImage;
 import io.tallystream.protocol.changelog.StateReplica;
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.ImageHeader;
 import io.tallystream.protocol.proto.JobSample;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.PlanRange;
@@ -121,7 +121,9 @@ final class VersionedJob implements CompiledJob {
     StateImage image = StateImage.readImage(chunks);
     ImageHeader header = image.header();
     if (header.getPartitionCount() != initial.partitionCount) {
-      throw new MalformedDataException("checkpoint has partitionCount=%d, expected %d".formatted(header.getPartitionCount(), initial.partitionCount));
+      throw new MalformedDataException(
+          "checkpoint has partitionCount=%d, expected %d"
+              .formatted(header.getPartitionCount(), initial.partitionCount));
     }
     StateTables state = StateTables.adoptContent(initial, header.getPartition(), image.content());
     state.batch = header.getBatch();

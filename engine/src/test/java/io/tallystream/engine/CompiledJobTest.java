@@ -1,6 +1,5 @@
 package io.tallystream.engine;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +23,7 @@ import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.runtime.Checksums;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,8 +141,8 @@ class CompiledJobTest {
     List<ByteSlice> chunks = state.writeCheckpoint();
 
     assertThat(chunks).hasSizeGreaterThan(4).allMatch(chunk -> chunk.length() < 1_200_000);
-List<ByteSlice> reordered = new ArrayList<>(chunks);
-Collections.swap(reordered, 1, 2);
+    List<ByteSlice> reordered = new ArrayList<>(chunks);
+    Collections.swap(reordered, 1, 2);
     assertThat(job.readCheckpoint(chunks).getKeyCount()).isEqualTo(700_000);
     for (List<ByteSlice> damaged :
         List.of(chunks.subList(0, 1), chunks.subList(0, chunks.size() - 1), reordered)) {
@@ -158,15 +158,17 @@ Collections.swap(reordered, 1, 2);
   void refusesEveryTruncationAndBitFlipOfACheckpoint() {
     CompiledJob job = JobCompiler.compileJob(JOB, 1);
     List<ByteSlice> chunks = createFilledState(job, 5).writeCheckpoint();
-for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
-ByteSlice image = chunks.get(chunkIndex);
-    for (int bitIndex = 0; bitIndex < 8 * image.length(); bitIndex++) {
-      byte[] flipped = image.toByteArray();
-      flipped[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
-      for (ByteSlice damaged : List.of(ByteSlice.wrap(flipped), image.slice(0, bitIndex / 8))) {
-        List<ByteSlice> damagedChunks = new ArrayList<>(chunks);
-damagedChunks.set(chunkIndex, damaged);
-assertThatThrownBy(() -> job.readCheckpoint(damagedChunks)).isInstanceOf(MalformedDataException.class);}
+    for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
+      ByteSlice image = chunks.get(chunkIndex);
+      for (int bitIndex = 0; bitIndex < 8 * image.length(); bitIndex++) {
+        byte[] flipped = image.toByteArray();
+        flipped[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
+        for (ByteSlice damaged : List.of(ByteSlice.wrap(flipped), image.slice(0, bitIndex / 8))) {
+          List<ByteSlice> damagedChunks = new ArrayList<>(chunks);
+          damagedChunks.set(chunkIndex, damaged);
+          assertThatThrownBy(() -> job.readCheckpoint(damagedChunks))
+              .isInstanceOf(MalformedDataException.class);
+        }
       }
     }
   }

@@ -11,6 +11,7 @@ import io.tallystream.ledger.read.QueryRouter;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.ImageChunk;
 import io.tallystream.protocol.proto.LedgerMessage;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
@@ -114,6 +115,12 @@ public final class LedgerNode {
                 .acceptRequest(sender, envelope)
                 .ifPresent(responder -> handleStateRequest(envelope.getStateRequest(), responder)));
     messenger.setHandler(
+        Envelope.BodyCase.IMAGE_CHUNK,
+        (sender, envelope) ->
+            requests
+                .acceptRequest(sender, envelope)
+                .ifPresent(responder -> handleImageChunk(envelope.getImageChunk(), responder)));
+    messenger.setHandler(
         Envelope.BodyCase.SITE_LOOKUP,
         (sender, envelope) ->
             messenger
@@ -201,6 +208,12 @@ public final class LedgerNode {
     findSession(getShardIndex(request.getPartition()))
         .ifPresentOrElse(
             session -> session.handleStateRequest(request, responder), responder::sendFailure);
+  }
+
+  private void handleImageChunk(ImageChunk chunk, Requests.Responder responder) {
+    findSession(getShardIndex(chunk.getPartition()))
+        .ifPresentOrElse(
+            session -> session.handleImageChunk(chunk, responder), responder::sendFailure);
   }
 
   private void handleSiteLookup(SiteLookup lookup, Requests.Responder responder) {

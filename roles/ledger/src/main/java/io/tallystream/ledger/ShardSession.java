@@ -17,10 +17,12 @@ import io.tallystream.ledger.filesink.FileSink;
 import io.tallystream.ledger.read.OldestReadableVersion;
 import io.tallystream.ledger.read.QueryExecutor;
 import io.tallystream.ledger.store.StorageTasks;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
+import io.tallystream.protocol.proto.ImageChunk;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.ShardStatus;
@@ -205,6 +207,15 @@ final class ShardSession {
 
   void handleStateRequest(StateRequest request, Requests.Responder responder) {
     states.handleRequest(request, responder);
+  }
+
+  void handleImageChunk(ImageChunk chunk, Requests.Responder responder) {
+    compactionTasks.submitTask(
+        () ->
+            sink instanceof FileSink files
+                && files.storeImageChunk(ByteStrings.toSlice(chunk.getContent())),
+        stored -> responder.sendResponse(Envelope.newBuilder().setImageChunkStored(stored)),
+        responder::sendFailure);
   }
 
   void handleSiteLookup(SiteLookup lookup, Requests.Responder responder) {

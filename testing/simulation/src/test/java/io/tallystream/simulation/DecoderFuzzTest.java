@@ -1,22 +1,17 @@
 package io.tallystream.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tallystream.protocol.proto.StateImageHeader;
-import io.tallystream.protocol.proto.TableLayout;
-import io.tallystream.api.data.Schema;
-import io.tallystream.api.data.BitPacking;
-import io.tallystream.protocol.changelog.TableLayouts;
-import io.tallystream.table.RowStore;
-import io.tallystream.protocol.changelog.StateImage;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
+import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.engine.CompiledJob;
@@ -29,14 +24,19 @@ import io.tallystream.metering.UsageTotalsJob;
 import io.tallystream.protocol.Block;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.changelog.StateImage;
+import io.tallystream.protocol.changelog.TableLayouts;
 import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.protocol.proto.StateImageHeader;
+import io.tallystream.protocol.proto.TableLayout;
 import io.tallystream.runtime.Checksums;
 import io.tallystream.simulation.runtime.ByteMutator;
+import io.tallystream.table.RowStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -119,24 +119,42 @@ class DecoderFuzzTest {
     ByteSlice first = createFormat3Image(2);
     ByteSlice second = createFormat3Image(3);
 
-    RowStore rows = StateImage.readImage(job.readCheckpoint(List.of(fullImage, first, second)).writeCheckpoint()).content().rows();
-    assertThat(IntStream.range(0, rows.getRowCount()).mapToObj(row -> List.of(rows.getLong(0, row), rows.getLong(1, row))))
+    RowStore rows =
+        StateImage.readImage(
+                job.readCheckpoint(List.of(fullImage, first, second)).writeCheckpoint())
+            .content()
+            .rows();
+    assertThat(
+            IntStream.range(0, rows.getRowCount())
+                .mapToObj(row -> List.of(rows.getLong(0, row), rows.getLong(1, row))))
         .containsExactly(List.of(1L, 30L), List.of(2L, 2L), List.of(3L, 3L));
-    for (List<ByteSlice> damaged : List.of(List.of(first), List.of(fullImage, second), List.of(fullImage, fullImage))) {
-      assertThatThrownBy(() -> job.readCheckpoint(damaged)).isInstanceOf(MalformedDataException.class);
+    for (List<ByteSlice> damaged :
+        List.of(List.of(first), List.of(fullImage, second), List.of(fullImage, fullImage))) {
+      assertThatThrownBy(() -> job.readCheckpoint(damaged))
+          .isInstanceOf(MalformedDataException.class);
     }
     fuzzLastChunk(List.of(), fullImage);
     fuzzLastChunk(List.of(fullImage), first);
   }
 
-  /** Each batch appends a row. From batch 2 on, the image is an increment that also updates row 0. */
+  /**
+   * Each batch appends a row. From batch 2 on, the image is an increment that also updates row 0.
+   */
   private ByteSlice createFormat3Image(int batch) {
-    TableLayout layout = StateImage.readImage(job.createState(0).writeCheckpoint()).content().shape().getLayout();
+    TableLayout layout =
+        StateImage.readImage(job.createState(0).writeCheckpoint()).content().shape().getLayout();
     Schema schema = TableLayouts.createSchema(layout);
-    StateImageHeader.Builder header = StateImageHeader.newBuilder().setPartitionCount(job.getPartitionCount())
-        .setBatch(batch).setOutputHash(batch).setState(layout.toBuilder().setRowCount(batch));
+    StateImageHeader.Builder header =
+        StateImageHeader.newBuilder()
+            .setPartitionCount(job.getPartitionCount())
+            .setBatch(batch)
+            .setOutputHash(batch)
+            .setState(layout.toBuilder().setRowCount(batch));
     if (batch > 1) {
-      header.setIncrement(StateImageHeader.Increment.newBuilder().setParentOutputHash(batch - 1L).setChangedRowCount(1));
+      header.setIncrement(
+          StateImageHeader.Increment.newBuilder()
+              .setParentOutputHash(batch - 1L)
+              .setChangedRowCount(1));
     }
     ByteWriter output = new ByteWriter(0);
     output.writeByte(3);
@@ -146,7 +164,8 @@ class DecoderFuzzTest {
     if (batch > 1) {
       output.writeVarLong(1);
       BitPacking.writeColumn(new long[] {1}, 0, 1, /* compact= */ true, output);
-      writeConstantRow(TableLayouts.getValueSchema(schema, layout.getKeyFieldCount()), 10L * batch, output);
+      writeConstantRow(
+          TableLayouts.getValueSchema(schema, layout.getKeyFieldCount()), 10L * batch, output);
     }
     output.writeVarLong(1);
     writeConstantRow(schema, batch, output);

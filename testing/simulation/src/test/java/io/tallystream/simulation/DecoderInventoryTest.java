@@ -75,7 +75,7 @@ class DecoderInventoryTest {
               "TwoSlotFile",
               "TwoSlotFileTest.recoversThePreviousValueAfterAnyDamageToTheLaterSlot"),
           entry("StateImage", "DecoderFuzzTest.fuzzesCheckpoints"),
-entry("EarlierCheckpoints", "DecoderFuzzTest.fuzzesCheckpointsOfFormat3"),
+          entry("EarlierCheckpoints", "DecoderFuzzTest.fuzzesCheckpointsOfFormat3"),
           entry("StringDictionary", "ColumnsTest.decodesOrRefusesMutatedDictionary"));
 
   @Test

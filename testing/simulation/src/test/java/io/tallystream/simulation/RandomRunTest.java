@@ -47,6 +47,7 @@ class RandomRunTest {
           "ingest_opening_deferrals_total",
           "ingest_request_refusals_total",
           "ledger_compactions_total",
+          "ledger_received_images_total",
           "ledger_duplicate_writes_total",
           "ledger_failovers_total",
           "ledger_node_added",

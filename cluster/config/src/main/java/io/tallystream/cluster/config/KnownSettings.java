@@ -33,7 +33,11 @@ public final class KnownSettings {
 
   /** Settings of earlier releases, which a configuration file may still have. */
   private static final Set<String> REMOVED_NAMES =
-      Set.of("checkpoint_increment_percent", "postgresql_merge_connections", "peer_reconnect_delay_millis", "retained_slice_bytes");
+      Set.of(
+          "checkpoint_increment_percent",
+          "postgresql_merge_connections",
+          "peer_reconnect_delay_millis",
+          "retained_slice_bytes");
 
   /**
    * Limits that are fixed except in a cluster for tests, which lowers them so that a short run

@@ -84,7 +84,9 @@ public final class DecodedStep {
 
   public static void checkRowCount(StateStep step, int stateRowCount) {
     if (step.getRowCount() != stateRowCount) {
-      throw new MalformedDataException("a step expects row_count=%d, but the state has %d".formatted(step.getRowCount(), stateRowCount));
+      throw new MalformedDataException(
+          "a step expects row_count=%d, but the state has %d"
+              .formatted(step.getRowCount(), stateRowCount));
     }
   }
 

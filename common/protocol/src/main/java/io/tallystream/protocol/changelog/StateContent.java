@@ -76,7 +76,10 @@ public record StateContent(
         shape.getLayout(),
         (chunk, firstRow) ->
             onStep.accept(
-                StateStep.newBuilder().setRowCount(firstSlot + firstRow).setAppendedRows(chunk).build()));
+                StateStep.newBuilder()
+                    .setRowCount(firstSlot + firstRow)
+                    .setAppendedRows(chunk)
+                    .build()));
   }
 
   /** Returns the number of rows that {@link #computeDigest} reads. */

@@ -1,13 +1,13 @@
 package io.tallystream.protocol.changelog;
 
-import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteReader;
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
-import io.tallystream.runtime.Checksums;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.ImageHeader;
 import io.tallystream.protocol.proto.StateChanges;
 import io.tallystream.protocol.proto.StateStep;
+import io.tallystream.runtime.Checksums;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -15,7 +15,8 @@ import java.util.function.Consumer;
 
 /**
  * A partition's state between two batches, as checkpoints, the ledger and backups receive it. Each
- * chunk is an encoded {@link StateChanges} with its own checksum, and reading needs no job code. Rows keep their order, so equal states give equal chunks.
+ * chunk is an encoded {@link StateChanges} with its own checksum, and reading needs no job code.
+ * Rows keep their order, so equal states give equal chunks.
  */
 public record StateImage(ImageHeader header, StateContent content) {
   private static final int FORMAT_VERSION = 4;
@@ -23,7 +24,8 @@ public record StateImage(ImageHeader header, StateContent content) {
 
   /** Passes the chunks to {@code onChunk}, and retains none. The first one has no rows. */
   public void writeImage(Consumer<ByteSlice> onChunk) {
-    ChunkWriter writer = new ChunkWriter(header.toBuilder().setFormatVersion(FORMAT_VERSION).build(), onChunk);
+    ChunkWriter writer =
+        new ChunkWriter(header.toBuilder().setFormatVersion(FORMAT_VERSION).build(), onChunk);
     content.visitImageSteps(writer::addStep);
     writer.finishChunk(/* last= */ true);
   }
@@ -53,7 +55,8 @@ public record StateImage(ImageHeader header, StateContent content) {
     StateChanges chunk = ByteStrings.parseMessage(StateChanges.parser(), encoded);
     if (chunk.getImageHeader().getFormatVersion() != FORMAT_VERSION) {
       throw new MalformedDataException(
-          "image chunk has format_version=%d, expected %d".formatted(chunk.getImageHeader().getFormatVersion(), FORMAT_VERSION));
+          "image chunk has format_version=%d, expected %d"
+              .formatted(chunk.getImageHeader().getFormatVersion(), FORMAT_VERSION));
     }
     return chunk;
   }
@@ -63,7 +66,8 @@ public record StateImage(ImageHeader header, StateContent content) {
     ByteReader input = new ByteReader(chunk);
     ByteSlice content = input.readSlice(input.getRemaining() - Integer.BYTES);
     if (input.readInt() != Checksums.computeNestedChecksum(content)) {
-      throw new MalformedDataException("image chunk of length=%d has a wrong checksum".formatted(chunk.length()));
+      throw new MalformedDataException(
+          "image chunk of length=%d has a wrong checksum".formatted(chunk.length()));
     }
     return content;
   }
@@ -89,8 +93,11 @@ public record StateImage(ImageHeader header, StateContent content) {
     void finishChunk(boolean last) {
       byte[] encoded = chunk.setLastChunk(last).build().toByteArray();
       int contentLength = encoded.length - Integer.BYTES;
-      ByteBuffer.wrap(encoded).order(ByteOrder.LITTLE_ENDIAN)
-          .putInt(contentLength, Checksums.computeNestedChecksum(ByteSlice.wrap(encoded).slice(0, contentLength)));
+      ByteBuffer.wrap(encoded)
+          .order(ByteOrder.LITTLE_ENDIAN)
+          .putInt(
+              contentLength,
+              Checksums.computeNestedChecksum(ByteSlice.wrap(encoded).slice(0, contentLength)));
       onChunk.accept(ByteSlice.wrap(encoded));
       chunk.clearSteps().setChunkIndex(chunk.getChunkIndex() + 1);
       stepBytes = 0;

@@ -80,7 +80,7 @@ public final class StateReplica {
   private void applyRowChanges(StateStep step, @Nullable Columns changedOutput) {
     RowStore rows = getTable().rows();
     DecodedStep.checkRowCount(step, rows.getRowCount());
-DecodedStep decoded = getTable().decoded();
+    DecodedStep decoded = getTable().decoded();
     decoded.decodeStep(step);
     int[] slots = decoded.getUpdatedSlots();
     int updatedCount = decoded.getUpdatedCount();

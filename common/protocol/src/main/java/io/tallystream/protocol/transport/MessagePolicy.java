@@ -25,7 +25,8 @@ final class MessagePolicy {
           sender == Role.WORKER;
       case COPY_QUERY, COMPARISON_COMMAND -> sender == Role.COORDINATOR;
       case FORWARDED_COMPARISONS, RESEND_REPORT, SITE_LOOKUP -> sender == Role.WORKER;
-      case SITE_LOOKUP_RESULT -> sender == Role.LEDGER;
+      case IMAGE_CHUNK -> sender == Role.WORKER;
+      case IMAGE_CHUNK_STORED, SITE_LOOKUP_RESULT -> sender == Role.LEDGER;
       case SHARD_STATUS, COMMIT_RESPONSE, STATE_RESPONSE -> sender == Role.LEDGER;
       case LOG_COPY_REQUEST -> sender == Role.COORDINATOR;
       case ARCHIVE_UPLOAD -> sender == Role.COORDINATOR;

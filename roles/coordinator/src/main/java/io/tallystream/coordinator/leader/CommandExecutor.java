@@ -186,6 +186,16 @@ final class CommandExecutor {
         .addCheckpointCommands(
             CheckpointCommand.newBuilder()
                 .setPartition(attempt.partition)
+                .addAllLedgerNodes(
+                    state
+                        .shards
+                        .getReplicaSets()
+                        .get(state.shards.getShard(attempt.partition).index)
+                        .listAnsweringViews()
+                        .stream()
+                        .filter(view -> view.getStatus().getStoresState())
+                        .map(view -> view.name)
+                        .toList())
                 .addAllReplicas(command.replicas().stream().map(replica -> replica.name).toList()));
     state.checkpointProgress.recordRequest(attempt.partition, nowMillis);
   }

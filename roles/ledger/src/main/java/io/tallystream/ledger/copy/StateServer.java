@@ -41,7 +41,12 @@ public record StateServer(Sink sink, StorageTasks.Lane tasks) {
                 request.getPartition())
             : Optional.empty();
     if (state.isEmpty()) {
-      state = states.readState(source.getBatch(), source.getPlanHash(), request.getPartition(), request.getPosition());
+      state =
+          states.readState(
+              source.getBatch(),
+              source.getPlanHash(),
+              request.getPartition(),
+              request.getPosition());
     }
     StateResponse.Builder response = StateResponse.newBuilder().setFound(state.isPresent());
     if (state.isPresent()) {

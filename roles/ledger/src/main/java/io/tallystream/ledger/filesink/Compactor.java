@@ -1,6 +1,8 @@
 package io.tallystream.ledger.filesink;
 
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.sink.Retention;
+import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.proto.HistoryEntry;
 import io.tallystream.protocol.proto.SinkChange;
@@ -35,12 +37,19 @@ final class Compactor {
   /** A changelog takes under half the bytes per changed row that keyed rows do. */
   private static final int STATE_RATIO_DIVISOR = 2;
 
+  /** The share of a merge's changes from which a reducer's image is worth its write. */
+  private static final double MIN_IMAGE_SHARE = 0.7;
+
+  /** While a reducer offers images, a merge waits for this many times the changes. */
+  private static final int MERGE_DEFERRAL_FACTOR = 2;
+
   /** A due merge of the state or of the keyed rows, which have {@code snapshot} now. */
   private record Merge(
       long batch, PartitionIndex.Version version, StoredSnapshot snapshot, boolean ofState) {}
 
   private final VersionReader reader;
   private final FileCleaner cleaner;
+  private final ImageReceiver images;
   private final KeyedRowCompactor keyedRows;
   private final StoreContext context;
   private final FileSink.Options options;
@@ -51,11 +60,17 @@ final class Compactor {
   private int nextPartitionIndex;
   private long stepCount;
 
-  Compactor(StoreContext context, FileSink.Options options, SinkFiles files, VersionReader reader) {
+  Compactor(
+      SinkSpec spec,
+      StoreContext context,
+      FileSink.Options options,
+      SinkFiles files,
+      VersionReader reader) {
     this.reader = reader;
     keyedRows =
         new KeyedRowCompactor(reader, new RunWriter(reader.getSchemas(), files.snapshotLog));
-    cleaner = new FileCleaner(files, context.fileBytes());
+    images = new ImageReceiver(spec, files, context.metrics());
+    cleaner = new FileCleaner(files, context.fileBytes(), images::getFirstFileId);
     this.context = context;
     this.options = options;
     this.files = files;
@@ -91,6 +106,24 @@ final class Compactor {
     return context.disk().getUsableBytes() < fileCount * context.fileBytes() / 2;
   }
 
+  boolean storeImageChunk(ByteSlice chunk) throws IOException {
+    return !isDiskShort()
+        && images.storeChunk(
+            chunk,
+            header ->
+                isImageDue(
+                    index.getPartition(header.getPartition()), header.getBatch(), MIN_IMAGE_SHARE));
+  }
+
+  private boolean isImageDue(PartitionIndex partition, long batch, double thresholdFactor) {
+    return cleaner.pinsStateFile(partition.state.getSnapshot())
+        || areDeltasDue(
+            partition.state,
+            batch,
+            thresholdFactor,
+            options.compactionRatioPercent() / STATE_RATIO_DIVISOR);
+  }
+
   private void trimHistory(Retention retention) throws IOException {
     long usableBytes = context.disk().getUsableBytes();
     long lastExpendableBatch = Math.min(retention.archivedBatch(), retention.floorBatch() - 1);
@@ -119,14 +152,13 @@ final class Compactor {
     long commitLogBytes = files.commitLog.listFileIds().size() * context.fileBytes();
     boolean honorsPin =
         commitLogBytes <= 2 * retention.historyBytes() + RESERVED_FILE_COUNT * context.fileBytes();
+    long maxBatch = honorsPin ? retention.pinnedBatch() : retention.floorBatch();
+    images.installImages(maxBatch);
     long generation;
     Merge merge;
     synchronized (index) {
       generation = index.getToken().generation();
-      long batch =
-          Math.min(
-              index.getPublishedBatch(),
-              honorsPin ? retention.pinnedBatch() : retention.floorBatch());
+      long batch = Math.min(index.getPublishedBatch(), maxBatch);
       merge = index.isRebuilding() ? null : findDueMerge(batch);
     }
     if (merge == null) {
@@ -134,6 +166,7 @@ final class Compactor {
     }
     SinkChange.Builder change = SinkChange.newBuilder();
     if (merge.ofState()) {
+      images.recordMerge(merge.version().partition());
       change.setCompactedState(mergeState(merge));
     } else {
       change.setCompacted(mergeKeyedRows(merge));
@@ -199,12 +232,8 @@ final class Compactor {
           || areDeltasDue(partition.keyed, batch, stagger, options.compactionRatioPercent())) {
         return new Merge(batch, partition.getVersion(batch), keyedSnapshot, false);
       }
-      if (cleaner.pinsStateFile(partition.state.getSnapshot())
-          || areDeltasDue(
-              partition.state,
-              batch,
-              stagger,
-              options.compactionRatioPercent() / STATE_RATIO_DIVISOR)) {
+      boolean expectsImage = images.expectsImage(partition.keyed.getSnapshot().getPartition());
+      if (isImageDue(partition, batch, stagger * (expectsImage ? MERGE_DEFERRAL_FACTOR : 1))) {
         return new Merge(batch, partition.getVersion(batch), partition.state.getSnapshot(), true);
       }
     }

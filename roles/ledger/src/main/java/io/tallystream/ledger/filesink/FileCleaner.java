@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Deletes the files that the index does not refer to. Used by the compaction thread only. */
@@ -14,14 +15,14 @@ final class FileCleaner {
   /** What the index refers to in one log of snapshots. */
   private final class Usage {
     final DataLog log;
-    final long activeFileId;
+    final long firstOpenFileId;
     final Set<Long> fileIds = new HashSet<>();
     long firstMovableFileId = Long.MAX_VALUE;
     long byteCount;
 
-    Usage(DataLog log) {
+    Usage(DataLog log, long firstPendingFileId) {
       this.log = log;
-      activeFileId = log.getActiveFileId();
+      firstOpenFileId = Math.min(log.getActiveFileId(), firstPendingFileId);
     }
 
     void addSnapshot(LayerStack stack, boolean movable) {
@@ -38,21 +39,23 @@ final class FileCleaner {
     /** Returns the file whose snapshots should be rewritten, if the log is mostly garbage, or 0. */
     long deleteFiles(long keptFileId) throws IOException {
       for (long fileId : log.listFileIds()) {
-        if (fileId < activeFileId && fileId != keptFileId && !fileIds.contains(fileId)) {
+        if (fileId < firstOpenFileId && fileId != keptFileId && !fileIds.contains(fileId)) {
           log.deleteFile(fileId);
         }
       }
       boolean sparse = fileIds.size() > 4 + 3 * byteCount / fileBytes;
-      return sparse && firstMovableFileId < activeFileId ? firstMovableFileId : 0;
+      return sparse && firstMovableFileId < firstOpenFileId ? firstMovableFileId : 0;
     }
   }
 
   private final SinkFiles files;
   private final long fileBytes;
+  private final LongSupplier firstPendingStateFileId;
   private long sparseSnapshotFileId;
   private long sparseStateFileId;
 
-  FileCleaner(SinkFiles files, long fileBytes) {
+  FileCleaner(SinkFiles files, long fileBytes, LongSupplier firstPendingStateFileId) {
+    this.firstPendingStateFileId = firstPendingStateFileId;
     this.files = files;
     this.fileBytes = fileBytes;
   }
@@ -78,8 +81,8 @@ final class FileCleaner {
           index.history.isEmpty()
               ? files.commitLog.getActiveFileId()
               : index.history.firstEntry().getValue().getFirstFileId();
-      snapshots = new Usage(files.snapshotLog);
-      states = new Usage(files.stateLog);
+      snapshots = new Usage(files.snapshotLog, Long.MAX_VALUE);
+      states = new Usage(files.stateLog, firstPendingStateFileId.getAsLong());
       for (PartitionIndex partition : index.listPartitions()) {
         firstCommitFileId = Math.min(firstCommitFileId, partition.getFirstCommitFileId());
         snapshots.addSnapshot(partition.keyed, /* movable= */ true);

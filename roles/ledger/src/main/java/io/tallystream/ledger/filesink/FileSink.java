@@ -1,6 +1,5 @@
 package io.tallystream.ledger.filesink;
 
-import io.tallystream.protocol.proto.StatePosition;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.sink.Commit;
 import io.tallystream.api.sink.CommitSummary;
@@ -24,6 +23,7 @@ import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryEntry;
 import io.tallystream.protocol.proto.SinkChange;
+import io.tallystream.protocol.proto.StatePosition;
 import io.tallystream.protocol.proto.StoredCommit;
 import io.tallystream.protocol.proto.StoredCommitList;
 import io.tallystream.protocol.proto.StoredLayers;
@@ -109,7 +109,7 @@ public final class FileSink implements StateSink {
     omittedRows = new OmittedRowReader(spec, index, reader);
     minOmittedRowCount =
         (int) Math.max(1, options.compactionMinBytes() / MIN_COMPACTION_BYTES_PER_OMITTED_ROW);
-    compactor = new Compactor(context, options, files, reader);
+    compactor = new Compactor(spec, context, options, files, reader);
   }
 
   public static FileSink openSink(SinkSpec spec, StoreContext context, Options options)
@@ -351,17 +351,18 @@ public final class FileSink implements StateSink {
   }
 
   @Override
-  public Optional<PublishedState> readState(long batch, long planHash, int partition, StatePosition position)
-      throws IOException {
+  public Optional<PublishedState> readState(
+      long batch, long planHash, int partition, StatePosition position) throws IOException {
     SinkIndex.Hashes hashes = findRecentHashes(batch);
     if (hashes == null || hashes.planHash() != planHash) {
       return Optional.empty();
     }
     long outputHash = hashes.outputHashes().get(spec.getLocalIndex(partition));
-    return readPartition(batch, partition, version -> reader.readState(version.state(), outputHash, position))
+    return readPartition(
+            batch, partition, version -> reader.readState(version.state(), outputHash, position))
         // A rebuild during the read may have replaced the batch.
         .filter(state -> !state.chunks().isEmpty() && hashes.equals(findRecentHashes(batch)));
-}
+  }
 
   @Override
   public Optional<PublishedState> readChanges(
@@ -393,7 +394,8 @@ public final class FileSink implements StateSink {
       return Optional.empty(); // A read of the whole state tells which.
     }
     return Optional.of(
-        new PublishedState(hashes.outputHashes().get(spec.getLocalIndex(partition)), changes, Optional.empty()));
+        new PublishedState(
+            hashes.outputHashes().get(spec.getLocalIndex(partition)), changes, Optional.empty()));
   }
 
   /** Deriving rows is slow, so none are omitted while the history has a batch that was followed. */
@@ -402,6 +404,14 @@ public final class FileSink implements StateSink {
     synchronized (index) {
       return followedBatch >= index.getFirstHistoryBatch() ? Integer.MAX_VALUE : minOmittedRowCount;
     }
+  }
+
+  /**
+   * Offers a chunk of a reducer's image, and returns whether it was stored. Call it on the thread
+   * of {@link #compactStorage}.
+   */
+  public boolean storeImageChunk(ByteSlice chunk) throws IOException {
+    return compactor.storeImageChunk(chunk);
   }
 
   /** Returns whether the disk has no space for history that only a scan or a copy needs. */

@@ -37,9 +37,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SinkFiles {
   interface ImageSource {
- void writeImage(Consumer<ByteSlice> onRecord) throws IOException;
-}
-
+    void writeImage(Consumer<ByteSlice> onRecord) throws IOException;
+  }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkFiles.class);
   private static final int RECYCLED_FILE_COUNT = 8;
@@ -162,8 +161,7 @@ final class SinkFiles {
   }
 
   /** Writes the chunks of a state's image to the state log and syncs it. */
-  StoredSnapshot writeStateImage(
-      int partition, long batch, ImageSource source) throws IOException {
+  StoredSnapshot writeStateImage(int partition, long batch, ImageSource source) throws IOException {
     StoredSnapshot.Builder image =
         StoredSnapshot.newBuilder().setPartition(partition).setBatch(batch);
     try {

@@ -2,13 +2,19 @@ package io.tallystream.ledger.filesink;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
-import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.changelog.DecodedStep;
 import io.tallystream.protocol.changelog.LookupTables;
 import io.tallystream.protocol.changelog.StateContent;
 import io.tallystream.protocol.changelog.StateReplica;
 import io.tallystream.protocol.changelog.TableLayouts;
+import io.tallystream.protocol.proto.RecordReference;
+import io.tallystream.protocol.proto.StateChanges;
+import io.tallystream.protocol.proto.StatePosition;
+import io.tallystream.protocol.proto.StateShape;
+import io.tallystream.protocol.proto.StateStep;
+import io.tallystream.protocol.proto.SweepState;
+import io.tallystream.protocol.proto.TableLayout;
 import io.tallystream.table.RowStore;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -18,16 +24,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
-import io.tallystream.protocol.proto.StateChanges;
-import io.tallystream.protocol.proto.StateStep;
-import io.tallystream.protocol.proto.StateShape;
-import io.tallystream.protocol.proto.SweepState;
-import io.tallystream.protocol.proto.TableLayout;
-import io.tallystream.protocol.proto.StatePosition;
-import io.tallystream.protocol.proto.RecordReference;
 
 /**
- * The stored records of one version of a state: an image, and the changes after it. A state that exceeds {@code maxHeapBytes} is replayed one range of slots at a time, and sent in pages.
+ * The stored records of one version of a state: an image, and the changes after it. A state that
+ * exceeds {@code maxHeapBytes} is replayed one range of slots at a time, and sent in pages.
  */
 record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes) {
   /** A generous ratio of a state's heap to its records, which saves small states a scan. */
@@ -39,7 +39,13 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
   private static final int MAX_PAGE_BYTES = 8 << 20;
 
   /** Where a step that changes rows is, and how it moves them. */
-  private record RowStep(int recordIndex, int stepIndex, int rowCount, boolean updatesRows, int appendedCount, List<Integer> removedSlots) {
+  private record RowStep(
+      int recordIndex,
+      int stepIndex,
+      int rowCount,
+      boolean updatesRows,
+      int appendedCount,
+      List<Integer> removedSlots) {
     /** Returns the last slot before removal {@code index}, whose row takes the removed slot. */
     int getMovedSlot(int index) {
       return rowCount + appendedCount - 1 - index;
@@ -66,13 +72,23 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
 
   /** Returns a position that no other image of the partition has. */
   StatePosition createPosition(int recordIndex) {
-    RecordReference image = layers.chunks().isEmpty() ? RecordReference.getDefaultInstance() : layers.chunks().get(0).rows;
-    return StatePosition.newBuilder().setImageFileId(image.getFileId()).setImageOffset(image.getOffset()).setRecordIndex(recordIndex).build();
+    RecordReference image =
+        layers.chunks().isEmpty()
+            ? RecordReference.getDefaultInstance()
+            : layers.chunks().get(0).rows;
+    return StatePosition.newBuilder()
+        .setImageFileId(image.getFileId())
+        .setImageOffset(image.getOffset())
+        .setRecordIndex(recordIndex)
+        .build();
   }
 
   /** Returns records from {@code firstIndex} on; all of them if the state fits in the heap. */
   List<ByteSlice> readPage(int firstIndex) throws IOException {
-    long remainingBytes = fitsInHeap() ? Long.MAX_VALUE : Math.min(MAX_PAGE_BYTES, maxHeapBytes / HEAP_BYTES_PER_STORED_BYTE);
+    long remainingBytes =
+        fitsInHeap()
+            ? Long.MAX_VALUE
+            : Math.min(MAX_PAGE_BYTES, maxHeapBytes / HEAP_BYTES_PER_STORED_BYTE);
     List<ByteSlice> page = new ArrayList<>();
     for (int index = firstIndex; index < countRecords() && remainingBytes >= 0; index++) {
       ByteSlice record = readRecord(index);
@@ -112,13 +128,16 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
     if (!fitsInHeap()) {
       Outline outline = scanRecords();
       TableLayout layout = outline.shape.getLayout();
-      long heapBytes = (long) outline.peakRowCount * layout.getStringFieldsCount() * Long.BYTES
-          + (layout.getStringFieldsList().contains(true) ? countBytes() : 0);
+      long heapBytes =
+          (long) outline.peakRowCount * layout.getStringFieldsCount() * Long.BYTES
+              + (layout.getStringFieldsList().contains(true) ? countBytes() : 0);
       if (heapBytes > maxHeapBytes) {
-        int slotCount = 1 + (int) (outline.rowCount / (RANGE_OVERHEAD_FACTOR * heapBytes / maxHeapBytes));
+        int slotCount =
+            1 + (int) (outline.rowCount / (RANGE_OVERHEAD_FACTOR * heapBytes / maxHeapBytes));
         for (int slot = 0; slot == 0 || slot < outline.rowCount; slot += slotCount) {
           RowStore rows = replayRange(outline, slot, Math.min(outline.rowCount, slot + slotCount));
-          onRange.accept(new StateContent(outline.shape, rows, outline.sweep, outline.lookups), slot);
+          onRange.accept(
+              new StateContent(outline.shape, rows, outline.sweep, outline.lookups), slot);
         }
         return;
       }
@@ -142,7 +161,14 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
           DecodedStep.checkRowCount(step, outline.rowCount);
           int appendedCount = step.getAppendedRows().getRowCount();
           DecodedStep.checkRemovedSlots(step);
-          outline.steps.add(new RowStep(recordIndex, stepIndex, outline.rowCount, step.hasSlotGaps(), appendedCount, step.getRemovedSlotsList()));
+          outline.steps.add(
+              new RowStep(
+                  recordIndex,
+                  stepIndex,
+                  outline.rowCount,
+                  step.hasSlotGaps(),
+                  appendedCount,
+                  step.getRemovedSlotsList()));
           outline.peakRowCount = Math.max(outline.peakRowCount, outline.rowCount + appendedCount);
           outline.rowCount += appendedCount - step.getRemovedSlotsCount();
         }
@@ -189,7 +215,9 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
       }
       for (int index = 0; index < step.removedSlots.size(); index++) {
         if (rowIndexesBySlot.containsKey(step.getMovedSlot(index))) {
-          rowIndexesBySlot.put((int) step.removedSlots.get(index), rowIndexesBySlot.remove(step.getMovedSlot(index)));
+          rowIndexesBySlot.put(
+              (int) step.removedSlots.get(index),
+              rowIndexesBySlot.remove(step.getMovedSlot(index)));
         }
       }
     }
@@ -202,7 +230,8 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
     return ordered;
   }
 
-  private static void applyUpdates(StateStep step, DecodedStep decoded, Int2IntMap rowIndexesBySlot, RowStore rows) {
+  private static void applyUpdates(
+      StateStep step, DecodedStep decoded, Int2IntMap rowIndexesBySlot, RowStore rows) {
     int[] updateIndexes = new int[Math.min(decoded.getUpdatedCount(), rowIndexesBySlot.size())];
     int[] rowIndexes = new int[updateIndexes.length];
     int count = 0;

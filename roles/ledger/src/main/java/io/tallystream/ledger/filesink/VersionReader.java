@@ -14,11 +14,13 @@ import io.tallystream.ledger.filesink.LayerStack.Layers;
 import io.tallystream.ledger.store.KeyMinimum;
 import io.tallystream.ledger.store.KeyRange;
 import io.tallystream.ledger.store.RowMerger;
+import io.tallystream.ledger.store.StateSink.PublishedState;
 import io.tallystream.ledger.store.StateSink.TotalsPage;
 import io.tallystream.protocol.changelog.StateContent;
 import io.tallystream.protocol.changelog.StateReplica;
 import io.tallystream.protocol.proto.RecordReference;
 import io.tallystream.protocol.proto.SortedRun;
+import io.tallystream.protocol.proto.StatePosition;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.table.RowStore;
@@ -209,27 +211,38 @@ final class VersionReader {
 
   /** As {@link #mergeState}, but retains no record. */
   void writeImage(Layers layers, Consumer<ByteSlice> onRecord) throws IOException {
-    decodeOrFail(() -> {
-      getRecords(layers).writeImage(onRecord);
-      return layers;
-    });
+    decodeOrFail(
+        () -> {
+          getRecords(layers).writeImage(onRecord);
+          return layers;
+        });
   }
 
-  /** Returns a page of an image and the changes after it; no chunks if {@code position} is outdated. */
-  PublishedState readState(Layers layers, long outputHash, StatePosition position) throws IOException {
+  /**
+   * Returns a page of an image and the changes after it; no chunks if {@code position} is outdated.
+   */
+  PublishedState readState(Layers layers, long outputHash, StatePosition position)
+      throws IOException {
     StateRecords records = getRecords(layers);
     int firstIndex = position.getRecordIndex();
-    if (firstIndex < 0 || (firstIndex > 0 && !position.equals(records.createPosition(firstIndex)))) {
+    if (firstIndex < 0
+        || (firstIndex > 0 && !position.equals(records.createPosition(firstIndex)))) {
       return new PublishedState(outputHash, List.of(), Optional.empty());
     }
-    if (firstIndex == 0 && records.fitsInHeap()
-        && Layer.sumLengths(layers.deltas()) > Layer.sumLengths(layers.chunks()) / UNMERGED_DELTA_DIVISOR) {
+    if (firstIndex == 0
+        && records.fitsInHeap()
+        && Layer.sumLengths(layers.deltas())
+            > Layer.sumLengths(layers.chunks()) / UNMERGED_DELTA_DIVISOR) {
       return new PublishedState(outputHash, mergeState(layers), Optional.empty());
     }
     List<ByteSlice> page = records.readPage(firstIndex);
     int endIndex = firstIndex + page.size();
-    return new PublishedState(outputHash, page,
-        endIndex < records.countRecords() ? Optional.of(records.createPosition(endIndex)) : Optional.empty());
+    return new PublishedState(
+        outputHash,
+        page,
+        endIndex < records.countRecords()
+            ? Optional.of(records.createPosition(endIndex))
+            : Optional.empty());
   }
 
   /**
@@ -272,10 +285,11 @@ final class VersionReader {
       onRows.accept(decodeOrFail(() -> trackRows(layers, filter)));
       return;
     }
-    decodeOrFail(() -> {
-      getRecords(layers).visitRanges((range, firstSlot) -> visitOutputRows(range, onRows));
-      return layers;
-    });
+    decodeOrFail(
+        () -> {
+          getRecords(layers).visitRanges((range, firstSlot) -> visitOutputRows(range, onRows));
+          return layers;
+        });
   }
 
   private void visitOutputRows(StateContent content, Consumer<Columns> onRows) {

@@ -1,12 +1,12 @@
 package io.tallystream.ledger.store;
 
-import io.tallystream.protocol.proto.StatePosition;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.WriteToken;
+import io.tallystream.protocol.proto.StatePosition;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +25,8 @@ public interface StateSink extends Sink {
   record PartitionImage(List<PackedRows> rows, List<ByteSlice> state) {}
 
   /** Encoded {@code StateChanges} that build a partition's state, and the hash of its outputs. */
-  record PublishedState(long outputHash, List<ByteSlice> chunks, Optional<StatePosition> nextPosition) {}
+  record PublishedState(
+      long outputHash, List<ByteSlice> chunks, Optional<StatePosition> nextPosition) {}
 
   /** Some totals of a partition; {@code nextKeyPosition} is 0 if they are the last. */
   record TotalsPage(List<PackedRows> rows, long nextKeyPosition) {}
@@ -63,12 +64,14 @@ public interface StateSink extends Sink {
   Optional<ImagePage> readImage(long batch, int partition, long position) throws IOException;
 
   /** Returns a state, or empty unless the sink has recently published that batch and plan. */
-  default Optional<PublishedState> readState(long batch, long planHash, int partition) throws IOException {
+  default Optional<PublishedState> readState(long batch, long planHash, int partition)
+      throws IOException {
     return readState(batch, planHash, partition, StatePosition.getDefaultInstance());
   }
 
   /** Continues a large state at a {@code nextPosition}. Empty if a compaction has intervened. */
-  Optional<PublishedState> readState(long batch, long planHash, int partition, StatePosition position) throws IOException;
+  Optional<PublishedState> readState(
+      long batch, long planHash, int partition, StatePosition position) throws IOException;
 
   /**
    * As {@link #readState}, but returns only the changes after {@code baseBatch}. It is empty too if

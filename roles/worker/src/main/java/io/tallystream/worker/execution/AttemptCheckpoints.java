@@ -2,24 +2,26 @@ package io.tallystream.worker.execution;
 
 import io.tallystream.engine.PartitionState;
 import io.tallystream.protocol.TimelineMarks;
+import io.tallystream.protocol.proto.CheckpointCommand;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.worker.storage.CheckpointImage;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One attempt's requested checkpoint, from the request until it is stored.
- */
+/** One attempt's requested checkpoint, from the request until it is stored. */
 final class AttemptCheckpoints {
   /** Empty if no checkpoint is requested. */
   private List<String> replicas = List.of();
 
+  private List<String> ledgerNodes = List.of();
+
   /** An image that is stored once its batch is published with this attempt's output. */
   private @Nullable CheckpointImage image;
 
-  void requestCheckpoint(List<String> newReplicas) {
-    replicas = newReplicas;
+  void requestCheckpoint(CheckpointCommand command) {
+    replicas = command.getReplicasList();
+    ledgerNodes = command.getLedgerNodesList();
   }
 
   boolean isPending() {
@@ -30,9 +32,7 @@ final class AttemptCheckpoints {
     return isPending() && image == null;
   }
 
-  /**
-   * Returns the task that writes the image of an idle {@code attempt}.
-   */
+  /** Returns the task that writes the image of an idle {@code attempt}. */
   Callable<CheckpointImage> createImageTask(ExecutorContext context, PartitionAttempt attempt) {
     PartitionState state = attempt.getState();
     long batch = state.getBatch();
@@ -55,11 +55,12 @@ final class AttemptCheckpoints {
    * Stores the image if its batch is at most {@code confirmedBatch}, which is published and matches
    * the attempt's output. So no stored checkpoint holds state that the ledger may still discard.
    */
-  void storeIfConfirmed(ExecutorContext context, long confirmedBatch) {
+  void storeIfConfirmed(ExecutorContext context, ImageSender sender, long confirmedBatch) {
     CheckpointImage written = image;
     if (written != null && written.checkpoint().getBatch() <= confirmedBatch) {
       if (written.checkpoint().getBatch() > 0) {
         storeImage(context, written);
+        ledgerNodes.forEach(node -> sender.offerImage(node, written));
       }
       image = null;
       replicas = List.of();

@@ -13,8 +13,7 @@ public final class ExecutionSettings {
           3_600_000,
           "CPU time of one call of a job's function, after which its record is rejected as `poison_record`.");
 
-  public static final List<Setting> ALL =
-      List.of(FUNCTION_TIMEOUT_MILLIS);
+  public static final List<Setting> ALL = List.of(FUNCTION_TIMEOUT_MILLIS);
 
   private ExecutionSettings() {}
 }

@@ -166,7 +166,7 @@ public final class Executor {
     for (CheckpointCommand command : poll.getCheckpointCommandsList()) {
       PartitionAttempt attempt = attempts.findAttempt(command.getPartition());
       if (attempt != null) {
-        attempt.checkpoints.requestCheckpoint(command.getReplicasList());
+        attempt.checkpoints.requestCheckpoint(command);
       }
     }
     if (!poll.getHeartbeat()) {

@@ -44,6 +44,7 @@ final class ReduceRunner {
   private final AttemptSet attempts;
   private final ShuffleInbox inbox;
   private final TaskIsolator isolator;
+  private final ImageSender imageSender;
   private final StageTimer stageTimer;
   private final Runnable onProgress;
 
@@ -56,6 +57,7 @@ final class ReduceRunner {
       StageTimer stageTimer,
       Runnable onProgress) {
     this.isolator = isolator;
+    imageSender = new ImageSender(context);
     this.context = context;
     this.attempts = attempts;
     this.inbox = inbox;
@@ -113,7 +115,7 @@ final class ReduceRunner {
   void storeCheckpoints(long publishedBatch) {
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       attempt.checkpoints.storeIfConfirmed(
-          context, Math.min(publishedBatch, attempt.getCommittedBatch()));
+          context, imageSender, Math.min(publishedBatch, attempt.getCommittedBatch()));
     }
   }
 

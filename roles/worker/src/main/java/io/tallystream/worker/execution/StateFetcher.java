@@ -1,16 +1,13 @@
 package io.tallystream.worker.execution;
 
-import io.tallystream.engine.PartitionState;
-import java.util.function.Supplier;
-import java.util.Optional;
 import io.tallystream.api.sink.PartitionHead;
+import io.tallystream.engine.PartitionState;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.changelog.StateReplica;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.StateRequest;
 import io.tallystream.protocol.proto.StateResponse;
-import io.tallystream.protocol.proto.StateSource;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
 import java.util.HashSet;
@@ -18,7 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -116,10 +115,15 @@ final class StateFetcher {
             .setPartition(attempt.partition)
             .setSource(attempt.spec.getStateSource());
     warmStates.findBase(attempt.partition).ifPresent(request::setBase);
-    sendRequest(attempt, node, request.build(), () -> warmStates.takeReplica(attempt.partition, request.getBase()));
+    sendRequest(
+        attempt,
+        node,
+        request.build(),
+        () -> warmStates.takeReplica(attempt.partition, request.getBase()));
   }
 
-  private void sendRequest(PartitionAttempt attempt, String node, StateRequest request, Supplier<StateReplica> replica) {
+  private void sendRequest(
+      PartitionAttempt attempt, String node, StateRequest request, Supplier<StateReplica> replica) {
     Requests.Call call =
         context
             .messenger()
@@ -133,7 +137,8 @@ final class StateFetcher {
                         ? Requests.Deadline.LONG
                         : Requests.Deadline.SHORT),
                 Envelope.newBuilder().setStateRequest(request),
-                response -> handleResponse(attempt, node, request, replica, response.getStateResponse()),
+                response ->
+                    handleResponse(attempt, node, request, replica, response.getStateResponse()),
                 () -> {
                   fetches.remove(attempt);
                   unansweredAttempts.add(attempt);
@@ -141,16 +146,26 @@ final class StateFetcher {
     fetches.put(attempt, new Fetch(node, call, request.hasBase()));
   }
 
-  private void handleResponse(PartitionAttempt attempt, String node, StateRequest request, Supplier<StateReplica> replica, StateResponse response) {
+  private void handleResponse(
+      PartitionAttempt attempt,
+      String node,
+      StateRequest request,
+      Supplier<StateReplica> replica,
+      StateResponse response) {
     if (needsState(attempt) && response.getFound()) {
       loadPage(attempt, node, request, replica.get(), response);
-} else {
+    } else {
       attempt.sourceFailed = true;
       onProgress.run();
     }
   }
 
-  private void loadPage(PartitionAttempt attempt, String node, StateRequest request, StateReplica replica, StateResponse response) {
+  private void loadPage(
+      PartitionAttempt attempt,
+      String node,
+      StateRequest request,
+      StateReplica replica,
+      StateResponse response) {
     PartitionHead head =
         new PartitionHead(
             attempt.partition, attempt.spec.getStateSource().getBatch(), response.getOutputHash());
@@ -168,15 +183,21 @@ final class StateFetcher {
               response
                   .getChunksList()
                   .forEach(chunk -> replica.applyChanges(ByteStrings.toSlice(chunk), null));
-              return response.hasNextPosition() ? Optional.<PartitionState>empty() : Optional.of(context.job().adoptReplica(head, replica));
+              return response.hasNextPosition()
+                  ? Optional.<PartitionState>empty()
+                  : Optional.of(context.job().adoptReplica(head, replica));
             },
             state -> {
               attempt.finishTask();
               if (state.isEmpty()) {
-sendRequest(attempt, node, request.toBuilder().clearBase().setPosition(response.getNextPosition()).build(), () -> replica);
-return;
-}
-attempt.setLoadedState(state.get());
+                sendRequest(
+                    attempt,
+                    node,
+                    request.toBuilder().clearBase().setPosition(response.getNextPosition()).build(),
+                    () -> replica);
+                return;
+              }
+              attempt.setLoadedState(state.get());
               context
                   .getMetric(
                       "states_restored_total", "Attempts that started from the ledger's state.")

@@ -173,12 +173,18 @@ final class WarmStates {
             },
             applied -> {
               state.base = response.hasNextPosition() ? null : applied;
-if (response.hasNextPosition() && attempts.findAttempt(state.partition) == null) {
-state.applying = false;
-sendRequest(state, StateRequest.newBuilder().setPartition(state.partition).setSource(source).setPosition(response.getNextPosition()).build());
-} else {
-finishUpdate(state);
-}
+              if (response.hasNextPosition() && attempts.findAttempt(state.partition) == null) {
+                state.applying = false;
+                sendRequest(
+                    state,
+                    StateRequest.newBuilder()
+                        .setPartition(state.partition)
+                        .setSource(source)
+                        .setPosition(response.getNextPosition())
+                        .build());
+              } else {
+                finishUpdate(state);
+              }
             },
             failure -> {
               LOGGER.warn(

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoints that a worker holds, with one log record per chunk. A checkpoint is a full image
- * or, in formats 1 to 3, a chain of increments that starts with one. It is listed once all chunks of its chain are
- * synced, and leaves the list as a whole if one of them is damaged or unreadable.
+ * or, in formats 1 to 3, a chain of increments that starts with one. It is listed once all chunks
+ * of its chain are synced, and leaves the list as a whole if one of them is damaged or unreadable.
  */
 final class CheckpointStore implements BlobStore.Owner {
   static final Comparator<CheckpointRef> CHECKPOINT_ORDER =

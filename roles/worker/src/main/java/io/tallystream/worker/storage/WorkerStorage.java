@@ -30,8 +30,6 @@ public interface WorkerStorage {
    */
   void storeCheckpoint(CheckpointImage image, List<String> holders);
 
-  
-
   /** Starts to carry out {@code commands} and returns the inventory with the requested runs. */
   StorageInventory applyCommands(StorageCommands commands);
 }

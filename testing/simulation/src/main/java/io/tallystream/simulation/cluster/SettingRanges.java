@@ -7,7 +7,6 @@ import io.tallystream.protocol.config.Setting;
 import io.tallystream.protocol.transport.MessengerSettings;
 import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.worker.context.StorageSettings;
-import io.tallystream.worker.execution.ExecutionSettings;
 import io.tallystream.worker.ingest.IngestSettings;
 import java.util.List;
 import java.util.function.ObjLongConsumer;

@@ -1,5 +1,6 @@
 package io.tallystream.simulation.differential;
 
+import io.tallystream.protocol.changelog.StateImage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -46,6 +47,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs random pipelines twice: from lineage with keyed rows, and through the file sink's changelog,
@@ -69,7 +71,7 @@ class StateChangelogTest {
 
   private static void checkBatches(int seed, long maxMergeBytes) throws IOException {
     try (Run run = new Run(seed, maxMergeBytes)) {
-for (int batch = 1; batch <= BATCH_COUNT; batch++) {
+      for (int batch = 1; batch <= BATCH_COUNT; batch++) {
         run.publishNextBatch();
         run.compactAndReopen();
         run.checkReads();
@@ -79,6 +81,50 @@ for (int batch = 1; batch <= BATCH_COUNT; batch++) {
         run.checkChangedRows(batch);
       }
       assertThat(run.metrics.getMetric("ledger_sink_damage_total", "").value().get()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void servesTheImagesOfReducers(int seed) throws IOException {
+    try (Run run = new Run(seed)) {
+      for (int batch = 1; batch <= BATCH_COUNT; batch++) {
+        run.publishNextBatch();
+        for (PartitionState state : run.lineageStates) {
+          run.offerChunks(state.writeCheckpoint());
+        }
+        run.sink.compactStorage(new Retention(batch, batch, batch, Long.MAX_VALUE / 4));
+        run.compactAndReopen();
+        run.checkReads();
+        run.restoreStates();
+      }
+      for (int batch = 1; batch <= BATCH_COUNT; batch++) {
+        run.checkChangedRows(batch);
+      }
+      assertThat(run.countReceivedImages()).isPositive();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "otherHash", "missingChunk", "discard", "pinnedBatch"})
+  void installsAnImageOnlyWithoutAnObstacle(String obstacle) throws IOException {
+    try (Run run = new Run(2)) {
+      run.publishNextBatch();
+      StateImage image = StateImage.readImage(run.lineageStates.get(0).writeCheckpoint());
+      long outputHash = image.header().getOutputHash() + (obstacle.equals("otherHash") ? 1 : 0);
+      List<ByteSlice> chunks = new ArrayList<>();
+      new StateImage(image.header().toBuilder().setOutputHash(outputHash).build(), image.content())
+          .writeImage(chunks::add);
+
+      run.offerChunks(
+          obstacle.equals("missingChunk") ? chunks.subList(0, chunks.size() - 1) : chunks);
+      if (obstacle.equals("discard")) {
+        run.sink.discardCommits(TOKEN, false);
+      }
+      run.sink.compactStorage(
+          new Retention(1, obstacle.equals("pinnedBatch") ? 0 : 1, 1, Long.MAX_VALUE / 4));
+
+      assertThat(run.countReceivedImages()).isEqualTo(obstacle.equals("none") ? 1 : 0);
     }
   }
 
@@ -172,11 +218,11 @@ for (int batch = 1; batch <= BATCH_COUNT; batch++) {
     long batch;
 
     Run(int seed) throws IOException {
-this(seed, Long.MAX_VALUE);
-}
+      this(seed, Long.MAX_VALUE);
+    }
 
-Run(int seed, long maxMergeBytes) throws IOException {
-this.maxMergeBytes = maxMergeBytes;
+    Run(int seed, long maxMergeBytes) throws IOException {
+      this.maxMergeBytes = maxMergeBytes;
       scenario = new EngineModelTest.Scenario(seed);
       random = scenario.random;
       disk = new PageCacheDisk(seed);
@@ -246,6 +292,16 @@ this.maxMergeBytes = maxMergeBytes;
           new SinkManifest(ByteSlice.EMPTY, 0, PackedRows.EMPTY, 0, 0, 0, 0));
     }
 
+    void offerChunks(List<ByteSlice> chunks) throws IOException {
+      for (ByteSlice chunk : chunks) {
+        sink.storeImageChunk(chunk);
+      }
+    }
+
+    long countReceivedImages() {
+      return metrics.getMetric("ledger_received_images_total", "").value().get();
+    }
+
     void compactAndReopen() throws IOException {
       boolean moreDue = random.nextBoolean();
       while (moreDue) {
@@ -300,12 +356,14 @@ this.maxMergeBytes = maxMergeBytes;
             sink.readState(batch, getPlanHash(batch), partition);
         assertThat(stored.isPresent()).isEqualTo(batch > version1BatchCount);
         if (stored.isPresent()) {
-StateSink.PublishedState page = stored.get();
-List<ByteSlice> chunks = new ArrayList<>(page.chunks());
-while (page.nextPosition().isPresent()) {
-page = sink.readState(batch, getPlanHash(batch), partition, page.nextPosition().get()).orElseThrow();
-chunks.addAll(page.chunks());
-}
+          StateSink.PublishedState page = stored.get();
+          List<ByteSlice> chunks = new ArrayList<>(page.chunks());
+          while (page.nextPosition().isPresent()) {
+            page =
+                sink.readState(batch, getPlanHash(batch), partition, page.nextPosition().get())
+                    .orElseThrow();
+            chunks.addAll(page.chunks());
+          }
           PartitionState restored =
               scenario.job.adoptReplica(
                   new PartitionHead(partition, batch, stored.get().outputHash()),
