@@ -189,6 +189,7 @@ final class FakeWorker {
             .setEpoch(poll.getEpoch())
             .setPollNumber(poll.getPollNumber())
             .setIncarnation(incarnation)
+            .setDirectoryVersion(1)
             .setHeartbeat(poll.getHeartbeat())
             .setReportNumber(++reportCount)
             .setAssignmentVersion(assignmentVersion)
