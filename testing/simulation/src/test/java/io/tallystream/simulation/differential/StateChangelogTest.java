@@ -1,6 +1,5 @@
 package io.tallystream.simulation.differential;
 
-import io.tallystream.protocol.changelog.StateImage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -28,6 +27,7 @@ import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.changelog.StateImage;
 import io.tallystream.protocol.changelog.StateReplica;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.EncodedRows;
