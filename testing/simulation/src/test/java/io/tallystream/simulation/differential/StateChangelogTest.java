@@ -66,7 +66,7 @@ class StateChangelogTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void mergesAndSendsAStateThatExceedsTheHeapInParts(int seed) throws IOException {
-    checkBatches(seed, 256);
+    checkBatches(seed, 2_048);
   }
 
   private static void checkBatches(int seed, long maxMergeBytes) throws IOException {
