@@ -1,8 +1,6 @@
 package io.tallystream.ledger.filesink;
 
 import io.tallystream.api.data.ByteReader;
-import io.tallystream.ledger.store.StateSink.PublishedState;
-import io.tallystream.protocol.proto.StatePosition;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
