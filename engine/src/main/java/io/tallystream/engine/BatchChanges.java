@@ -194,12 +194,6 @@ final class BatchChanges {
     rows.scatterCells(changedOutput, layout.keyFieldCount, sortedRows);
     recorder.recordCopy(rows, firstNewRow, sortedRows, changedOutput);
     copiedRowCount = changedOutput.getRowCount();
-    if (state.imageChanges.isIncrementPossible()) {
-      touchedRows.reserveRows(rows.getRowCount(), copiedRowCount);
-      touchedRows.addRows(sortedRows, copiedRowCount);
-      state.imageChanges.markRows(touchedRows, rows.getRowCount());
-      touchedRows.clear();
-    }
     firstNewRow = rows.getRowCount();
   }
 
