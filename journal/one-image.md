@@ -28,6 +28,7 @@ One run a row on a busy machine, all exact. The second build also has unrelated 
 | `dba0b4f9` | 0.446 | 1.283 | 41.7 | 33.4 | 215; 0 | 1,272 |
 | One image | 0.379 | 1.206 | 42.8 | 36.1 | 53; 168 | 1,393 |
 | `dba0b4f9`, PostgreSQL, one shard | 0.337 | 1.104 | 32.2 | 33.1 | | 1,465 |
+| One image, PostgreSQL, one shard | 0.341 | 1.077 | 33.1 | 33.6 | | 1,324 |
 
 ## What went wrong
 
