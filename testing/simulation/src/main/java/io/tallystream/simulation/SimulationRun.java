@@ -117,8 +117,16 @@ public final class SimulationRun {
     return new SimulationRun(simulator, shape, profile, model);
   }
 
-  /** Injects random faults, ends them, and then calls {@link #finishRun}. */
+  /**
+   * Injects random faults, ends them, calls {@link #finishRun}, and fences a cluster that has an
+   * archive.
+   */
   public void runWithRandomFaults() {
+    runWithRandomFaults(() -> {});
+  }
+
+  /** Also runs {@code lastPhase}, while the cluster still accepts input. */
+  public void runWithRandomFaults(Runnable lastPhase) {
     workload.enableSpools();
     FaultInjector injector = new FaultInjector(cluster, faults, checker::auditRepairedState);
     operator.startDismissals();
@@ -152,6 +160,7 @@ public final class SimulationRun {
         0, () -> new WatermarkFollowsSenders(history).checkBatchAfterPause(batchAfterPause));
     simulator.runFor(0);
     waitUntil("the end of the alarms about faults", () -> !hasFaultAlarm());
+    lastPhase.run();
     archive.finishPhase();
   }
 

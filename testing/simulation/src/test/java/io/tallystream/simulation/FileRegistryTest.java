@@ -18,12 +18,15 @@ class FileRegistryTest {
   void billsOnlyRegisteredRowsUnderRandomFaults(long seed) {
     SimulationRun run = SimulationRun.drawRun(new Simulator(seed));
     run.getWorkload().startFileSenders();
-    run.runWithRandomFaults();
-    // A short run may end before two updates have competed.
-    run.getWorkload().setProducing(true);
-    run.waitUntil(
-        "a conflict of two updates", () -> run.getCoverage().containsKey("file_update_conflict"));
-    run.finishRun();
+    run.runWithRandomFaults(
+        () -> {
+          // A short run may end before two updates have competed.
+          run.getWorkload().setProducing(true);
+          run.waitUntil(
+              "a conflict of two updates",
+              () -> run.getCoverage().containsKey("file_update_conflict"));
+          run.finishRun();
+        });
 
     assertThat(run.getCoverage())
         .containsKeys("file_registered", "file_update_conflict", "file_refused", "file_resent");
