@@ -23,6 +23,15 @@ public interface NodeEnvironment {
 
   Network getNetwork();
 
+  /**
+   * Creates an environment whose event loop is another thread, with its own outgoing connections
+   * and metrics. It has this node's credentials, and stops with this one. Its disk is not for use.
+   */
+  NodeEnvironment createNetworkThread(String name);
+
+  /** Returns the CPU time of the main event loop's thread. Any thread may call. */
+  long readEventLoopCpuNanos();
+
   /** Returns the node's data directory. */
   Disk getDisk();
 

@@ -25,6 +25,7 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.membership.MembershipTracker;
+import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.transport.LinkMonitor;
 import io.tallystream.protocol.transport.Messenger;
@@ -47,7 +48,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
   private final NodeEnvironment environment;
   private final ClusterSpec cluster;
   private final Messenger messenger;
-  private final MetadataLog log;
+  private final RaftMetadataLog log;
   private final MembershipTracker membership;
   private final LinkMonitor links;
   private final String nodeName;
@@ -100,12 +101,17 @@ public final class Coordinator implements MetadataLog.StateMachine {
   }
 
   private void startServices() {
-    ReportService.start(
-        context,
-        new LeaderWatchdog(
-            environment, cluster, log, links, this::listWorkers, messenger::listLedgerNames));
+    LeaderWatchdog watchdog = new LeaderWatchdog(
+            environment, cluster, log, links, this::listWorkers, messenger::listLedgerNames);
+    ReportService.start(context, watchdog);
     membership.start();
     LedgerViewServer.start(context, timelines::isVerified);
+    messenger.setHandler(
+        Envelope.BodyCase.BUSY_NOTICE,
+        (sender, envelope) -> {
+          log.handleBusyNotice(sender, envelope.getBusyNotice());
+ watchdog.handleBusyNotice(sender, envelope.getBusyNotice());
+        });
     log.start(this);
     timelines.start();
   }

@@ -39,6 +39,7 @@ final class MessagePolicy {
       case METRICS_RESPONSE -> sender == Role.LEDGER;
       case TIMELINE_VERIFICATION, MEMBERSHIP_REQUEST, NODE_ALARM -> true;
       case LINK_PROBE, REQUEST_PROBE -> true;
+      case BUSY_NOTICE -> sender != Role.WORKER;
       case SILENT_COORDINATOR -> sender != Role.COORDINATOR;
       case MEMBERSHIP_RESPONSE -> sender != Role.LEDGER;
       // A revocation list is signed, and a newer version's unknown message has no handler.

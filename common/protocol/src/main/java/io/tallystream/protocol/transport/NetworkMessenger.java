@@ -63,6 +63,8 @@ public final class NetworkMessenger implements Messenger {
   private final Map<String, NodeSpec> nodesByName = new HashMap<>();
   private final Map<LinkKey, PeerLink> links = new HashMap<>();
 
+  private final Map<String, PeerLink> secondaryLinksByPeer = new HashMap<>();
+
   /** The open connections whose handshakes were accepted. */
   private final Set<Session> sessions = new LinkedHashSet<>();
 
@@ -80,6 +82,7 @@ public final class NetworkMessenger implements Messenger {
   private final ThrottledWarning sizeWarning;
   private List<WorkerMember> ledgerMembers = List.of();
   private List<String> ledgerNames = List.of();
+  private boolean secondary;
   private SendListener sendListener = (nodeName, priority, envelope) -> {};
 
   private NetworkMessenger(NodeEnvironment environment, ClusterSpec spec, String localName) {
@@ -124,6 +127,22 @@ public final class NetworkMessenger implements Messenger {
   public static NetworkMessenger startClient(NodeEnvironment environment, ClusterSpec spec) {
     String name = "client-" + Long.toHexString(environment.getRandom().nextLong());
     return new NetworkMessenger(environment, spec, name);
+  }
+
+  /**
+   * Creates a messenger for a second thread of {@code nodeName}, which only sends. Its connections
+   * neither replace the node's own nor count as disconnects. Call on that thread's event loop.
+   */
+  static NetworkMessenger startSecondary(
+      NodeEnvironment thread, ClusterSpec spec, String nodeName) {
+    NetworkMessenger messenger = new NetworkMessenger(thread, spec, nodeName);
+    messenger.secondary = true;
+    return messenger;
+  }
+
+  /** Connects ahead of the first foreground message. */
+  void openLink(String nodeName) {
+    getLink(new LinkKey(nodeName, false)).connectIfClosed();
   }
 
   @Override
@@ -336,6 +355,7 @@ public final class NetworkMessenger implements Messenger {
     private @Nullable Role peerRole;
 
     private boolean refused;
+    private boolean fromSecondary;
     private int supportedLevel;
 
     /** Whether the peer's file disagrees with this node, so that only membership messages pass. */
@@ -370,7 +390,7 @@ public final class NetworkMessenger implements Messenger {
       if (reader != null) {
         reader.discardAssemblies();
       }
-      if (key == null || link == null || !link.removeConnection(getConnection())) {
+      if (key == null || link == null || !link.removeConnection(getConnection()) || fromSecondary) {
         return;
       }
       String peerName = key.peerName();
@@ -423,10 +443,17 @@ public final class NetworkMessenger implements Messenger {
         // The alias keeps a second process with a member's name from taking over its link.
         String alias = handshake.getSender() + ALIAS_SEPARATOR + handshake.getNodeAddress();
         key = restricted ? new LinkKey(alias, peerKey.background()) : peerKey;
-        link = getLink(key);
+        fromSecondary = handshake.getSecondary() && nodesByName.containsKey(key.peerName());
+        link =
+            fromSecondary
+                ? secondaryLinksByPeer.computeIfAbsent(
+                    key.peerName(), name -> new PeerLink(flow, true, opener -> null))
+                : getLink(key);
         link.adoptInbound(getConnection());
       }
-      sessions.add(this);
+      if (!fromSecondary) {
+        sessions.add(this);
+      }
       PeerLink owner = link;
       reader =
           new FrameReader(
@@ -440,7 +467,9 @@ public final class NetworkMessenger implements Messenger {
       getConnection()
           .sendMessage(
               Frames.encodeHandshake(
-                  handshakes.createHandshake(peerKey.peerName(), peerKey.background())));
+                  handshakes.createHandshake(peerKey.peerName(), peerKey.background()).toBuilder()
+                      .setSecondary(secondary)
+                      .build()));
     }
 
     private void refuseConnection(String reason) {

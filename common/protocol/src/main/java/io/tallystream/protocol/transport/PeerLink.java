@@ -81,10 +81,14 @@ final class PeerLink implements LinkState {
   /** Returns whether {@code envelope} is sent in chunks. */
   boolean sendEnvelope(Priority priority, Envelope envelope) {
     boolean chunked = writer.addEnvelope(priority, envelope);
+    connectIfClosed();
+    return chunked;
+  }
+
+  void connectIfClosed() {
     if (current == null) {
       requestConnection();
     }
-    return chunked;
   }
 
   /** Switches to a connection that the peer opened. */

@@ -94,6 +94,14 @@ public final class NettyNetwork implements Network {
             });
   }
 
+  /** Gives this network the secret and the source address of {@code parent}. Call on its loop. */
+  public void inheritIdentity(NettyNetwork parent) {
+    loopbackSource = parent.loopbackSource;
+    if (parent.nodeSecret != null) {
+      requireNodeSecret(parent.nodeSecret.secret());
+    }
+  }
+
   @Override
   public void listen(
       Endpoint endpoint, Audience audience, Function<Connection, ConnectionHandler> acceptor) {

@@ -7,6 +7,7 @@ import io.tallystream.runtime.AsyncObjectStores;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.MachineCpuTime;
 import io.tallystream.runtime.Network;
+import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.NodeRefusedException;
 import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.runtime.net.NettyNetwork;
@@ -17,6 +18,7 @@ import io.tallystream.runtime.security.TlsContext;
 import io.tallystream.runtime.store.ObjectStoreProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -78,15 +80,23 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
   private final TaskExecutor computeExecutor;
   private final NettyNetwork network;
   private @Nullable AsyncObjectStores objectStores;
+  private final List<ProcessEnvironment> networkThreads = new CopyOnWriteArrayList<>();
+  private volatile long mainThreadId;
   private @Nullable CpuQuotaMeter cpuQuotaMeter;
 
   private ProcessEnvironment(Options options, @Nullable FileSystemDisk disk) {
+    this(options, disk, options.credential() == null ? null : new TlsContext(options.credential()));
+  }
+
+  private ProcessEnvironment(
+      Options options, @Nullable FileSystemDisk disk, @Nullable TlsContext tlsContext) {
     super(new SecureRandom());
     this.options = options;
     this.disk = disk;
-    tlsContext = options.credential() == null ? null : new TlsContext(options.credential());
+    this.tlsContext = tlsContext;
     SingleThreadIoEventLoop ioLoop = createIoLoop("main");
     mainLoop = new ExecutorEventLoop(ioLoop, this::runGuarded, originNanos);
+    mainLoop.execute(() -> mainThreadId = Thread.currentThread().getId());
     computeExecutor = createExecutor("compute", options.computeThreadCount());
     network = new NettyNetwork(ioLoop, this, tlsContext, this::runGuarded);
   }
@@ -208,6 +218,24 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
   }
 
   @Override
+  public NodeEnvironment createNetworkThread(String name) {
+    ProcessEnvironment thread =
+        new ProcessEnvironment(
+            new Options(
+                name + "-" + options.name(), null, 1, options.haltsProcess(), options.credential()),
+            null,
+            tlsContext);
+    thread.network.inheritIdentity(network);
+    networkThreads.add(thread);
+    return thread;
+  }
+
+  @Override
+  public long readEventLoopCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getThreadCpuTime(mainThreadId);
+  }
+
+  @Override
   public FileSystemDisk getDisk() {
     if (disk == null) {
       throw new IllegalStateException("%s has no data directory".formatted(options.name()));
@@ -295,6 +323,7 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
 
   @SuppressWarnings("FutureReturnValueIgnored") // close() awaits termination.
   private void stopIoLoops() {
+    networkThreads.forEach(ProcessEnvironment::stopThreads);
     ioLoops.forEach(loop -> loop.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
   }
 

@@ -8,7 +8,8 @@ import java.time.ZoneOffset;
 
 /**
  * The time that MicroRaft sees. Its heartbeat options are whole seconds, so this clock runs at one
- * second per configured heartbeat period.
+ * second per configured heartbeat period. It stops while the main loop is late, because the
+ * heartbeats of that time are still unread.
  */
 final class RaftClock extends Clock {
   private static final long SECOND_MILLIS = 1000;
@@ -16,7 +17,11 @@ final class RaftClock extends Clock {
 
   private final EventLoop loop;
   private final long heartbeatMillis;
-  private final long startMillis;
+
+  /** At the main loop's last tick, {@code elapsedMillis} had been counted. */
+  private record Tick(long monotonicMillis, long elapsedMillis) {}
+
+  private Tick lastTick;
 
   /** MicroRaft's last heartbeat starts as 0, which must be at least a timeout ago. */
   private long offsetMillis = TIMEOUT_MILLIS;
@@ -24,7 +29,17 @@ final class RaftClock extends Clock {
   RaftClock(EventLoop loop, long heartbeatMillis) {
     this.loop = loop;
     this.heartbeatMillis = heartbeatMillis;
-    this.startMillis = loop.getMonotonicMillis();
+    lastTick = new Tick(loop.getMonotonicMillis(), 0);
+  }
+
+  /** Call it on the main loop, once per heartbeat period. */
+  synchronized void recordTick() {
+    lastTick = new Tick(loop.getMonotonicMillis(), getElapsedMillis());
+  }
+
+  private synchronized long getElapsedMillis() {
+    return lastTick.elapsedMillis()
+        + Math.min(loop.getMonotonicMillis() - lastTick.monotonicMillis(), heartbeatMillis * 3 / 2);
   }
 
   long toRealMillis(long scaledMillis) {
@@ -38,8 +53,7 @@ final class RaftClock extends Clock {
 
   @Override
   public long millis() {
-    long elapsedMillis = loop.getMonotonicMillis() - startMillis;
-    return offsetMillis + elapsedMillis * SECOND_MILLIS / heartbeatMillis;
+    return offsetMillis + getElapsedMillis() * SECOND_MILLIS / heartbeatMillis;
   }
 
   @Override

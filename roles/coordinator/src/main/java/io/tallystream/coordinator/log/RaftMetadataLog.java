@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.proto.BusyNotice;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.RaftMessage;
 import io.tallystream.protocol.proto.RaftPong;
@@ -11,6 +12,7 @@ import io.tallystream.protocol.proto.RaftPosition;
 import io.tallystream.protocol.proto.RaftProbe;
 import io.tallystream.protocol.proto.RaftProbeResponse;
 import io.tallystream.protocol.proto.TimelineMark;
+import io.tallystream.protocol.transport.BusyNotifier;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
@@ -83,8 +85,10 @@ public final class RaftMetadataLog implements MetadataLog {
   /** When the leader's next ping is overdue; never, before the first and after the report. */
   private long pingDeadlineMillis = Long.MAX_VALUE;
 
-  /** When the pending responsiveness check of the Raft loop began, if there is one. */
-  private @Nullable Long checkStartMillis;
+  /** The heartbeats since the pending responsiveness check of the Raft loop began, or 0. */
+  private int pendingCheckHeartbeats;
+
+  private @Nullable BusyNotifier notifier;
 
   public RaftMetadataLog(
       NodeEnvironment environment, ClusterSpec spec, String nodeName, Messenger messenger) {
@@ -108,6 +112,8 @@ public final class RaftMetadataLog implements MetadataLog {
     messenger.addDisconnectListener(this::handleDisconnect);
     startReplicaIfOpen();
     if (!group.listPeerNames().isEmpty()) {
+      notifier =
+          BusyNotifier.start(environment, spec, group.localName(), group.getHeartbeatMillis());
       runHeartbeat();
       loop.scheduleRepeating(group.getHeartbeatMillis(), this::runHeartbeat);
     }
@@ -275,10 +281,10 @@ public final class RaftMetadataLog implements MetadataLog {
 
   private void runHeartbeat() {
     sendProbes();
-    if (replica != null && checkStartMillis == null) {
-      checkStartMillis = loop.getMonotonicMillis();
-      replica.checkResponsiveness(() -> checkStartMillis = null);
+    if (replica != null && pendingCheckHeartbeats++ == 0) {
+      replica.checkResponsiveness(() -> pendingCheckHeartbeats = 0);
     }
+    updateNotifier();
     if (loop.getMonotonicMillis() > pingDeadlineMillis) {
       pingDeadlineMillis = Long.MAX_VALUE;
       getDriver().handleLeaderSilence();
@@ -313,8 +319,20 @@ public final class RaftMetadataLog implements MetadataLog {
 
   /** A member whose Raft loop is blocked for a whole timeout stops its pings and pongs. */
   private boolean isReplicaStalled() {
-    return checkStartMillis != null
-        && loop.getMonotonicMillis() - checkStartMillis >= group.leaderTimeoutMillis();
+    return pendingCheckHeartbeats > RaftGroup.HEARTBEATS_PER_TIMEOUT;
+  }
+
+  private void updateNotifier() {
+    if (notifier != null) {
+      notifier.setRaftTerm(view.leader().isPresent() && !isReplicaStalled() ? view.term() : 0);
+    }
+  }
+
+  /** Counts the notice of another member like its ping or pong. */
+  public void handleBusyNotice(String sender, BusyNotice notice) {
+    if (replica != null && group.isPeer(sender) && notice.getRaftTerm() == view.term()) {
+      replica.recordContact(sender, view.term());
+    }
   }
 
   private void handleDisconnect(String peerName) {
@@ -497,6 +515,7 @@ public final class RaftMetadataLog implements MetadataLog {
     @Override
     public void updateView(ReplicaView newView) {
       view = newView;
+      updateNotifier();
       gate.recordLastEntry(view.lastEntry());
     }
 

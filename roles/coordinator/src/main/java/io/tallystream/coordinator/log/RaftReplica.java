@@ -153,6 +153,7 @@ final class RaftReplica {
           var unused = node.start();
         });
     scrubber.scheduleStep();
+    mainLoop.scheduleRepeating(group.getHeartbeatMillis(), clock::recordTick);
     mainLoop.scheduleRepeating(SCRUB_INTERVAL_MILLIS, this::scrubStore);
   }
 

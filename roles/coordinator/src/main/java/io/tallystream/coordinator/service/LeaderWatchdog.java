@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.service;
 
+import io.tallystream.protocol.proto.BusyNotice;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.protocol.HealthIntervals;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -46,6 +47,9 @@ public final class LeaderWatchdog {
   private long lastElectionMillis;
   private int backoffExponent;
 
+  /** Until then, the leader's busy event loop explains the reports. */
+  private long leaderBusyUntilMillis = Long.MIN_VALUE;
+
   public LeaderWatchdog(
       NodeEnvironment environment,
       ClusterSpec cluster,
@@ -80,7 +84,8 @@ public final class LeaderWatchdog {
     if (reportMillisByNode.size() == 1 && !hasLedgerReport()) {
       workers.get().forEach(worker -> links.probePeer(worker.getName()));
     }
-    if (nowMillis >= electionMillis) {
+    long busyDelayMillis = nowMillis < leaderBusyUntilMillis ? Timeouts.LOSS_MILLIS : 0;
+    if (nowMillis - busyDelayMillis >= electionMillis) {
       startElection(silent.getName(), nowMillis);
     } else if (electionMillis == NO_ELECTION && isLeaderInsufficient()) {
       if (nowMillis - lastElectionMillis > Timeouts.HISTORY_MILLIS) {
@@ -88,6 +93,14 @@ public final class LeaderWatchdog {
       }
       long delayMillis = Timeouts.RETRY_MILLIS << backoffExponent;
       electionMillis = nowMillis + environment.getRandom().nextLong(delayMillis, 2 * delayMillis);
+    }
+  }
+
+  /** A leader that is busy for this long answers no node, and a successor would be as busy. */
+  public void handleBusyNotice(String sender, BusyNotice notice) {
+    if (2 * notice.getSilenceMillis() >= maxReportGapMillis
+        && log.getStatus().leader().filter(sender::equals).isPresent()) {
+      leaderBusyUntilMillis = environment.getEventLoop().getMonotonicMillis() + 2 * maxReportGapMillis;
     }
   }
 

@@ -157,6 +157,14 @@ public final class SimulatedHost {
     }
   }
 
+  /** Gives the main event loop one action that computes for {@code durationMillis}. */
+  public void occupyEventLoop(long durationMillis) {
+    if (isRunning()) {
+      simulator.recordFault("busy_event_loop", name);
+      getProcess().occupyEventLoop(durationMillis);
+    }
+  }
+
   /** Multiplies the duration of compute tasks; 1 is normal. */
   public void setSlowdownFactor(int factor) {
     if (factor > 1) {

@@ -28,6 +28,8 @@ final class SimulatedProcess extends AbstractNodeEnvironment {
   private final Disk disk;
   private final AsyncObjectStores objectStores;
   private final long monotonicOffsetMillis;
+  private final List<SimulatedProcess> networkThreads = new ArrayList<>();
+  private long computingUntilMicros;
   private boolean running = true;
   private boolean paused;
 
@@ -105,6 +107,31 @@ final class SimulatedProcess extends AbstractNodeEnvironment {
   }
 
   @Override
+  public SimulatedProcess createNetworkThread(String name) {
+    SimulatedProcess thread = new SimulatedProcess(simulator, host);
+    thread.running = running;
+    thread.paused = paused;
+    networkThreads.add(thread);
+    return thread;
+  }
+
+  /**
+   * Advances only during {@link #occupyEventLoop}, since other actions take no simulated CPU time.
+   */
+  @Override
+  public long readEventLoopCpuNanos() {
+    return 1_000 * Math.min(simulator.getNowMicros(), computingUntilMicros);
+  }
+
+  void occupyEventLoop(long durationMillis) {
+    mainThread.execute(
+        () -> {
+          simulator.blockedMicros += 1_000 * durationMillis;
+          computingUntilMicros = simulator.getActionMicros();
+        });
+  }
+
+  @Override
   public Disk getDisk() {
     return disk;
   }
@@ -144,6 +171,7 @@ final class SimulatedProcess extends AbstractNodeEnvironment {
 
   void setPaused(boolean newPaused) {
     paused = newPaused;
+    networkThreads.forEach(thread -> thread.setPaused(newPaused));
     threads.forEach(SimulatedThread::scheduleDrain);
   }
 
@@ -151,6 +179,7 @@ final class SimulatedProcess extends AbstractNodeEnvironment {
   void stopProcess(boolean notifyPeers) {
     running = false;
     sockets.closeAll(notifyPeers);
+    networkThreads.forEach(thread -> thread.stopProcess(notifyPeers));
   }
 
   /** Fails the run if another thread of a process makes a call that {@link Network} forbids. */

@@ -220,6 +220,10 @@ public final class FaultInjector {
         host.setSlowdownFactor((int) simulator.drawLogUniform(20, 1_000));
         yield () -> host.setSlowdownFactor(1);
       }
+      case BUSY_EVENT_LOOP -> {
+        host.occupyEventLoop(durationMillis);
+        yield INSTANTANEOUS;
+      }
       case CLOCK_JUMP -> {
         long deltaMillis = simulator.drawLogUniform(10, 1L << 33) * (random.nextBoolean() ? 1 : -1);
         host.shiftWallClock(deltaMillis);
