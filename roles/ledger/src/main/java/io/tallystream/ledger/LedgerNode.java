@@ -1,5 +1,7 @@
 package io.tallystream.ledger;
 
+import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.transport.BusyNotifier;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
@@ -94,6 +96,7 @@ public final class LedgerNode {
             logCopy.runWhenCopied(envelope.getPublish(), () -> handleWrite(sender, envelope)));
     router.startProbing(
         LinkMonitor.start(environment.getEventLoop(), cluster, Role.LEDGER, messenger));
+    BusyNotifier.start(environment, cluster, nodeName, Timeouts.POLL_MILLIS * 4 / 5);
     messenger.setHandler(Envelope.BodyCase.LEDGER, this::handlePeerMessage);
     messenger.setHandler(
         Envelope.BodyCase.TIMELINE_VERIFICATION,

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.state;
 
+import io.tallystream.protocol.transport.BusyNotifier;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Fence;
@@ -76,6 +77,7 @@ public final class ShardReplicas {
   private int missedStatusCount;
 
   private int missedHeartbeatCount;
+  private boolean primaryBusy;
   private int failoverCount;
   private int unprotectedRounds;
   private long highestPublishedBatch;
@@ -227,6 +229,8 @@ public final class ShardReplicas {
     releasedBatch = latestReleasedBatch;
     getViews().removeIf(view -> view != primary && findMember(view.name).isEmpty());
     int increment = streamCopies().anyMatch(ShardReplicas::isAnswering) ? 1 : 0;
+    int increment = !primaryBusy && streamCopies().anyMatch(ShardReplicas::isAnswering) ? 1 : 0;
+    primaryBusy = false;
     missedStatusCount = primary.statusSilentRounds == 0 ? 0 : missedStatusCount + increment;
     missedHeartbeatCount = primary.silentRounds == 0 ? 0 : missedHeartbeatCount + increment;
     long primaryBatch = primary.status.getPublishedBatch();
@@ -257,6 +261,13 @@ public final class ShardReplicas {
     }
     unprotectedRounds = hasCurrentStandby() ? 0 : unprotectedRounds + 1;
     selectStandby();
+  }
+
+  /** Keeps the current round from counting as silence of the primary, if that is {@code name}. */
+  public void recordBusyNotice(String name) {
+    primaryBusy |=
+        primary.name.equals(name)
+            && primary.statusSilentRounds * ROUND_MILLIS < BusyNotifier.MAX_BUSY_MILLIS;
   }
 
   public Fence.Role getRole(ShardView view) {
