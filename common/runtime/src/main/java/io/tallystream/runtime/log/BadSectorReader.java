@@ -29,6 +29,11 @@ final class BadSectorReader {
     return firstFailure;
   }
 
+  /** Returns whether a read has met a bad sector in the page of {@code offset} or a later one. */
+  boolean hasBadPageFrom(long offset) {
+    return badPageIndexes.stream().anyMatch(index -> index >= offset / DiskReads.PAGE_BYTES);
+  }
+
   private boolean isOnBadPage(long offset) {
     return badPageIndexes.contains(offset / DiskReads.PAGE_BYTES);
   }

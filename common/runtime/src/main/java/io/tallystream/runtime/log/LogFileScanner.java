@@ -78,6 +78,10 @@ final class LogFileScanner {
       }
       LocatedHeader next = findHeader(file, reader::readBytes, fileSize, offset + 1);
       if (!wasSynced(offset, next)) {
+        // A power loss can take the end marker, and an earlier bad sector hides no later record.
+        if (!reader.hasBadPageFrom(offset)) {
+          visitor.visitEndMarker(file.id());
+        }
         break;
       }
       empty = false;
