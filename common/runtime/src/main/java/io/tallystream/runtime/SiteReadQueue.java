@@ -1,14 +1,26 @@
 package io.tallystream.runtime;
 
+import java.util.function.IntSupplier;
+import java.util.Comparator;
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 
 /**
- * The readable site connections that wait, in arrival order, until the receiver has capacity.
+ * The readable site connections that wait until the receiver has capacity.
  * Unread input stays in the kernel and slows its sender, so it costs this node nothing; see
  * journal/overload.md. A connection has at most one entry.
+ *
+ * <p>Connections are read in turn. Half of the bytes instead continue the oldest backlog, so that a
+ * busy site's records wait no longer than the others'; see journal/oldest-data-first.md.
  */
 public final class SiteReadQueue {
+  /** The start of the backlog of a connection whose last read left no input. */
+  public static final long NO_BACKLOG = Long.MAX_VALUE;
+
   private static final long SCAN_INTERVAL_MILLIS = 50;
   private static final long RETRY_INTERVAL_MILLIS = 2;
 
@@ -16,11 +28,14 @@ public final class SiteReadQueue {
   private static final int MAX_READS_PER_PASS = 256;
 
   private static final class Entry {
-    final Runnable read;
+    final IntSupplier read;
+    final long backlogStartMillis;
+    final long number;
     final Runnable onDelay;
     long nextNoticeMillis;
 
-    Entry(Runnable read, Runnable onDelay, long nextNoticeMillis) {
+    Entry(IntSupplier read, long backlogStartMillis, long number, Runnable onDelay, long nextNoticeMillis) {
+ this.backlogStartMillis = backlogStartMillis; this.number = number;
       this.read = read;
       this.onDelay = onDelay;
       this.nextNoticeMillis = nextNoticeMillis;
@@ -29,7 +44,18 @@ public final class SiteReadQueue {
 
   private final EventLoop eventLoop;
   private final Metrics metrics;
-  private final ArrayDeque<Entry> reads = new ArrayDeque<>();
+  private final Set<Entry> reads = new LinkedHashSet<>();
+
+  /** Those of {@link #reads} that continue a backlog, oldest first. */
+  private final NavigableSet<Entry> backlogReads =
+      new TreeSet<>(
+          Comparator.comparingLong((Entry entry) -> entry.backlogStartMillis)
+              .thenComparingLong(entry -> entry.number));
+
+  /** The bytes that were read in turn beyond those that were read by age, while both competed. */
+  private long backlogCreditBytes;
+
+  private long entryCount;
   private BooleanSupplier hasCapacity = () -> true;
   private long nextScanMillis = Long.MIN_VALUE;
 
@@ -48,12 +74,20 @@ public final class SiteReadQueue {
 
   /**
    * Queues {@code read}; {@code onDelay} runs as {@link ConnectionHandler#handleReadDelay} says.
+   *
+   * @param read returns the number of bytes that it has read
+   * @param backlogStartMillis since when every read has left input, or {@link #NO_BACKLOG}
    */
-  public void submitRead(Runnable read, Runnable onDelay) {
+  public void submitRead(IntSupplier read, long backlogStartMillis, Runnable onDelay) {
     if (reads.isEmpty()) {
       eventLoop.schedule(RETRY_INTERVAL_MILLIS, this::runReads);
     }
-    reads.add(new Entry(read, onDelay, eventLoop.getMonotonicMillis() + Network.READ_DELAY_MILLIS));
+    long noticeMillis = eventLoop.getMonotonicMillis() + Network.READ_DELAY_MILLIS;
+    Entry entry = new Entry(read, backlogStartMillis, entryCount++, onDelay, noticeMillis);
+    reads.add(entry);
+    if (backlogStartMillis != NO_BACKLOG) {
+      backlogReads.add(entry);
+    }
     metrics
         .getMetric("site_queued_reads_total", "Socket reads that waited for the read window.")
         .increment();
@@ -72,10 +106,23 @@ public final class SiteReadQueue {
     }
   }
 
+  private void runNextRead() {
+    boolean competing = !backlogReads.isEmpty();
+    boolean byAge = competing && backlogCreditBytes >= 0;
+    Entry entry = byAge ? backlogReads.first() : reads.iterator().next();
+    reads.remove(entry);
+    backlogReads.remove(entry);
+    int byteCount = entry.read.getAsInt();
+    backlogCreditBytes += byAge ? -byteCount : byteCount;
+    if (!competing) {
+      backlogCreditBytes = Math.min(0, backlogCreditBytes);
+    }
+  }
+
   private void runReads() {
     int readCount = 0;
     while (!reads.isEmpty() && readCount < MAX_READS_PER_PASS && hasCapacity.getAsBoolean()) {
-      reads.remove().read.run();
+      runNextRead();
       readCount++;
     }
     if (!reads.isEmpty()) {

@@ -1,5 +1,7 @@
 package io.tallystream.runtime.net;
 
+import java.util.concurrent.TimeUnit;
+import io.tallystream.runtime.SiteReadQueue;
 import io.netty.channel.IoEventLoop;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
@@ -40,6 +42,10 @@ final class SocketConnection implements Connection, RawSocket.Listener {
   /** Bytes that the kernel did not accept. While there are any, the socket awaits writability. */
   private byte @Nullable [] unsentBytes;
 
+  /** Since when every read of a site's socket has left input. */
+  private long backlogStartMillis = SiteReadQueue.NO_BACKLOG;
+
+  private long receivedBytes;
   private boolean connecting;
   private boolean handshakeStarted;
   private boolean eventsDeferred;
@@ -188,7 +194,7 @@ final class SocketConnection implements Connection, RawSocket.Listener {
       network.getHandshakeScheduler().submitStep(this::processDeferredEvents, handshakeStarted);
       handshakeStarted = true;
     } else {
-      network.getSiteReads().submitRead(this::processDeferredEvents, this::reportReadDelay);
+      network.getSiteReads().submitRead(this::processDeferredEvents, backlogStartMillis, this::reportReadDelay);
     }
   }
 
@@ -198,10 +204,13 @@ final class SocketConnection implements Connection, RawSocket.Listener {
     }
   }
 
-  private void processDeferredEvents() {
+  /** Returns the number of bytes that were read. */
+  private int processDeferredEvents() {
+    long previousBytes = receivedBytes;
     eventsDeferred = false;
     updateInterests();
     processEvents(false);
+    return (int) (receivedBytes - previousBytes);
   }
 
   private void processEvents(boolean failed) {
@@ -279,7 +288,7 @@ final class SocketConnection implements Connection, RawSocket.Listener {
       if (bufferFilled) {
         promoteIfPolled();
       }
-      input.flip();
+      receivedBytes += input.flip().remaining();
       if (tls == null) {
         decodeMessages(input);
       } else if (!tls.decryptRecords(input, this::decodeMessages, this::flushMessages)) {
@@ -291,6 +300,9 @@ final class SocketConnection implements Connection, RawSocket.Listener {
     }
     if (audience == Audience.SITES && (bufferFilled || decoder.getBufferedBytes() > 0)) {
       network.getSitePoller().expectMoreInput();
+      backlogStartMillis = Math.min(backlogStartMillis, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    } else {
+      backlogStartMillis = SiteReadQueue.NO_BACKLOG;
     }
   }
 

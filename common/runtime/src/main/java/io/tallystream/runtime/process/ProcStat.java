@@ -1,5 +1,7 @@
 package io.tallystream.runtime.process;
 
+import java.util.stream.Stream;
+import java.math.BigInteger;
 import io.tallystream.runtime.MachineCpuTime;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -16,20 +18,47 @@ final class ProcStat {
   /** Later columns repeat the time of guests, which the user time includes. */
   private static final int COLUMN_COUNT = 8;
 
+  private static final String AFFINITY_PREFIX = "Cpus_allowed:";
+  private static final BigInteger ALL_CPUS = BigInteger.valueOf(-1);
+  private static final BigInteger AFFINITY_MASK = readAffinityMask();
+
   private ProcStat() {}
 
   static MachineCpuTime readCpuTime() {
     try (BufferedReader reader = Files.newBufferedReader(FILE)) {
-      return reader.lines().findFirst().map(ProcStat::parseCpuLine).orElse(MachineCpuTime.UNKNOWN);
+      return sumCpuLines(reader.lines(), AFFINITY_MASK);
     } catch (IOException unavailable) {
       return MachineCpuTime.UNKNOWN;
     }
   }
 
+  /** Sums the CPUs of {@code affinityMask}, since the idle time of others is of no use. */
+  static MachineCpuTime sumCpuLines(Stream<String> lines, BigInteger affinityMask) {
+    return lines
+        .skip(1)
+        .takeWhile(line -> line.startsWith("cpu"))
+        .filter(line -> affinityMask.testBit(Integer.parseInt(line, "cpu".length(), line.indexOf(' '), 10)))
+        .map(ProcStat::parseCpuLine)
+        .reduce((sum, time) -> new MachineCpuTime(sum.busyTicks() + time.busyTicks(), sum.totalTicks() + time.totalTicks()))
+        .orElse(MachineCpuTime.UNKNOWN);
+  }
+
+  private static BigInteger readAffinityMask() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
+      return lines
+          .filter(line -> line.startsWith(AFFINITY_PREFIX))
+          .map(line -> new BigInteger(line.substring(AFFINITY_PREFIX.length()).strip().replace(",", ""), 16))
+          .findFirst()
+          .orElse(ALL_CPUS);
+    } catch (IOException unavailable) {
+      return ALL_CPUS;
+    }
+  }
+
   static MachineCpuTime parseCpuLine(String line) {
     long[] ticks =
-        Arrays.stream(line.split(" +"))
-            .skip(1)
+        Arrays.stream(line.split(" "))
+            .skip(1).filter(column -> !column.isEmpty())
             .limit(COLUMN_COUNT)
             .mapToLong(Long::parseLong)
             .toArray();

@@ -66,7 +66,8 @@ final class SocketTable implements Network {
     if (siteReads == null || siteReads.canReadNow()) {
       read.run();
     } else {
-      siteReads.submitRead(read, onDelay);
+      // A simulated read delivers one whole message.
+      siteReads.submitRead(() -> { read.run(); return 0; }, SiteReadQueue.NO_BACKLOG, onDelay);
     }
   }
 
