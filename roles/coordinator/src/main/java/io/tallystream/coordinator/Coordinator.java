@@ -110,6 +110,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
         Envelope.BodyCase.BUSY_NOTICE,
         (sender, envelope) -> {
           log.handleBusyNotice(sender, envelope.getBusyNotice());
+          getLeader().ifPresent(current -> current.handleBusyNotice(sender));
  watchdog.handleBusyNotice(sender, envelope.getBusyNotice());
         });
     log.start(this);

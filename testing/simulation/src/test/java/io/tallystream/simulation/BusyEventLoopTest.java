@@ -27,6 +27,14 @@ class BusyEventLoopTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void keepsTheShardOfABusyLedgerNode(long seed) {
+    shape.setShardCount(2);
+    startCluster(seed);
+    simulator.runFor(6_000);
+    assertUnchangedWhileBusy("ledger_failovers_total", cluster.listNodes(Role.LEDGER).subList(0, 1));
+  }
+
+  @SeededTest
   void replacesABusyLeaderThatIsPausedWithinTheUsualTimeout(long seed) {
     startCluster(seed);
     SimulatedNode leader = getLeader();

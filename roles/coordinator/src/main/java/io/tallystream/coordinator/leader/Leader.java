@@ -346,6 +346,10 @@ public final class Leader {
     health.handleSilentCoordinator(sender, coordinator);
   }
 
+  public void handleBusyNotice(String sender) {
+    state.shards.getReplicaSets().forEach(replicas -> replicas.recordBusyNotice(sender));
+  }
+
   public void handleDisconnect(String peer) {
     state.shards.handleDisconnect(peer);
     WorkerView worker = state.workers.findWorker(peer);
