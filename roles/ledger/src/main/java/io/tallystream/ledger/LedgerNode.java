@@ -96,7 +96,7 @@ public final class LedgerNode {
             logCopy.runWhenCopied(envelope.getPublish(), () -> handleWrite(sender, envelope)));
     router.startProbing(
         LinkMonitor.start(environment.getEventLoop(), cluster, Role.LEDGER, messenger));
-    BusyNotifier.start(environment, cluster, nodeName, Timeouts.POLL_MILLIS * 4 / 5);
+    BusyNotifier.start(environment, cluster, nodeName, messenger, Timeouts.POLL_MILLIS * 4 / 5);
     messenger.setHandler(Envelope.BodyCase.LEDGER, this::handlePeerMessage);
     messenger.setHandler(
         Envelope.BodyCase.TIMELINE_VERIFICATION,

@@ -25,6 +25,7 @@ public final class BusyNotifier {
   private final long intervalMillis;
   private volatile long mainTickMillis;
   private volatile int raftTerm;
+  private volatile List<NodeSpec> currentNodes = List.of();
 
   // Only the notifier's thread uses these two.
   private long cpuNanos;
@@ -40,7 +41,7 @@ public final class BusyNotifier {
 
   /** Checks the main event loop every {@code intervalMillis}. Call it on that loop. */
   public static BusyNotifier start(
-      NodeEnvironment environment, ClusterSpec cluster, String nodeName, long intervalMillis) {
+      NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger mainMessenger, long intervalMillis) {
     List<String> recipients =
         cluster.getNodes(Role.COORDINATOR).stream()
             .map(NodeSpec::name)
@@ -48,7 +49,7 @@ public final class BusyNotifier {
             .toList();
     BusyNotifier notifier = new BusyNotifier(environment, recipients, intervalMillis);
     notifier.mainLoop.scheduleRepeating(
-        intervalMillis, () -> notifier.mainTickMillis = notifier.mainLoop.getMonotonicMillis());
+        intervalMillis, () -> notifier.recordTick(mainMessenger));
     NodeEnvironment thread = environment.createNetworkThread("notifier");
     thread
         .getEventLoop()
@@ -68,10 +69,16 @@ public final class BusyNotifier {
     raftTerm = term;
   }
 
+  private void recordTick(Messenger mainMessenger) {
+    mainTickMillis = mainLoop.getMonotonicMillis();
+    currentNodes = recipients.stream().flatMap(name -> mainMessenger.findPeer(name).stream()).toList();
+  }
+
   private void checkMainLoop(NetworkMessenger messenger) {
     long nowMillis = mainLoop.getMonotonicMillis();
     if (nowMillis >= nextConnectMillis) {
       nextConnectMillis = nowMillis + Timeouts.RETRY_MILLIS;
+      currentNodes.forEach(messenger::addPeer);
       recipients.forEach(messenger::openLink);
     }
     long previousCpuNanos = cpuNanos;

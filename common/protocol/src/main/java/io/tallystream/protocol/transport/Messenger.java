@@ -1,5 +1,6 @@
 package io.tallystream.protocol.transport;
 
+import java.util.Optional;
 import io.tallystream.protocol.config.LedgerMembers;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
@@ -81,6 +82,11 @@ public interface Messenger {
 
   /** Adds a node that joined after the start, or changes a node's address. */
   default void addPeer(NodeSpec node) {}
+
+  /** Returns {@code nodeName} with its current address. */
+  default Optional<NodeSpec> findPeer(String nodeName) {
+    return Optional.empty();
+  }
 
   /** Closes the connections to {@code nodeName} and forgets its address. */
   default void removePeer(String nodeName) {}

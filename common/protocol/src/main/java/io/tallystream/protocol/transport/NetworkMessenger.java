@@ -1,5 +1,6 @@
 package io.tallystream.protocol.transport;
 
+import java.util.Optional;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
@@ -231,7 +232,12 @@ public final class NetworkMessenger implements Messenger {
   }
 
   @Override
-  public void addPeer(NodeSpec node) {
+  public Optional<NodeSpec> findPeer(String peerName) {
+return Optional.ofNullable(nodesByName.get(peerName));
+}
+
+@Override
+public void addPeer(NodeSpec node) {
     NodeSpec previous = nodesByName.put(node.name(), node);
     if (previous != null && !previous.getNodeEndpoint().equals(node.getNodeEndpoint())) {
       closeLinks(node.name());

@@ -1,5 +1,6 @@
 package io.tallystream.simulation.runtime;
 
+import java.util.Optional;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.WorkerMember;
@@ -174,7 +175,12 @@ public final class MessageFaults {
     }
 
     @Override
-    public void addPeer(NodeSpec node) {
+    public Optional<NodeSpec> findPeer(String peerName) {
+return delegate.findPeer(peerName);
+}
+
+@Override
+public void addPeer(NodeSpec node) {
       delegate.addPeer(node);
     }
 

@@ -228,7 +228,6 @@ public final class ShardReplicas {
   void startRound(long latestReleasedBatch) {
     releasedBatch = latestReleasedBatch;
     getViews().removeIf(view -> view != primary && findMember(view.name).isEmpty());
-    int increment = streamCopies().anyMatch(ShardReplicas::isAnswering) ? 1 : 0;
     int increment = !primaryBusy && streamCopies().anyMatch(ShardReplicas::isAnswering) ? 1 : 0;
     primaryBusy = false;
     missedStatusCount = primary.statusSilentRounds == 0 ? 0 : missedStatusCount + increment;
