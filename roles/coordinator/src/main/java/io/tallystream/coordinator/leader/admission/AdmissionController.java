@@ -34,7 +34,6 @@ public final class AdmissionController {
   /** Without running tasks or progress for this long, publication is blocked and not slow. */
   private static final long BLOCKED_MILLIS = 8_000;
 
-  private static final double SATURATED_CPU_UTILIZATION = 0.9;
   private static final int EARLIER_BATCH_COUNT = 5;
   private static final long ALARM_DELAY_MILLIS = 60_000;
 
@@ -215,11 +214,6 @@ public final class AdmissionController {
     return metadata.getPlan(batch).getManifest().getHeader().getCutTimeMillis();
   }
 
-  /** On saturated machines a slow ledger proves no fault of its own: it may only lack CPU time. */
-  private boolean isCpuSaturated() {
-    return state.workers.getCpuUtilization() >= SATURATED_CPU_UTILIZATION;
-  }
-
   private boolean isLate() {
     return meter.getOldestWaitMillis() > getMaxBacklogMillis();
   }
@@ -255,7 +249,7 @@ public final class AdmissionController {
       // The factor of 2 allows for the block by which a batch can exceed its limit.
       ledgerLatency.addSample(
           Math.max(0, Math.min(stallMillis, waitMillis - workerMillis)),
-          !isCpuSaturated() && publishedCount <= 2 * getMinRate() * configuredDelayMillis / 1_000);
+          publishedCount <= 2 * getMinRate() * configuredDelayMillis / 1_000);
     }
   }
 
@@ -296,7 +290,7 @@ public final class AdmissionController {
     return !state.publication.hasFencedAll()
         || state.publication.getArchiveLimits().blocked()
         || new HoldView(metadata).isBillingHeld()
-        || (!state.isLedgerCaughtUp(context.getMonotonicMillis()) && !isCpuSaturated())
+        || !state.isLedgerCaughtUp(context.getMonotonicMillis())
         || (context.alarms.findJobAlarm().isPresent()
             && state.publication.hasJobFailure(state.publication.getPublishedBatch() + 1))
         || nowMillis - lastActivityMillis > BLOCKED_MILLIS;

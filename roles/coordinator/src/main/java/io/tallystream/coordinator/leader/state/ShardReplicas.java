@@ -78,6 +78,7 @@ public final class ShardReplicas {
 
   private int missedHeartbeatCount;
   private boolean primaryBusy;
+  private boolean primaryBusyInLastRound;
   private int failoverCount;
   private int unprotectedRounds;
   private long highestPublishedBatch;
@@ -229,6 +230,7 @@ public final class ShardReplicas {
     releasedBatch = latestReleasedBatch;
     getViews().removeIf(view -> view != primary && findMember(view.name).isEmpty());
     int increment = !primaryBusy && streamCopies().anyMatch(ShardReplicas::isAnswering) ? 1 : 0;
+    primaryBusyInLastRound = primaryBusy;
     primaryBusy = false;
     missedStatusCount = primary.statusSilentRounds == 0 ? 0 : missedStatusCount + increment;
     missedHeartbeatCount = primary.silentRounds == 0 ? 0 : missedHeartbeatCount + increment;
@@ -267,6 +269,10 @@ public final class ShardReplicas {
     primaryBusy |=
         primary.name.equals(name)
             && primary.statusSilentRounds * ROUND_MILLIS < BusyNotifier.MAX_BUSY_MILLIS;
+  }
+
+  boolean wasPrimaryBusy() {
+    return primaryBusyInLastRound;
   }
 
   public Fence.Role getRole(ShardView view) {

@@ -139,11 +139,6 @@ public final class WorkerRegistry {
             worker.disconnected, nowMillis - worker.livenessChangeMillis);
   }
 
-  /** Returns the mean, over the workers, of the recent peak CPU utilization of their machines. */
-  public double getCpuUtilization() {
-    return getWorkers().stream().mapToDouble(worker -> worker.peakUtilization).average().orElse(0);
-  }
-
   public FailureDetector getDetector() {
     return detector;
   }
@@ -269,7 +264,13 @@ public final class WorkerRegistry {
     double[] delays =
         getWorkers().stream().mapToDouble(this::getRecentDelayMillis).sorted().toArray();
     typicalDelayMillis = (long) delays[(delays.length - 1) / 2];
-    utilization = Math.max(backlogUtilization, getCpuUtilization());
+    utilization =
+        Math.max(
+            backlogUtilization,
+            getWorkers().stream()
+                .mapToDouble(worker -> worker.peakUtilization)
+                .average()
+                .orElse(0));
 
     timeoutMillis = detector.computeTimeoutMillis(typicalDelayMillis, utilization, lineageMillis);
 
