@@ -1,6 +1,5 @@
 package io.tallystream.benchmarks.feed;
 
-import java.util.concurrent.ThreadLocalRandom;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Digits;
 import io.tallystream.client.FrameListener;
@@ -19,15 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class HttpSender implements RecordSender {
   private static final int MAX_PENDING_REQUESTS = 4;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
-  private static final long MIN_RETRY_DELAY_MILLIS = 100;
-  private static final long MAX_RETRY_DELAY_MILLIS = 3_200;
+  private static final long RETRY_DELAY_MILLIS = 100;
 
   private final HttpClient httpClient;
   private final EventLoop eventLoop;
   private final List<URI> receivers;
   private int receiverIndex;
   private int pendingRequestCount;
-  private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
   private boolean closed;
 
   HttpSender(HttpClient httpClient, EventLoop eventLoop, List<URI> receivers, int affinity) {
@@ -93,13 +90,9 @@ final class HttpSender implements RecordSender {
       listener.handleFailure(new SendException("the sender was closed"));
     } else if (response == null || response.statusCode() == HttpURLConnection.HTTP_UNAVAILABLE) {
       receiverIndex = (usedIndex + 1) % receivers.size();
-      // At a fixed delay, reconnecting sites evict each other from the workers' connection limit.
-      long delayMillis = ThreadLocalRandom.current().nextLong(retryDelayMillis, 2 * retryDelayMillis);
-      retryDelayMillis = Math.min(MAX_RETRY_DELAY_MILLIS, 2 * retryDelayMillis);
-      eventLoop.schedule(delayMillis, () -> postBody(body, listener));
+      eventLoop.schedule(RETRY_DELAY_MILLIS, () -> postBody(body, listener));
     } else if (response.statusCode() == HttpURLConnection.HTTP_OK) {
       pendingRequestCount--;
-      retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
       listener.handleAcknowledgement();
     } else {
       listener.handleFailure(
