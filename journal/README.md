@@ -53,6 +53,8 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [The ledger fails over to a copy that pulls published batches](ledger-failover.md) | A change of holder is logged and raises the shard's epoch, a majority of the coordinators confirm each read, and workers keep their outputs until the copy has them. |
 | [The ledger keeps no key in memory](ledger-storage.md) | Commits go to a log and are merged lazily into one snapshot per partition; lookups skip records with Bloom filters that are built on first use. |
 | [The leader reconciles views instead of running protocols](level-triggered-leader.md) | One mechanism, "compare what is reported with what should be, and send what is missing", covers launch, retry, recovery, speculation, moves, failover and ledger loss. |
+| [A busy node says so from a second thread](busy-notices.md) | On four CPUs, long actions caused 53 elections; notices that need CPU progress ended them without a longer timeout. |
+| [Half of the reads go to the oldest backlog](oldest-data-first.md) | Busy sites bore a whole backlog; the p99 after a burst fell from 18 s to between 11 and 13 s in the valid runs. |
 | [Busier machines get smaller shares](load-shares.md) | With even shares the slowest of 32 machines set the pace and was taken for dead; following each machine's CPU utilization raised the rate held from 14.4 million records/s to between 19.2 and 20.8. |
 | [The configuration is logged, and each start is confirmed](logged-configuration.md) | A worker acknowledges only after a majority of the coordinators or a confirmed peer has confirmed it, and a node's entry changes only if its own file and the leader's agree. |
 | [Long stalls after a restart of all nodes](long-stalls.md) | A replay that exceeded the replay window mapped each later batch many times, once for every group of partitions that became ready; the leader now waits and maps it once. |

@@ -1,18 +1,17 @@
 package io.tallystream.runtime;
 
-import java.util.function.IntSupplier;
 import java.util.Comparator;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import java.util.LinkedHashSet;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.ArrayDeque;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /**
- * The readable site connections that wait until the receiver has capacity.
- * Unread input stays in the kernel and slows its sender, so it costs this node nothing; see
- * journal/overload.md. A connection has at most one entry.
+ * The readable site connections that wait until the receiver has capacity. Unread input stays in
+ * the kernel and slows its sender, so it costs this node nothing; see journal/overload.md. A
+ * connection has at most one entry.
  *
  * <p>Connections are read in turn. Half of the bytes instead continue the oldest backlog, so that a
  * busy site's records wait no longer than the others'; see journal/oldest-data-first.md.
@@ -34,8 +33,14 @@ public final class SiteReadQueue {
     final Runnable onDelay;
     long nextNoticeMillis;
 
-    Entry(IntSupplier read, long backlogStartMillis, long number, Runnable onDelay, long nextNoticeMillis) {
- this.backlogStartMillis = backlogStartMillis; this.number = number;
+    Entry(
+        IntSupplier read,
+        long backlogStartMillis,
+        long number,
+        Runnable onDelay,
+        long nextNoticeMillis) {
+      this.backlogStartMillis = backlogStartMillis;
+      this.number = number;
       this.read = read;
       this.onDelay = onDelay;
       this.nextNoticeMillis = nextNoticeMillis;

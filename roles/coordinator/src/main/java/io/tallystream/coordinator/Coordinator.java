@@ -101,7 +101,8 @@ public final class Coordinator implements MetadataLog.StateMachine {
   }
 
   private void startServices() {
-    LeaderWatchdog watchdog = new LeaderWatchdog(
+    LeaderWatchdog watchdog =
+        new LeaderWatchdog(
             environment, cluster, log, links, this::listWorkers, messenger::listLedgerNames);
     ReportService.start(context, watchdog);
     membership.start();
@@ -111,7 +112,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
         (sender, envelope) -> {
           log.handleBusyNotice(sender, envelope.getBusyNotice());
           getLeader().ifPresent(current -> current.handleBusyNotice(sender));
- watchdog.handleBusyNotice(sender, envelope.getBusyNotice());
+          watchdog.handleBusyNotice(sender, envelope.getBusyNotice());
         });
     log.start(this);
     timelines.start();

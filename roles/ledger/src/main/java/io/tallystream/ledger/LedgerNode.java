@@ -1,7 +1,5 @@
 package io.tallystream.ledger;
 
-import io.tallystream.protocol.config.Timeouts;
-import io.tallystream.protocol.transport.BusyNotifier;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
@@ -12,6 +10,7 @@ import io.tallystream.ledger.read.QueryExecutor;
 import io.tallystream.ledger.read.QueryRouter;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ImageChunk;
 import io.tallystream.protocol.proto.LedgerMessage;
@@ -20,6 +19,7 @@ import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.SiteLookup;
 import io.tallystream.protocol.proto.StateRequest;
 import io.tallystream.protocol.proto.StoredMarks;
+import io.tallystream.protocol.transport.BusyNotifier;
 import io.tallystream.protocol.transport.LinkMonitor;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Requests;

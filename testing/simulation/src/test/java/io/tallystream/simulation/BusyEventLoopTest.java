@@ -31,7 +31,8 @@ class BusyEventLoopTest extends ScenarioTestBase {
     shape.setShardCount(2);
     startCluster(seed);
     simulator.runFor(6_000);
-    assertUnchangedWhileBusy("ledger_failovers_total", cluster.listNodes(Role.LEDGER).subList(0, 1));
+    assertUnchangedWhileBusy(
+        "ledger_failovers_total", cluster.listNodes(Role.LEDGER).subList(0, 1));
   }
 
   @SeededTest

@@ -41,15 +41,18 @@ public final class BusyNotifier {
 
   /** Checks the main event loop every {@code intervalMillis}. Call it on that loop. */
   public static BusyNotifier start(
-      NodeEnvironment environment, ClusterSpec cluster, String nodeName, Messenger mainMessenger, long intervalMillis) {
+      NodeEnvironment environment,
+      ClusterSpec cluster,
+      String nodeName,
+      Messenger mainMessenger,
+      long intervalMillis) {
     List<String> recipients =
         cluster.getNodes(Role.COORDINATOR).stream()
             .map(NodeSpec::name)
             .filter(name -> !name.equals(nodeName))
             .toList();
     BusyNotifier notifier = new BusyNotifier(environment, recipients, intervalMillis);
-    notifier.mainLoop.scheduleRepeating(
-        intervalMillis, () -> notifier.recordTick(mainMessenger));
+    notifier.mainLoop.scheduleRepeating(intervalMillis, () -> notifier.recordTick(mainMessenger));
     NodeEnvironment thread = environment.createNetworkThread("notifier");
     thread
         .getEventLoop()
@@ -71,7 +74,8 @@ public final class BusyNotifier {
 
   private void recordTick(Messenger mainMessenger) {
     mainTickMillis = mainLoop.getMonotonicMillis();
-    currentNodes = recipients.stream().flatMap(name -> mainMessenger.findPeer(name).stream()).toList();
+    currentNodes =
+        recipients.stream().flatMap(name -> mainMessenger.findPeer(name).stream()).toList();
   }
 
   private void checkMainLoop(NetworkMessenger messenger) {
@@ -94,7 +98,8 @@ public final class BusyNotifier {
           .increment();
       Envelope notice =
           Envelope.newBuilder()
-              .setBusyNotice(BusyNotice.newBuilder().setRaftTerm(raftTerm).setSilenceMillis(silenceMillis))
+              .setBusyNotice(
+                  BusyNotice.newBuilder().setRaftTerm(raftTerm).setSilenceMillis(silenceMillis))
               .build();
       recipients.forEach(name -> messenger.sendMessage(name, Priority.CONTROL, notice));
     }

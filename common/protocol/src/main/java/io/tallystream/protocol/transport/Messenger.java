@@ -1,11 +1,11 @@
 package io.tallystream.protocol.transport;
 
-import java.util.Optional;
 import io.tallystream.protocol.config.LedgerMembers;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.WorkerMember;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 

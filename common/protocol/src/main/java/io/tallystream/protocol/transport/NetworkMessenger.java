@@ -1,6 +1,5 @@
 package io.tallystream.protocol.transport;
 
-import java.util.Optional;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
@@ -26,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -233,11 +233,11 @@ public final class NetworkMessenger implements Messenger {
 
   @Override
   public Optional<NodeSpec> findPeer(String peerName) {
-return Optional.ofNullable(nodesByName.get(peerName));
-}
+    return Optional.ofNullable(nodesByName.get(peerName));
+  }
 
-@Override
-public void addPeer(NodeSpec node) {
+  @Override
+  public void addPeer(NodeSpec node) {
     NodeSpec previous = nodesByName.put(node.name(), node);
     if (previous != null && !previous.getNodeEndpoint().equals(node.getNodeEndpoint())) {
       closeLinks(node.name());

@@ -67,7 +67,10 @@ public final class RecordLog implements Closeable {
       throw failure;
     }
 
-    /** Reports that the file's end marker, or the torn tail that replaces it, is readable, so that no synced record follows. */
+    /**
+     * Reports that the file's end marker, or the torn tail that replaces it, is readable, so that
+     * no synced record follows.
+     */
     default void visitEndMarker(long fileId) {}
 
     /** Returns true to leave a file unread whose records the visitor knows. Not for the last. */

@@ -1,7 +1,5 @@
 package io.tallystream.runtime.net;
 
-import java.util.concurrent.TimeUnit;
-import io.tallystream.runtime.SiteReadQueue;
 import io.netty.channel.IoEventLoop;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
@@ -10,11 +8,13 @@ import io.tallystream.runtime.ConnectionHandler;
 import io.tallystream.runtime.EventLoop.Timer;
 import io.tallystream.runtime.Network.Audience;
 import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.SiteReadQueue;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -194,7 +194,9 @@ final class SocketConnection implements Connection, RawSocket.Listener {
       network.getHandshakeScheduler().submitStep(this::processDeferredEvents, handshakeStarted);
       handshakeStarted = true;
     } else {
-      network.getSiteReads().submitRead(this::processDeferredEvents, backlogStartMillis, this::reportReadDelay);
+      network
+          .getSiteReads()
+          .submitRead(this::processDeferredEvents, backlogStartMillis, this::reportReadDelay);
     }
   }
 
@@ -300,7 +302,8 @@ final class SocketConnection implements Connection, RawSocket.Listener {
     }
     if (audience == Audience.SITES && (bufferFilled || decoder.getBufferedBytes() > 0)) {
       network.getSitePoller().expectMoreInput();
-      backlogStartMillis = Math.min(backlogStartMillis, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+      backlogStartMillis =
+          Math.min(backlogStartMillis, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     } else {
       backlogStartMillis = SiteReadQueue.NO_BACKLOG;
     }

@@ -1,13 +1,13 @@
 package io.tallystream.runtime.process;
 
-import java.util.stream.Stream;
-import java.math.BigInteger;
 import io.tallystream.runtime.MachineCpuTime;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /** Reads Linux's {@code /proc/stat}. The JDK's CPU load is no substitute: it omits steal time. */
 final class ProcStat {
@@ -37,9 +37,14 @@ final class ProcStat {
     return lines
         .skip(1)
         .takeWhile(line -> line.startsWith("cpu"))
-        .filter(line -> affinityMask.testBit(Integer.parseInt(line, "cpu".length(), line.indexOf(' '), 10)))
+        .filter(
+            line ->
+                affinityMask.testBit(Integer.parseInt(line, "cpu".length(), line.indexOf(' '), 10)))
         .map(ProcStat::parseCpuLine)
-        .reduce((sum, time) -> new MachineCpuTime(sum.busyTicks() + time.busyTicks(), sum.totalTicks() + time.totalTicks()))
+        .reduce(
+            (sum, time) ->
+                new MachineCpuTime(
+                    sum.busyTicks() + time.busyTicks(), sum.totalTicks() + time.totalTicks()))
         .orElse(MachineCpuTime.UNKNOWN);
   }
 
@@ -47,7 +52,10 @@ final class ProcStat {
     try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
       return lines
           .filter(line -> line.startsWith(AFFINITY_PREFIX))
-          .map(line -> new BigInteger(line.substring(AFFINITY_PREFIX.length()).strip().replace(",", ""), 16))
+          .map(
+              line ->
+                  new BigInteger(
+                      line.substring(AFFINITY_PREFIX.length()).strip().replace(",", ""), 16))
           .findFirst()
           .orElse(ALL_CPUS);
     } catch (IOException unavailable) {
@@ -58,7 +66,8 @@ final class ProcStat {
   static MachineCpuTime parseCpuLine(String line) {
     long[] ticks =
         Arrays.stream(line.split(" "))
-            .skip(1).filter(column -> !column.isEmpty())
+            .skip(1)
+            .filter(column -> !column.isEmpty())
             .limit(COLUMN_COUNT)
             .mapToLong(Long::parseLong)
             .toArray();

@@ -1,10 +1,10 @@
 package io.tallystream.runtime.process;
 
-import java.util.stream.Stream;
-import java.math.BigInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.runtime.MachineCpuTime;
+import java.math.BigInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ProcStatTest {
@@ -17,7 +17,8 @@ class ProcStatTest {
             "cpu1 0 0 0 10 0 0 0 0",
             "cpu2 7 0 0 3 0 0 0 0",
             "intr 5");
-    assertThat(ProcStat.sumCpuLines(lines, BigInteger.valueOf(0b101))).isEqualTo(new MachineCpuTime(16, 20));
+    assertThat(ProcStat.sumCpuLines(lines, BigInteger.valueOf(0b101)))
+        .isEqualTo(new MachineCpuTime(16, 20));
   }
 
   @Test

@@ -113,7 +113,8 @@ public final class RaftMetadataLog implements MetadataLog {
     startReplicaIfOpen();
     if (!group.listPeerNames().isEmpty()) {
       notifier =
-          BusyNotifier.start(environment, spec, group.localName(), messenger, group.getHeartbeatMillis());
+          BusyNotifier.start(
+              environment, spec, group.localName(), messenger, group.getHeartbeatMillis());
       runHeartbeat();
       loop.scheduleRepeating(group.getHeartbeatMillis(), this::runHeartbeat);
     }

@@ -1,10 +1,10 @@
 package io.tallystream.coordinator.service;
 
-import io.tallystream.protocol.proto.BusyNotice;
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.protocol.HealthIntervals;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.BusyNotice;
 import io.tallystream.protocol.proto.SilentCoordinator;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.transport.LinkMonitor;
@@ -100,7 +100,8 @@ public final class LeaderWatchdog {
   public void handleBusyNotice(String sender, BusyNotice notice) {
     if (2 * notice.getSilenceMillis() >= maxReportGapMillis
         && log.getStatus().leader().filter(sender::equals).isPresent()) {
-      leaderBusyUntilMillis = environment.getEventLoop().getMonotonicMillis() + 2 * maxReportGapMillis;
+      leaderBusyUntilMillis =
+          environment.getEventLoop().getMonotonicMillis() + 2 * maxReportGapMillis;
     }
   }
 

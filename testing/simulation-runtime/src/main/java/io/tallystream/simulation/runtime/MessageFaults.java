@@ -1,6 +1,5 @@
 package io.tallystream.simulation.runtime;
 
-import java.util.Optional;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.WorkerMember;
@@ -13,6 +12,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 
@@ -176,11 +176,11 @@ public final class MessageFaults {
 
     @Override
     public Optional<NodeSpec> findPeer(String peerName) {
-return delegate.findPeer(peerName);
-}
+      return delegate.findPeer(peerName);
+    }
 
-@Override
-public void addPeer(NodeSpec node) {
+    @Override
+    public void addPeer(NodeSpec node) {
       delegate.addPeer(node);
     }
 

@@ -67,7 +67,13 @@ final class SocketTable implements Network {
       read.run();
     } else {
       // A simulated read delivers one whole message.
-      siteReads.submitRead(() -> { read.run(); return 0; }, SiteReadQueue.NO_BACKLOG, onDelay);
+      siteReads.submitRead(
+          () -> {
+            read.run();
+            return 0;
+          },
+          SiteReadQueue.NO_BACKLOG,
+          onDelay);
     }
   }
 

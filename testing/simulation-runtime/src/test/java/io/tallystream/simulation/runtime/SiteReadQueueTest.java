@@ -17,7 +17,8 @@ class SiteReadQueueTest {
         .createHost("worker")
         .startProcess(
             environment -> {
-              SiteReadQueue queue = new SiteReadQueue(environment.getEventLoop(), environment.getMetrics());
+              SiteReadQueue queue =
+                  new SiteReadQueue(environment.getEventLoop(), environment.getMetrics());
               for (String site : List.of("a", "b", "c", "d", "e")) {
                 submitRead(queue, site, SiteReadQueue.NO_BACKLOG, 50);
               }
@@ -28,7 +29,14 @@ class SiteReadQueueTest {
     assertThat(readOrder).containsExactly("older", "a", "b", "newer", "c", "d", "e");
   }
 
-  private void submitRead(SiteReadQueue queue, String site, long backlogStartMillis, int byteCount) {
-    queue.submitRead(() -> { readOrder.add(site); return byteCount; }, backlogStartMillis, () -> {});
+  private void submitRead(
+      SiteReadQueue queue, String site, long backlogStartMillis, int byteCount) {
+    queue.submitRead(
+        () -> {
+          readOrder.add(site);
+          return byteCount;
+        },
+        backlogStartMillis,
+        () -> {});
   }
 }

@@ -1,10 +1,10 @@
 package io.tallystream.coordinator.leader.state;
 
-import io.tallystream.protocol.transport.BusyNotifier;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.ShardPrimary;
+import io.tallystream.protocol.transport.BusyNotifier;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -26,7 +26,8 @@ final class SlowReplicas {
       if (!primary.sharesSink) {
         long aheadCount =
             primaries.stream().filter(other -> getProgress(other) > getProgress(primary)).count();
-        addSample(primary, !replicas.wasPrimaryBusy() && 2 * aheadCount >= primaries.size(), primaries);
+        addSample(
+            primary, !replicas.wasPrimaryBusy() && 2 * aheadCount >= primaries.size(), primaries);
         replicas.streamCopies().forEach(standby -> markCopy(standby, primary, currentStandbys));
       }
     }
