@@ -35,22 +35,10 @@ import picocli.CommandLine.Spec;
       "  tally cluster init --directory production --hosts 10.0.0.1,10.0.0.2,10.0.0.3"
     })
 final class ClusterInitCommand implements Callable<Integer> {
-  /** Five survive the loss of one host while another one restarts. */
-  private static final int LARGE_COORDINATOR_COUNT = 5;
-
-  /** Every read asks all shards, and each shard stores every manifest. */
-  private static final int MAX_DEFAULT_NODE_COUNT = 6;
-
   @Spec private CommandSpec command;
   @Mixin private DirectoryOption directoryOption;
   @Mixin private NewClusterOptions clusterOptions;
-
-  @Option(
-      names = "--hosts",
-      split = ",",
-      paramLabel = "HOST",
-      description = "The machines, over which each role is spread in turn. Default: 127.0.0.1.")
-  private List<String> hosts = List.of("127.0.0.1");
+  @Mixin private HostOptions hostOptions;
 
   @Override
   public Integer call() throws IOException {
@@ -58,16 +46,7 @@ final class ClusterInitCommand implements Callable<Integer> {
         directoryOption.directory.toAbsolutePath().normalize().resolve(ClusterConfig.FILE_NAME);
     ParseResult given = command.commandLine().getParseResult();
     if (!LocalCluster.hasCluster(directoryOption.directory)) {
-      ClusterTemplate template =
-          clusterOptions.createTemplate().setTls(true).setHostResolver(this::selectHost);
-      if (!given.hasMatchedOption("--coordinators")
-          && Set.copyOf(hosts).size() >= LARGE_COORDINATOR_COUNT) {
-        template.setCoordinatorCount(LARGE_COORDINATOR_COUNT);
-      }
-      if (!given.hasMatchedOption("--ledger-shards")) {
-        int maxNodeCount = Math.min(MAX_DEFAULT_NODE_COUNT, clusterOptions.getPartitionCount());
-        template.setLedgerShardCount(Math.max(1, Math.min(Set.copyOf(hosts).size(), maxNodeCount)));
-      }
+ClusterTemplate template = hostOptions.createTemplate(clusterOptions, given);
       ClusterConfig planned = template.createConfig(file);
       LocalCluster.checkNoOrphanedData(planned);
       DeterminismScanner.checkJob(JobLoader.loadJob(planned.job()));
@@ -80,37 +59,8 @@ final class ClusterInitCommand implements Callable<Integer> {
     }
     ClusterConfig config = ClusterConfig.readFile(file);
     SecureClusterSetup.createMissingCredentials(config);
-    printNextSteps(config);
+    hostOptions.printNextSteps(config, directoryOption.directory, command.commandLine().getOut());
     return 0;
   }
 
-  /** Node names end in their index within the role. */
-  private String selectHost(String nodeName) {
-    int nodeIndex = Integer.parseInt(nodeName.substring(nodeName.lastIndexOf('-') + 1));
-    return hosts.get(nodeIndex % hosts.size());
-  }
-
-  private void printNextSteps(ClusterConfig config) throws IOException {
-    PrintWriter out = command.commandLine().getOut();
-    out.printf("Configuration: %s%n", config.file());
-    out.printf("Credentials:   %s%n", config.getCredentialStore().directory());
-    List<String> distinctHosts =
-        config.spec().nodes().stream().map(NodeSpec::host).distinct().toList();
-    if (distinctHosts.size() == 1) {
-      out.printf("Start with:    tally cluster start --directory %s%n", directoryOption.directory);
-      return;
-    }
-    out.printf(
-        "Copy %s/HOST to each host, and there run, for each of its nodes:%n"
-            + "  tally node --config HOST/cluster.conf --name NAME%n",
-        SecureClusterSetup.writeHostBundles(config));
-    for (String host : distinctHosts) {
-      List<String> names =
-          config.spec().nodes().stream()
-              .filter(node -> node.host().equals(host))
-              .map(NodeSpec::name)
-              .toList();
-      out.printf("%s: %s%n", host, String.join(" ", names));
-    }
-  }
 }

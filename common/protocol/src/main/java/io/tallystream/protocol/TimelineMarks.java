@@ -1,5 +1,6 @@
 package io.tallystream.protocol;
 
+import io.tallystream.protocol.proto.TimelineLink;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.TimelineBranch;
@@ -18,6 +19,12 @@ public final class TimelineMarks {
         .setBatch(header.getBatch())
         .setPlanHash(header.getPlanHash())
         .build();
+  }
+
+  /** Returns the mark, without a batch, of the metadata entry that has {@code link}. */
+  public static TimelineMark createEntryMark(TimelineLink link) {
+    boolean startsBranch = link.getBranchId() != link.getPreviousBranchId();
+    return TimelineMark.newBuilder().setBranchId(link.getBranchId()).setEntryCount(startsBranch ? 1 : link.getPreviousEntryCount() + 1).build();
   }
 
   /** Returns whether two marks name the same metadata entry. */

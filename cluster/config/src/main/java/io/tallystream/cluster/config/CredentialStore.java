@@ -142,6 +142,15 @@ public record CredentialStore(Path directory) {
     }
   }
 
+  /** Copies the authority and its lists to {@code target}, and returns its certificate. */
+  public X509Certificate copyAuthority(CredentialStore target) throws IOException {
+    for (String name : List.of(AUTHORITY_FILE_NAME, CERTIFICATE_FILE_NAME, REVOCATIONS_FILE_NAME)) {
+      OwnerOnlyFiles.writeBytes(target.directory.resolve(name), Files.readAllBytes(directory.resolve(name)));
+    }
+    target.addTlsNames(readTlsNames());
+    return readAuthority().credential().certificate();
+  }
+
   /** Writes a credential in the format that browsers import, and returns its random password. */
   public String exportPkcs12(Principal principal, Path file) throws IOException {
     String password = UUID.randomUUID().toString();

@@ -89,8 +89,11 @@ final class StateMachineDriver {
   /** The work yields the image's chunks and an empty terminator, since Raft needs a chunk. */
   Supplier<List<ByteString>> captureSnapshot() {
     Supplier<List<ByteSlice>> image = stateMachine.captureSnapshot();
-    return () ->
-        Stream.concat(image.get().stream().map(ByteStrings::wrapSlice), Stream.of(ByteString.EMPTY))
+    return () -> appendTerminator(image.get());
+  }
+
+  static List<ByteString> appendTerminator(List<ByteSlice> image) {
+    return Stream.concat(image.stream().map(ByteStrings::wrapSlice), Stream.of(ByteString.EMPTY))
             .toList();
   }
 

@@ -12,7 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** Reads the metadata from coordinators' disks without running them. */
+/** Reads and writes the metadata on coordinators' disks without running them. */
 public final class StoredMetadata {
   private record StoredLog(Metadata metadata, RaftPosition lastEntry) {}
 
@@ -37,6 +37,13 @@ public final class StoredMetadata {
       }
     }
     return Optional.ofNullable(latest).map(StoredLog::metadata);
+  }
+
+  /** Starts a new Raft log on an empty disk. Every member must get the same {@code chunks}. */
+  public static void writeInitialSnapshot(Disk disk, List<ByteSlice> chunks, long randomSeed) throws IOException {
+    LogStore store = LogStore.recoverStore(disk, MetadataLogSettings.SNAPSHOT_INTERVAL_BYTES.defaultValue(), true, randomSeed).store();
+    store.installSnapshot(new Snapshot(RaftPosition.newBuilder().setTerm(1).setIndex(1).build(), StateMachineDriver.appendTerminator(chunks)));
+    store.syncChanges();
   }
 
   private static Metadata applyLog(LogStore.Recovered stored) {

@@ -52,7 +52,7 @@ public final class SecureClusterSetup {
     }
   }
 
-  private static boolean hasSeveralHosts(ClusterConfig config) {
+  public static boolean hasSeveralHosts(ClusterConfig config) {
     return config.spec().nodes().stream().map(NodeSpec::host).distinct().count() > 1;
   }
 

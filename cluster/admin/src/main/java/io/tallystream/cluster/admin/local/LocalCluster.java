@@ -38,6 +38,9 @@ import java.util.function.Consumer;
  * Failures are {@link ClusterException}s and {@link ConfigurationException}s.
  */
 public final class LocalCluster {
+  /** Exists while {@code tally restore} runs, and after it was interrupted. */
+  public static final String RESTORE_DIRECTORY_NAME = "restore-incomplete";
+
   static final String RUN_DIRECTORY_NAME = "run";
 
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
@@ -114,6 +117,10 @@ public final class LocalCluster {
 
   /** Refuses to create {@code config} beside the data of a cluster whose file is missing. */
   public static void checkNoOrphanedData(ClusterConfig config) {
+    Path restoreDirectory = config.file().resolveSibling(RESTORE_DIRECTORY_NAME);
+    if (Files.exists(restoreDirectory) && !Files.exists(config.file())) {
+      throw new ConfigurationException("%s exists; repeat 'tally restore'".formatted(restoreDirectory));
+    }
     if (Files.exists(config.dataRoot()) && !Files.exists(config.file())) {
       throw new ConfigurationException(
           "%s exists but %s does not; restore the file or choose another directory"

@@ -56,15 +56,8 @@ record ResolutionWriter(BiConsumer<MetadataEntry.Builder, Runnable> appender, in
   }
 
   private MetadataEntry.Builder createResolution(TimelineView logTimeline) {
-    // A hold and deferred blocks stay. Applying the entry adds the earlier runs.
     return MetadataEntry.newBuilder()
         .setForkResolution(
-            logTimeline.getResolution().toBuilder()
-                .clearCorrectedRuns()
-                .clearLateRuns()
-                .setHistoryNumber(timeline)
-                // A term has 31 bits, so no leader of an earlier timeline reaches this epoch.
-                .setEpochOffset((long) timeline << Integer.SIZE)
-                .setLastAbandonment(logTimeline.getLastAbandonment()));
+            logTimeline.createResolution(timeline));
   }
 }

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.metadata.plans;
 
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
@@ -130,6 +131,15 @@ public final class PlanState {
   public void addPlan(BatchAllocation allocation, BatchPlan plan) {
     retainPlan(ByteSlice.wrap(plan.toByteArray()));
     allocation.getRangesList().forEach(range -> plannedBlocks.addBlocks(range.getBlocks()));
+  }
+
+  /** Replaces a plan by {@code replanned}, if both stem from the same allocation. */
+  public void adoptPlan(BatchPlan replanned) {
+    BatchHeader header = replanned.getManifest().getHeader();
+    if (TimelineMarks.getFirstPlanHash(header) == TimelineMarks.getFirstPlanHash(getHeader(header.getBatch()))) {
+      plans.remove(header.getBatch());
+      retainPlan(ByteSlice.wrap(replanned.toByteArray()));
+    }
   }
 
   public void applyIntent(MetadataEntry entry) {

@@ -45,6 +45,11 @@ public final class ExcludedRecords {
     return pending;
   }
 
+  /** Returns the unreleased blocks of released batches, which the caller must not modify. */
+  public SegmentBlocks getHeldBlocks() {
+    return heldBlocks;
+  }
+
   public long getDuplicateCount() {
     return duplicateCount;
   }

@@ -88,6 +88,14 @@ public final class TimelineState {
                 && entry.getLink().getPreviousEntryCount() == last.getEntryCount()));
   }
 
+  /** Counts the omitted entries before the one with {@code link}, so that it applies next. */
+  public void skipToEntry(TimelineLink link) {
+    if (getLastBranch().getId() != link.getPreviousBranchId()) {
+      branches.add(getLastBranch().toBuilder().setId(link.getPreviousBranchId()).build());
+    }
+    replaceLastBranch(getLastBranch().toBuilder().setEntryCount(link.getPreviousEntryCount()));
+  }
+
   /** Counts an entry, and returns false if it must not be applied. */
   public boolean applyLink(MetadataEntry entry) {
     diverged = !isNextEntry(entry);
