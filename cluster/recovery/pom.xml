@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.tallystream</groupId>
+      <artifactId>tallystream-restore</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tallystream</groupId>
       <artifactId>tallystream-admin</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -18,6 +18,11 @@
   <dependencies>
     <dependency>
       <groupId>io.tallystream</groupId>
+      <artifactId>tallystream-restore</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tallystream</groupId>
       <artifactId>tallystream-simulation-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -8,18 +8,13 @@ import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.job.analysis.DeterminismScanner;
-import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.runtime.security.OwnerOnlyFiles;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 
@@ -46,7 +41,7 @@ final class ClusterInitCommand implements Callable<Integer> {
         directoryOption.directory.toAbsolutePath().normalize().resolve(ClusterConfig.FILE_NAME);
     ParseResult given = command.commandLine().getParseResult();
     if (!LocalCluster.hasCluster(directoryOption.directory)) {
-ClusterTemplate template = hostOptions.createTemplate(clusterOptions, given);
+      ClusterTemplate template = hostOptions.createTemplate(clusterOptions, given);
       ClusterConfig planned = template.createConfig(file);
       LocalCluster.checkNoOrphanedData(planned);
       DeterminismScanner.checkJob(JobLoader.loadJob(planned.job()));
@@ -62,5 +57,4 @@ ClusterTemplate template = hostOptions.createTemplate(clusterOptions, given);
     hostOptions.printNextSteps(config, directoryOption.directory, command.commandLine().getOut());
     return 0;
   }
-
 }

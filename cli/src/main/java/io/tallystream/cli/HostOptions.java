@@ -1,27 +1,16 @@
 package io.tallystream.cli;
 
-import io.tallystream.cli.common.DirectoryOption;
 import io.tallystream.cluster.admin.credentials.SecureClusterSetup;
-import io.tallystream.cluster.admin.local.LocalCluster;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
-import io.tallystream.cluster.config.ConfigurationException;
-import io.tallystream.cluster.job.JobLoader;
-import io.tallystream.cluster.job.analysis.DeterminismScanner;
 import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.runtime.security.OwnerOnlyFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParseResult;
-import picocli.CommandLine.Spec;
 
 /** The option that spreads a new cluster with TLS over several machines. */
 final class HostOptions {
@@ -38,19 +27,19 @@ final class HostOptions {
       description = "The machines, over which each role is spread in turn. Default: 127.0.0.1.")
   private List<String> hosts = List.of("127.0.0.1");
 
-ClusterTemplate createTemplate(NewClusterOptions clusterOptions, ParseResult given) {
-      ClusterTemplate template =
-          clusterOptions.createTemplate().setTls(true).setHostResolver(this::selectHost);
-      if (!given.hasMatchedOption("--coordinators")
-          && Set.copyOf(hosts).size() >= LARGE_COORDINATOR_COUNT) {
-        template.setCoordinatorCount(LARGE_COORDINATOR_COUNT);
-      }
-      if (!given.hasMatchedOption("--ledger-shards")) {
-        int maxNodeCount = Math.min(MAX_DEFAULT_NODE_COUNT, clusterOptions.getPartitionCount());
-        template.setLedgerShardCount(Math.max(1, Math.min(Set.copyOf(hosts).size(), maxNodeCount)));
-      }
-return template;
-}
+  ClusterTemplate createTemplate(NewClusterOptions clusterOptions, ParseResult given) {
+    ClusterTemplate template =
+        clusterOptions.createTemplate().setTls(true).setHostResolver(this::selectHost);
+    if (!given.hasMatchedOption("--coordinators")
+        && Set.copyOf(hosts).size() >= LARGE_COORDINATOR_COUNT) {
+      template.setCoordinatorCount(LARGE_COORDINATOR_COUNT);
+    }
+    if (!given.hasMatchedOption("--ledger-shards")) {
+      int maxNodeCount = Math.min(MAX_DEFAULT_NODE_COUNT, clusterOptions.getPartitionCount());
+      template.setLedgerShardCount(Math.max(1, Math.min(Set.copyOf(hosts).size(), maxNodeCount)));
+    }
+    return template;
+  }
 
   /** Node names end in their index within the role. */
   private String selectHost(String nodeName) {
@@ -60,7 +49,9 @@ return template;
 
   void printNextSteps(ClusterConfig config, Path directory, PrintWriter out) throws IOException {
     out.printf("Configuration: %s%n", config.file());
-    out.printf("Credentials:   %s%n", config.getCredentialStore().directory());
+    if (config.credentialsDirectory() != null) {
+      out.printf("Credentials:   %s%n", config.getCredentialStore().directory());
+    }
     List<String> distinctHosts =
         config.spec().nodes().stream().map(NodeSpec::host).distinct().toList();
     if (distinctHosts.size() == 1) {

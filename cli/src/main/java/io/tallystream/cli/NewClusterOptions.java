@@ -124,6 +124,15 @@ final class NewClusterOptions {
 
   /** Refuses a given option that contradicts what an existing cluster's data depends on. */
   void checkImmutableOptions(ClusterConfig existing, ParseResult given) {
+    List<String> conflicts = listConflicts(existing, given);
+    if (!conflicts.isEmpty()) {
+      throw new ConfigurationException(
+          String.join("; ", conflicts)
+              + "; use another directory or, for the job, 'tally job upgrade'");
+    }
+  }
+
+  List<String> listConflicts(ClusterConfig existing, ParseResult given) {
     ClusterSpec spec = existing.spec();
     List<String> conflicts = new ArrayList<>();
     addDifference(conflicts, given, "--partitions", spec.partitionCount());
@@ -144,11 +153,7 @@ final class NewClusterOptions {
       throw new ConfigurationException(
           "--archive applies only to a new cluster; start this one without it, and run 'tally archive enable'");
     }
-    if (!conflicts.isEmpty()) {
-      throw new ConfigurationException(
-          String.join("; ", conflicts)
-              + "; use another directory or, for the job, 'tally job upgrade'");
-    }
+    return conflicts;
   }
 
   /** Describes the other given options that differ from an existing cluster's configuration. */

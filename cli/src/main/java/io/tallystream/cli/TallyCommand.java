@@ -45,6 +45,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       CredentialsCommand.class,
       RunNodeCommand.class,
       SendCommand.class,

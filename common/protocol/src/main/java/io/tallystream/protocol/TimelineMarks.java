@@ -1,9 +1,9 @@
 package io.tallystream.protocol;
 
-import io.tallystream.protocol.proto.TimelineLink;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.TimelineBranch;
+import io.tallystream.protocol.proto.TimelineLink;
 import io.tallystream.protocol.proto.TimelineMark;
 import java.util.List;
 import java.util.OptionalInt;
@@ -24,7 +24,10 @@ public final class TimelineMarks {
   /** Returns the mark, without a batch, of the metadata entry that has {@code link}. */
   public static TimelineMark createEntryMark(TimelineLink link) {
     boolean startsBranch = link.getBranchId() != link.getPreviousBranchId();
-    return TimelineMark.newBuilder().setBranchId(link.getBranchId()).setEntryCount(startsBranch ? 1 : link.getPreviousEntryCount() + 1).build();
+    return TimelineMark.newBuilder()
+        .setBranchId(link.getBranchId())
+        .setEntryCount(startsBranch ? 1 : link.getPreviousEntryCount() + 1)
+        .build();
   }
 
   /** Returns whether two marks name the same metadata entry. */

@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.config.ArchiveConfig;
 import io.tallystream.coordinator.leader.Leader;
 import io.tallystream.coordinator.leader.archive.ArchiveController;
+import io.tallystream.coordinator.leader.archive.BackupController;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.sources.SourceController;
 import io.tallystream.coordinator.log.LogTimeline;
@@ -154,6 +155,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
   /** Returns the access to the source registry, if this node leads. */
   public Optional<SourceController> findSources() {
     return getLeader().map(Leader::getSources);
+  }
+
+  /** Returns the access to backups, if this node leads. */
+  public Optional<BackupController> findBackups() {
+    return getLeader().map(Leader::getBackups);
   }
 
   /** Returns the access to the archive, if this node leads. */

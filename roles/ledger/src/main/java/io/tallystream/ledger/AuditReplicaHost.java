@@ -54,6 +54,7 @@ public final class AuditReplicaHost {
   private final RepairSender repairs;
   private final ClusterSpec cluster;
   private final Messenger messenger;
+  private final String nodeName;
   private final TaskExecutor executor;
   private final Map<Integer, AuditReplica> auditReplicasByShard = new TreeMap<>();
 
@@ -62,6 +63,7 @@ public final class AuditReplicaHost {
     this.environment = environment;
     this.cluster = cluster;
     this.messenger = messenger;
+    this.nodeName = nodeName;
     repairs = new RepairSender(cluster, nodeName, messenger);
     executor = environment.createSerialExecutor(nodeName + "-audit-replica");
     for (int index = 0; index < cluster.getShardCount(); index++) {
@@ -130,7 +132,8 @@ public final class AuditReplicaHost {
         auditReplicasByShard.get(message.getAuditReplicaRequest().getShardIndex());
     if (auditReplica == null
         || !message.hasAuditReplicaRequest()
-        || !messenger.listLedgerNames().contains(sender)
+        // This node reads its own replicas for a backup.
+        || (!sender.equals(nodeName) && !messenger.listLedgerNames().contains(sender))
         || auditReplica.busySenders.contains(sender)) {
       return;
     }

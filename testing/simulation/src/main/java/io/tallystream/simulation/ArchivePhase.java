@@ -2,10 +2,14 @@ package io.tallystream.simulation;
 
 import io.tallystream.coordinator.leader.archive.ArchiveController;
 import io.tallystream.coordinator.status.ArchiveStatus;
+import io.tallystream.protocol.archive.BackupCatalog;
 import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.ArchiveManifest;
+import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.simulation.cluster.SimulatedArchive;
 import io.tallystream.simulation.runtime.SimulatedObjectStores;
 import io.tallystream.simulation.runtime.Simulator;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -50,12 +54,13 @@ final class ArchivePhase {
     }
   }
 
-  /** Ends a random run with a claim under load. */
+  /** Ends a random run with a claim under load, and a restore. */
   void finishPhase() {
     if (isSelected() && hasState(ArchiveStatus.State.ACTIVE)) {
       run.getWorkload().setProducing(true);
       simulator.runFor(simulator.drawLogUniform(1, MAX_STEP_MILLIS));
       fenceCluster();
+      checkRestore();
     }
   }
 
@@ -134,5 +139,27 @@ final class ArchivePhase {
       activateArchive();
     }
     simulator.schedule(simulator.drawLogUniform(100, MAX_STEP_MILLIS), () -> runRandomStep(pauses));
+  }
+
+  private void checkRestore() {
+    SimulatedArchive archive = run.getCluster().getArchive();
+    BackupCatalog catalog = new BackupCatalog(archive.getStore());
+    long batchAfterGap =
+        archive.listManifests().stream()
+            .filter(manifest -> manifest.getArchivedBatch().getFollowsGap())
+            .mapToLong(ArchiveManifest::getBatch)
+            .max()
+            .orElse(0);
+    try {
+      Optional<ObjectKey> key = catalog.findLatestKey();
+      if (key.isPresent()
+          && catalog.readDescriptor(key.get()).getPlannedBatch() >= batchAfterGap - 1) {
+        simulator.countOccurrence("archive_restore");
+        new RestoredCluster(run.getCluster()).checkRestore(run);
+      }
+    } catch (IOException | AssertionError failure) {
+      simulator.reportFailure(new AssertionError("The restore failed: " + failure, failure));
+      simulator.runFor(0);
+    }
   }
 }

@@ -4,6 +4,7 @@ import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.ClusterShape;
 import io.tallystream.simulation.cluster.DurableState;
+import io.tallystream.simulation.cluster.LedgerRead;
 import io.tallystream.simulation.cluster.LedgerReader;
 import io.tallystream.simulation.cluster.RetainedOriginals;
 import io.tallystream.simulation.cluster.SimulatedCluster;
@@ -236,6 +237,11 @@ public final class SimulationRun {
   /** Checks now what the workers' disks would hold after a power loss. */
   public void auditDurableState() {
     checker.auditDurableState();
+  }
+
+  /** Checks a read of a restored copy of this cluster. */
+  void checkLedgerRead(LedgerRead read) {
+    checker.checkLedgerRead(read);
   }
 
   public long getPublishedBatch() {

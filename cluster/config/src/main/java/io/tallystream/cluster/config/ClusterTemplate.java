@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * ledger-0}, {@code worker-0} and so on, and take consecutive ports in that order.
  */
 public final class ClusterTemplate {
-  private final String clusterId = UUID.randomUUID().toString();
+  private String clusterId = UUID.randomUUID().toString();
   private final Map<String, Long> settings = new TreeMap<>();
   private int workerCount = 3;
   private int coordinatorCount = 3;
@@ -37,6 +37,12 @@ public final class ClusterTemplate {
   private @Nullable Database ledgerDatabase;
   private JobConfig job = new JobConfig(JobConfig.DEFAULT_NAME, Map.of(), List.of());
   private UnaryOperator<String> hostResolver = nodeName -> "127.0.0.1";
+
+  /** Continues the cluster {@code id}, which already shows whether it is for tests. */
+  public ClusterTemplate setClusterId(String id) {
+    clusterId = id;
+    return setForTests(false);
+  }
 
   public ClusterTemplate setWorkerCount(int count) {
     workerCount = count;

@@ -145,7 +145,8 @@ public record CredentialStore(Path directory) {
   /** Copies the authority and its lists to {@code target}, and returns its certificate. */
   public X509Certificate copyAuthority(CredentialStore target) throws IOException {
     for (String name : List.of(AUTHORITY_FILE_NAME, CERTIFICATE_FILE_NAME, REVOCATIONS_FILE_NAME)) {
-      OwnerOnlyFiles.writeBytes(target.directory.resolve(name), Files.readAllBytes(directory.resolve(name)));
+      OwnerOnlyFiles.writeBytes(
+          target.directory.resolve(name), Files.readAllBytes(directory.resolve(name)));
     }
     target.addTlsNames(readTlsNames());
     return readAuthority().credential().certificate();

@@ -182,7 +182,7 @@ public final class NodeMain {
           context, () -> NodeAlarmReporter.listAuditAlarms(node.name(), environment.getMetrics()));
     }
 
-    HealthRoutes.addRoutes(context, RoleAssembly.startRole(context));
+    HealthRoutes.addRoutes(context, RoleAssembly.startRole(context, tls));
     MetricsExporter.start(context);
     return context;
   }

@@ -10,6 +10,7 @@ import io.tallystream.cluster.monitor.CoordinatorMonitor;
 import io.tallystream.cluster.monitor.DashboardAssets;
 import io.tallystream.cluster.routes.AcceptedIdsRoute;
 import io.tallystream.cluster.routes.ArchiveRoutes;
+import io.tallystream.cluster.routes.BackupRoute;
 import io.tallystream.cluster.routes.DiskRoutes;
 import io.tallystream.cluster.routes.DismissalRoute;
 import io.tallystream.cluster.routes.JobRoutes;
@@ -33,24 +34,26 @@ import io.tallystream.postgresql.PostgresSink;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.membership.MembershipTracker;
 import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.security.TlsContext;
 import io.tallystream.worker.Worker;
 import io.tallystream.worker.execution.ExecutionSettings;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a role's state machines and mounts its HTTP routes, on the main event loop. */
 final class RoleAssembly {
   private RoleAssembly() {}
 
-  static Readiness startRole(NodeContext context) {
+  static Readiness startRole(NodeContext context, @Nullable TlsContext tls) {
     return switch (context.node().role()) {
-      case COORDINATOR -> startCoordinator(context);
+      case COORDINATOR -> startCoordinator(context, tls);
       case WORKER -> startWorker(context);
       case LEDGER -> startLedgerShard(context);
     };
   }
 
-  private static Readiness startCoordinator(NodeContext context) {
+  private static Readiness startCoordinator(NodeContext context, @Nullable TlsContext tls) {
     Coordinator coordinator =
         Coordinator.start(
             context.environment(),
@@ -70,6 +73,7 @@ final class RoleAssembly {
     MembershipRoutes.addRoutes(context, coordinator);
     DiskRoutes.addRoutes(context, coordinator);
     ArchiveRoutes.addRoutes(context, coordinator);
+    BackupRoute.addRoute(context, coordinator, tls);
     JobRoutes.addRoutes(context, coordinator);
     TimelineRoutes.addRoutes(context, coordinator);
     TimeRoutes.addRoutes(context, coordinator);

@@ -171,8 +171,17 @@ public final class CoordinatorSettings {
           30_000,
           "Time for which a shard's primary may be silent, while its standby answers, before the standby takes over.");
 
+  public static final Setting BACKUP_INTERVAL =
+      new Setting(
+          "backup_interval_millis",
+          300_000,
+          100,
+          86_400_000,
+          "Time between the starts of automatic backups to the archive. A restore replays this long and one round of checkpoints.");
+
   public static final List<Setting> ALL =
       List.of(
+          BACKUP_INTERVAL,
           LEDGER_FAILOVER_MILLIS,
           POLL_INTERVAL,
           WORKER_TIMEOUT,

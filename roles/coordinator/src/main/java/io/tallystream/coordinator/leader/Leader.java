@@ -6,6 +6,7 @@ import io.tallystream.coordinator.leader.admission.AdmissionController;
 import io.tallystream.coordinator.leader.admission.IndexGuard;
 import io.tallystream.coordinator.leader.archive.ArchiveContext;
 import io.tallystream.coordinator.leader.archive.ArchiveController;
+import io.tallystream.coordinator.leader.archive.BackupController;
 import io.tallystream.coordinator.leader.balancing.LoadSharePolicy;
 import io.tallystream.coordinator.leader.balancing.MoveCompletionPolicy;
 import io.tallystream.coordinator.leader.balancing.PartitionMovePolicy;
@@ -83,6 +84,7 @@ public final class Leader {
 
   private final ShardRegistry shardRegistry;
   private final ArchiveController archive;
+  private final BackupController backups;
   private final Publisher publisher;
   private final MapLauncher mapLauncher;
   private final MemoryGuard memory;
@@ -117,20 +119,20 @@ public final class Leader {
             context.getMonotonicMillis());
     forks = new ForkDetector(context, state);
     context.setHaltCondition(forks::isHalted);
+    ArchiveContext archiveContext =
+        new ArchiveContext(
+            context.environment,
+            context.getRequests(),
+            context.metadata,
+            state,
+            context.alarms,
+            context::appendEntry,
+            context::isLeading,
+            this::advancePublication);
+    backups = new BackupController(archiveContext, context.committedLog, nodeName, context.epoch);
     archive =
         new ArchiveController(
-            new ArchiveContext(
-                context.environment,
-                context.getRequests(),
-                context.metadata,
-                state,
-                context.alarms,
-                context::appendEntry,
-                context::isLeading,
-                this::advancePublication),
-            archiveConfig,
-            forks::isHalted,
-            this::hasCopiedIntent);
+            archiveContext, archiveConfig, forks::isHalted, this::hasCopiedIntent);
     logCopier = new LogCopier(context, forks, archive::advanceArchive);
     timelines =
         new TimelineController(
@@ -229,6 +231,10 @@ public final class Leader {
 
   public SourceController getSources() {
     return sources;
+  }
+
+  public BackupController getBackups() {
+    return backups;
   }
 
   public ArchiveController getArchive() {
@@ -369,6 +375,7 @@ public final class Leader {
     forks.reportFork();
     logCopier.advanceCopies();
     archive.runTick();
+    backups.runTick();
     health.evaluateIfDue();
     shardRegistry.fenceIfDue();
     if (nowMillis - state.checkpointProgress.getRoundMillis() >= BACKGROUND_ROUND_MILLIS) {

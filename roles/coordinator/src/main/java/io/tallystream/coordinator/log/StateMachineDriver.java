@@ -94,7 +94,7 @@ final class StateMachineDriver {
 
   static List<ByteString> appendTerminator(List<ByteSlice> image) {
     return Stream.concat(image.stream().map(ByteStrings::wrapSlice), Stream.of(ByteString.EMPTY))
-            .toList();
+        .toList();
   }
 
   StepQueue.Effect createRestoreEffect(List<ByteString> chunks) {

@@ -40,9 +40,16 @@ public final class StoredMetadata {
   }
 
   /** Starts a new Raft log on an empty disk. Every member must get the same {@code chunks}. */
-  public static void writeInitialSnapshot(Disk disk, List<ByteSlice> chunks, long randomSeed) throws IOException {
-    LogStore store = LogStore.recoverStore(disk, MetadataLogSettings.SNAPSHOT_INTERVAL_BYTES.defaultValue(), true, randomSeed).store();
-    store.installSnapshot(new Snapshot(RaftPosition.newBuilder().setTerm(1).setIndex(1).build(), StateMachineDriver.appendTerminator(chunks)));
+  public static void writeInitialSnapshot(Disk disk, List<ByteSlice> chunks, long randomSeed)
+      throws IOException {
+    LogStore store =
+        LogStore.recoverStore(
+                disk, MetadataLogSettings.SNAPSHOT_INTERVAL_BYTES.defaultValue(), true, randomSeed)
+            .store();
+    store.installSnapshot(
+        new Snapshot(
+            RaftPosition.newBuilder().setTerm(1).setIndex(1).build(),
+            StateMachineDriver.appendTerminator(chunks)));
     store.syncChanges();
   }
 

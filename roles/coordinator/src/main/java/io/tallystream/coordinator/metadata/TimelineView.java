@@ -48,14 +48,14 @@ public record TimelineView(Metadata metadata) {
   /** Returns the resolution with which {@code timeline} continues this log. */
   public ForkResolution.Builder createResolution(int timeline) {
     // A hold and deferred blocks stay. Applying the entry adds the earlier runs.
-return getResolution().toBuilder()
-                .clearCorrectedRuns()
-                .clearLateRuns()
-                .setHistoryNumber(timeline)
-                // A term has 31 bits, so no leader of an earlier timeline reaches this epoch.
-                .setEpochOffset((long) timeline << Integer.SIZE)
-                .setLastAbandonment(getLastAbandonment());
-}
+    return getResolution().toBuilder()
+        .clearCorrectedRuns()
+        .clearLateRuns()
+        .setHistoryNumber(timeline)
+        // A term has 31 bits, so no leader of an earlier timeline reaches this epoch.
+        .setEpochOffset((long) timeline << Integer.SIZE)
+        .setLastAbandonment(getLastAbandonment());
+  }
 
   /** Returns whether {@code mark} was taken before the latest fork was resolved. */
   public boolean precedesResolution(TimelineMark mark) {

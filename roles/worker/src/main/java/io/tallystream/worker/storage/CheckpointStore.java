@@ -35,8 +35,7 @@ final class CheckpointStore implements BlobStore.Owner {
           .thenComparingLong(CheckpointRef::getImageId);
 
   /** {@code parentBatch} is the batch of the image that this one extends; 0 for a full image. */
-  private record ChunkKey(
-      CheckpointRef checkpoint, long parentBatch, int chunkIndex, int chunkCount) {
+  record ChunkKey(CheckpointRef checkpoint, long parentBatch, int chunkIndex, int chunkCount) {
     static final int BYTES = 3 * Integer.BYTES + 3 * Long.BYTES;
 
     static ChunkKey decodeKey(ByteSlice encoded) {

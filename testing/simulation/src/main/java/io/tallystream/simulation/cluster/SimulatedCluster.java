@@ -112,6 +112,10 @@ public final class SimulatedCluster {
     return archive;
   }
 
+  public JobModel getModel() {
+    return model;
+  }
+
   public boolean canJobFail() {
     return model.canFail();
   }

@@ -119,7 +119,8 @@ public final class LocalCluster {
   public static void checkNoOrphanedData(ClusterConfig config) {
     Path restoreDirectory = config.file().resolveSibling(RESTORE_DIRECTORY_NAME);
     if (Files.exists(restoreDirectory) && !Files.exists(config.file())) {
-      throw new ConfigurationException("%s exists; repeat 'tally restore'".formatted(restoreDirectory));
+      throw new ConfigurationException(
+          "%s exists; repeat 'tally restore'".formatted(restoreDirectory));
     }
     if (Files.exists(config.dataRoot()) && !Files.exists(config.file())) {
       throw new ConfigurationException(

@@ -161,10 +161,14 @@ public final class DiskLossDetector {
   }
 
   private static String describeLoss(PossibleLoss loss) {
-    String startTime = loss.getStartTimeMillis() == 0 ? "the cluster's first start" : Instant.ofEpochMilli(loss.getStartTimeMillis()).toString();
+    String startTime =
+        loss.getStartTimeMillis() == 0
+            ? "the cluster's first start"
+            : Instant.ofEpochMilli(loss.getStartTimeMillis()).toString();
     if (loss.getWorkersCount() == 0) {
       return "Possible loss %d: the cluster was restored from its archive at %s. Records that the former cluster acknowledged after %s may be in no batch."
-          .formatted(loss.getNumber(), Instant.ofEpochMilli(loss.getDetectionTimeMillis()), startTime);
+          .formatted(
+              loss.getNumber(), Instant.ofEpochMilli(loss.getDetectionTimeMillis()), startTime);
     }
     return "Possible loss %d: the workers %s%s lost data at the same time. Records that were acknowledged between %s and their repair may be in no batch. It was detected at %s."
         .formatted(
@@ -174,7 +178,7 @@ public final class DiskLossDetector {
                 .limit(MAX_LISTED_WORKER_COUNT)
                 .toList(),
             loss.getWorkersCount() > MAX_LISTED_WORKER_COUNT ? " and others" : "",
-startTime,
+            startTime,
             Instant.ofEpochMilli(loss.getDetectionTimeMillis()));
   }
 

@@ -56,8 +56,6 @@ record ResolutionWriter(BiConsumer<MetadataEntry.Builder, Runnable> appender, in
   }
 
   private MetadataEntry.Builder createResolution(TimelineView logTimeline) {
-    return MetadataEntry.newBuilder()
-        .setForkResolution(
-            logTimeline.createResolution(timeline));
+    return MetadataEntry.newBuilder().setForkResolution(logTimeline.createResolution(timeline));
   }
 }

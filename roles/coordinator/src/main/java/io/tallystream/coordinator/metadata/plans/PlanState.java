@@ -1,9 +1,9 @@
 package io.tallystream.coordinator.metadata.plans;
 
-import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
@@ -136,7 +136,8 @@ public final class PlanState {
   /** Replaces a plan by {@code replanned}, if both stem from the same allocation. */
   public void adoptPlan(BatchPlan replanned) {
     BatchHeader header = replanned.getManifest().getHeader();
-    if (TimelineMarks.getFirstPlanHash(header) == TimelineMarks.getFirstPlanHash(getHeader(header.getBatch()))) {
+    if (TimelineMarks.getFirstPlanHash(header)
+        == TimelineMarks.getFirstPlanHash(getHeader(header.getBatch()))) {
       plans.remove(header.getBatch());
       retainPlan(ByteSlice.wrap(replanned.toByteArray()));
     }

@@ -1,0 +1,115 @@
+package io.tallystream.cli;
+
+import io.tallystream.archive.restore.ArchiveRestorer;
+import io.tallystream.archive.store.ObjectStores;
+import io.tallystream.cli.common.DirectoryOption;
+import io.tallystream.cli.common.ExitCode;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ClusterTemplate;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.recovery.ClusterRestorer;
+import io.tallystream.cluster.recovery.RestoreStaging;
+import io.tallystream.runtime.store.ObjectStore;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.Spec;
+
+/** {@code tally restore}. */
+@Command(
+    name = "restore",
+    description = {
+      "Prepare the empty directory DIR from an archive, without starting it. The former cluster can publish no further batch.",
+      "The cluster id, the job, the partitions and the ledger shards come from the archive. So do the batch interval and the settings, unless you give them."
+    },
+    footer = {
+      "  tally restore --archive /mnt/archive --directory restored",
+      "  tally restore --archive s3://billing/1 -d restored --hosts a,b,c --credentials saved"
+    })
+final class RestoreCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+  @Mixin private DirectoryOption directoryOption;
+  @Mixin private NewClusterOptions clusterOptions;
+  @Mixin private HostOptions hostOptions;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description =
+          "A copy of the former cluster's credentials directory, whose authority is kept. Default: a new authority, if the former cluster used TLS or --hosts is given.")
+  private @Nullable Path savedCredentials;
+
+  @Override
+  public Integer call() throws IOException {
+    ParseResult given = command.commandLine().getParseResult();
+    if (!given.hasMatchedOption("--archive")) {
+      throw new ConfigurationException("give --archive URL");
+    }
+    String url = clusterOptions.getArchiveUrl();
+    PrintWriter out = command.commandLine().getOut();
+    try (ObjectStore store = ObjectStores.openStore(url);
+        RestoreStaging staging = new RestoreStaging(directoryOption.directory)) {
+      ClusterRestorer restorer = new ClusterRestorer(store, url, staging);
+      ClusterTemplate template = createTemplate(restorer, given);
+      ClusterConfig planned = restorer.createConfig(template);
+      checkOptions(planned, given);
+      if (savedCredentials != null) {
+        restorer.adoptAuthority(planned, savedCredentials);
+      }
+      ArchiveRestorer.Summary summary = restorer.restoreCluster(planned, template.formatConfig());
+      ClusterConfig config = staging.commitFiles();
+      out.printf(
+          "Restored cluster %s through batch %d as timeline %d. Its first start replays %d batches.%n",
+          config.spec().clusterId(),
+          summary.lastBatch(),
+          summary.timeline(),
+          summary.lastBatch() - summary.checkpointBatch());
+      hostOptions.printNextSteps(config, directoryOption.directory, out);
+      if (savedCredentials == null && config.credentialsDirectory() != null) {
+        out.println("The authority is new, so every sender and reader needs a new credential.");
+      }
+      out.printf(
+          "Once the senders have resent what was not archived, run: tally cluster dismiss-loss %d --directory %s%n",
+          summary.lossNumber(), directoryOption.directory);
+    }
+    return ExitCode.SUCCESS;
+  }
+
+  private ClusterTemplate createTemplate(ClusterRestorer restorer, ParseResult given)
+      throws IOException {
+    ClusterTemplate template =
+        hostOptions
+            .createTemplate(clusterOptions, given)
+            .setTls(
+                savedCredentials != null
+                    || given.hasMatchedOption("--hosts")
+                    || restorer.hasUsedTls())
+            .putSettings(restorer.getBackup().getSettingsMap())
+            .putSettings(given.matchedOptionValue("--set", Map.of()));
+    return given.hasMatchedOption("--batch-interval")
+        ? template
+        : template.setBatchInterval(
+            Duration.ofMillis(restorer.getBackup().getBatchIntervalMillis()));
+  }
+
+  private void checkOptions(ClusterConfig archived, ParseResult given) {
+    List<String> conflicts = clusterOptions.listConflicts(archived, given);
+    if (!conflicts.isEmpty()) {
+      throw new ConfigurationException(
+          String.join("; ", conflicts) + "; a restore cannot change that");
+    }
+    if (given.hasMatchedOption("--job-jar")) {
+      command.commandLine().getErr().println("Ignored: --job-jar; the archive has the job's code.");
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.tallystream.cluster.recovery;
+
+import io.tallystream.archive.restore.ArchiveRestorer;
+import io.tallystream.archive.store.ObjectStores;
+import io.tallystream.cluster.admin.credentials.SecureClusterSetup;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ClusterTemplate;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.config.CredentialStore;
+import io.tallystream.cluster.config.JobConfig;
+import io.tallystream.cluster.job.JobFiles;
+import io.tallystream.cluster.security.RevocationArchiver;
+import io.tallystream.ledger.store.Resources;
+import io.tallystream.protocol.archive.ArchiveObjects;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.proto.ArchivedFile;
+import io.tallystream.protocol.proto.BackupDescriptor;
+import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.log.DirectoryIdentity;
+import io.tallystream.runtime.process.FileSystemDisk;
+import io.tallystream.runtime.security.OwnerOnlyFiles;
+import io.tallystream.runtime.store.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+
+/** Writes the configuration, the credentials and the data directories of an archived cluster. */
+public final class ClusterRestorer {
+  private static final int COPY_THREAD_COUNT = 8;
+  private static final String OPTION_PREFIX = "job_options.";
+
+  private final ObjectStore store;
+  private final String url;
+  private final Path directory;
+  private final ArchiveRestorer restorer;
+
+  /** Reads the archive without changing it. */
+  public ClusterRestorer(ObjectStore store, String url, RestoreStaging staging) throws IOException {
+    this.store = store;
+    this.url = url;
+    directory = staging.getDirectory();
+    restorer = new ArchiveRestorer(store, url, new SecureRandom());
+  }
+
+  public BackupDescriptor getBackup() {
+    return restorer.getBackup();
+  }
+
+  public boolean hasUsedTls() throws IOException {
+    return RevocationArchiver.hasLists(store);
+  }
+
+  /** Gives {@code template} the values that the data depends on, and returns its configuration. */
+  public ClusterConfig createConfig(ClusterTemplate template) throws IOException {
+    Map<String, String> definition = restorer.getFirstClaim().getDefinitionMap();
+    Map<String, String> jobOptions = new TreeMap<>();
+    definition.forEach(
+        (name, value) -> {
+          if (name.startsWith(OPTION_PREFIX)) {
+            jobOptions.put(name.substring(OPTION_PREFIX.length()), value);
+          }
+        });
+    List<Path> jars = new ArrayList<>();
+    for (ArchivedFile file : restorer.getFirstClaim().getJobFilesList()) {
+      jars.add(
+          Files.write(
+              directory.resolve("job-%d.jar".formatted(jars.size())),
+              ArchiveObjects.readFile(store, file).toByteArray()));
+    }
+    long shardsPerNode = getBackup().getSettingsOrDefault(ClusterSpec.SHARDS_PER_NODE.name(), 1);
+    template
+        .setClusterId(getBackup().getClusterId())
+        .setPartitionCount(
+            Integer.parseInt(restorer.getFirstClaim().getDefinitionOrThrow("partitions")))
+        .setLedgerShardCount((int) (getBackup().getAuditTrailsCount() / shardsPerNode))
+        .setJob(
+            new JobConfig(restorer.getFirstClaim().getDefinitionOrThrow("job"), jobOptions, jars));
+    Path file = directory.resolve(ClusterConfig.FILE_NAME);
+    SecureClusterSetup.copyInputFiles(template.createConfig(file), template);
+    ClusterConfig config = template.createConfig(file);
+    if (config.spec().getShardCount() != getBackup().getAuditTrailsCount()) {
+      throw new ConfigurationException(
+          "the options give %d ledger shards, but the archived cluster has %d"
+              .formatted(config.spec().getShardCount(), getBackup().getAuditTrailsCount()));
+    }
+    return config;
+  }
+
+  /**
+   * Keeps the authority in {@code savedDirectory}, so that its unrevoked credentials stay valid.
+   */
+  public void adoptAuthority(ClusterConfig config, Path savedDirectory) throws IOException {
+    CredentialStore credentials = config.getCredentialStore();
+    List<String> lists =
+        RevocationArchiver.readLists(
+            store, new CredentialStore(savedDirectory).copyAuthority(credentials));
+    if (lists.isEmpty()) {
+      throw new ConfigurationException(
+          "--credentials=%s holds an authority that the archived cluster has not used"
+              .formatted(savedDirectory));
+    }
+    for (String text : lists) {
+      credentials.adoptRevocations(text);
+    }
+    // The saved files of these holders may be revoked, or may name the former hosts.
+    credentials.issueCredentials(
+        Stream.concat(
+                CredentialStore.DEFAULT_PRINCIPALS.stream(),
+                config.spec().nodes().stream().map(CredentialStore::getPrincipal))
+            .toList(),
+        config.spec(),
+        CredentialStore.DEFAULT_VALIDITY);
+  }
+
+  /** Fences the former cluster, and stages every file of {@code config}. */
+  public ArchiveRestorer.Summary restoreCluster(ClusterConfig config, String configText)
+      throws IOException {
+    if (config.ledgerDatabase() != null) {
+      config.ledgerDatabase().checkUnused();
+    }
+    if (config.credentialsDirectory() != null) {
+      SecureClusterSetup.createMissingCredentials(config);
+    }
+    ObjectStores.prepareStore(url);
+    ArchiveRestorer.Summary summary = restoreDisks(config);
+    OwnerOnlyFiles.writeText(config.file(), configText);
+    if (SecureClusterSetup.hasSeveralHosts(config)) {
+      Path bundles = SecureClusterSetup.writeHostBundles(config);
+      for (NodeSpec node : config.spec().nodes()) {
+        Path dataRoot =
+            bundles.resolve(node.host()).resolve(directory.relativize(config.dataRoot()));
+        OwnerOnlyFiles.createDirectories(dataRoot);
+        Files.move(config.getDataDirectory(node.name()), dataRoot.resolve(node.name()));
+      }
+    }
+    return summary;
+  }
+
+  private ArchiveRestorer.Summary restoreDisks(ClusterConfig config) throws IOException {
+    String identity = config.spec().formatIdentity(JobFiles.formatIdentity(config.job()));
+    ExecutorService executor = Executors.newFixedThreadPool(COPY_THREAD_COUNT);
+    try (Resources resources = new Resources()) {
+      Map<String, Disk> disksByName = new HashMap<>();
+      for (NodeSpec node : config.spec().nodes()) {
+        OwnerOnlyFiles.createDirectories(config.getDataDirectory(node.name()));
+        Disk disk =
+            resources.addResource(
+                FileSystemDisk.openDirectory(config.getDataDirectory(node.name())));
+        DirectoryIdentity.claimDirectory(disk, identity, node.name());
+        disksByName.put(node.name(), disk);
+      }
+      return restorer.restoreDisks(
+          config.spec(),
+          name -> Objects.requireNonNull(disksByName.get(name)),
+          executor,
+          System.currentTimeMillis());
+    } finally {
+      executor.shutdown();
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.tallystream.protocol.archive;
+
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.ArchivedFile;
+import io.tallystream.protocol.proto.BackupDescriptor;
+import io.tallystream.protocol.proto.BackupFile;
+import io.tallystream.runtime.store.ObjectKey;
+import io.tallystream.runtime.store.ObjectStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** The backups of an archive. Every method blocks. */
+public record BackupCatalog(ObjectStore store) {
+  public static final ObjectKey FILES = new ObjectKey("backup-files");
+
+  /** The previous backup stays for a running restore, and in case the latest is damaged. */
+  private static final int RETAINED_BACKUP_COUNT = 2;
+
+  private static final int BACKUPS_PER_RETENTION = 8;
+
+  /** Identifies a backup by the epoch of its leader and its number within that epoch. */
+  public record BackupId(long epoch, int number) {
+    private ObjectKey getFilePrefix() {
+      return FILES.resolveChild(HexFormat.of().toHexDigits(epoch) + formatSuffix());
+    }
+
+    private ObjectKey getDescriptorKey(long firstManifestIndex) {
+      return new ObjectKey(
+          ArchiveLayout.getBackupKey(firstManifestIndex, epoch).path() + formatSuffix());
+    }
+
+    private String formatSuffix() {
+      return "-" + HexFormat.of().toHexDigits(number);
+    }
+  }
+
+  public ArchivedFile writeFile(BackupId id, BackupFile file) throws IOException {
+    return ArchiveObjects.writeFile(store, id.getFilePrefix(), file.toByteArray());
+  }
+
+  public BackupFile readFile(ArchivedFile file) throws IOException {
+    return ByteStrings.parseMessage(BackupFile.parser(), ArchiveObjects.readFile(store, file));
+  }
+
+  /** Makes a backup valid. */
+  public void createDescriptor(BackupId id, BackupDescriptor descriptor) throws IOException {
+    ObjectKey key = id.getDescriptorKey(descriptor.getFirstManifest().getIndex());
+    if (!ArchiveObjects.createMessage(store, key, descriptor)) {
+      throw new InvalidArchiveException(store, key, "already describes another backup");
+    }
+  }
+
+  /** Returns the key of the descriptor that needs the fewest manifests. */
+  public Optional<ObjectKey> findLatestKey() throws IOException {
+    return listDescriptorKeys().stream().reduce((earlier, later) -> later);
+  }
+
+  public BackupDescriptor readDescriptor(ObjectKey key) throws IOException {
+    return ArchiveObjects.findMessage(store, key, BackupDescriptor.parser())
+        .orElseThrow(() -> new InvalidArchiveException(store, key, "is missing"));
+  }
+
+  /**
+   * Deletes all but the latest backups, and the files that no backup names. Files from {@code
+   * finishedId} on stay, since a later leader may be writing them.
+   *
+   * @param retentionMillis unless 0, some older backups stay too, because retention deletes batches
+   *     only up to a backup of that age
+   */
+  public void deleteObsoleteBackups(BackupId finishedId, long retentionMillis) throws IOException {
+    List<ObjectKey> keys = listDescriptorKeys();
+    long firstIndex = new ArchiveReader(store).findFirstIndex();
+    long spacingMillis = retentionMillis / BACKUPS_PER_RETENTION + 1;
+    Set<Long> coveredIntervals = new HashSet<>();
+    Set<String> namedPaths = new HashSet<>();
+    for (int index = 0; index < keys.size(); index++) {
+      BackupDescriptor backup = readDescriptor(keys.get(index));
+      if (index >= keys.size() - RETAINED_BACKUP_COUNT
+          || (retentionMillis > 0
+              && backup.getFirstManifest().getIndex() >= firstIndex
+              && coveredIntervals.add(backup.getTimeMillis() / spacingMillis))) {
+        listFiles(backup).forEach(file -> namedPaths.add(file.getKey()));
+      } else {
+        store.deleteObject(keys.get(index));
+      }
+    }
+    for (ObjectKey key : store.listObjects(FILES)) {
+      if (key.path().compareTo(finishedId.getFilePrefix().path()) < 0
+          && !namedPaths.contains(key.path())) {
+        store.deleteObject(key);
+      }
+    }
+  }
+
+  public static List<ArchivedFile> listFiles(BackupDescriptor descriptor) {
+    List<ArchivedFile> files = new ArrayList<>(descriptor.getLogFilesList());
+    files.addAll(descriptor.getCheckpointFilesList());
+    descriptor.getAuditTrailsList().forEach(trail -> files.addAll(trail.getFilesList()));
+    return files;
+  }
+
+  private List<ObjectKey> listDescriptorKeys() throws IOException {
+    return store.listObjects(ArchiveLayout.BACKUPS).stream()
+        .filter(key -> ArchiveLayout.parseNumber(key).isPresent())
+        .toList();
+  }
+}

@@ -1,0 +1,147 @@
+package io.tallystream.coordinator.leader.archive;
+
+import io.tallystream.protocol.archive.ArchiveReader;
+import io.tallystream.protocol.archive.BackupCatalog;
+import io.tallystream.protocol.archive.ManifestChain;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.ArchiveManifest;
+import io.tallystream.protocol.proto.ArchivePosition;
+import io.tallystream.protocol.proto.ArchivedFile;
+import io.tallystream.protocol.proto.BackupDescriptor;
+import io.tallystream.protocol.proto.BackupFile;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Writes one backup, with one request at a time. It repeats a step that has failed. */
+final class BackupWriter {
+  private static final int FILE_BYTES = 4 << 20;
+
+  private final ArchiveContext context;
+  private final BackupCatalog.BackupId id;
+  private final Deque<BackupPart> remainingParts;
+  private final Consumer<BackupDescriptor> onValid;
+  private final String url;
+  private final long firstArchivedBatch;
+  private final long firstManifestIndex;
+  private final BackupDescriptor.Builder descriptor;
+  private final List<ArchivedFile> partFiles = new ArrayList<>();
+  private BackupFile.Builder file = BackupFile.newBuilder();
+  private long fileBytes;
+  private String error = "";
+
+  /** The first of {@code parts} must hold the present metadata, whose lineage is all archived. */
+  BackupWriter(
+      ArchiveContext context,
+      BackupCatalog.BackupId id,
+      List<BackupPart> parts,
+      Consumer<BackupDescriptor> onValid) {
+    this.context = context;
+    this.id = id;
+    this.onValid = onValid;
+    remainingParts = new ArrayDeque<>(parts);
+    url = context.getArchive().getUrl();
+    firstArchivedBatch = context.getArchive().getFirstBatch();
+    ArchivePosition end = context.getArchive().getPosition();
+    firstManifestIndex =
+        end.getIndex() - Math.max(0, end.getBatch() - context.metadata().getReleasedBatch());
+    ClusterSpec cluster = context.state().cluster;
+    descriptor =
+        BackupDescriptor.newBuilder()
+            .setClusterId(cluster.clusterId())
+            .setTimeMillis(context.environment().getWallClockMillis())
+            .setPlannedBatch(context.metadata().getPlannedBatch())
+            .setBatchIntervalMillis(cluster.batchIntervalMillis())
+            .putAllSettings(new TreeMap<>(cluster.settings()));
+  }
+
+  /** Returns whether the archive was replaced or has a new gap, which ends this backup. */
+  boolean isAborted() {
+    return !url.equals(context.getArchive().getUrl())
+        || firstArchivedBatch != context.getArchive().getFirstBatch();
+  }
+
+  /** Returns why the latest step failed, or an empty string. */
+  String getError() {
+    return error;
+  }
+
+  void runStep() {
+    if (!context.leading().getAsBoolean()
+        || isAborted()
+        || !context.getArchive().getFenceReason().isEmpty()) {
+      return;
+    }
+    BackupPart part = remainingParts.peekFirst();
+    if (part == null) {
+      writeDescriptor();
+    } else if (!part.isComplete() && fileBytes < FILE_BYTES) {
+      part.fetchPage(
+          file,
+          byteCount -> {
+            fileBytes += byteCount;
+            finishStep();
+          },
+          this::repeatStep);
+    } else if (fileBytes > 0) {
+      writeFile();
+    } else {
+      remainingParts.removeFirst().describeFiles(partFiles, descriptor);
+      partFiles.clear();
+      finishStep();
+    }
+  }
+
+  private void writeFile() {
+    BackupFile content = file.build();
+    context.submitTask(
+        url,
+        store -> new BackupCatalog(store).writeFile(id, content),
+        stored -> {
+          partFiles.add(stored);
+          file = BackupFile.newBuilder();
+          fileBytes = 0;
+          finishStep();
+        },
+        this::repeatStep);
+  }
+
+  private void writeDescriptor() {
+    // A restore of ids without their records would exclude the resends of those records.
+    long requiredBatch =
+        descriptor.getAuditTrailsList().stream()
+            .mapToLong(trail -> trail.getEnd().getBatch())
+            .reduce(descriptor.getPlannedBatch(), Math::max);
+    if (requiredBatch >= firstArchivedBatch
+        && requiredBatch > context.getArchive().getPosition().getBatch()) {
+      repeatStep("the archive does not have batch %d yet".formatted(requiredBatch));
+      return;
+    }
+    BackupDescriptor content = descriptor.build();
+    context.submitTask(
+        url,
+        store -> {
+          ArchiveManifest first = new ArchiveReader(store).readManifest(firstManifestIndex);
+          BackupDescriptor complete =
+              content.toBuilder().setFirstManifest(ManifestChain.getPosition(first)).build();
+          new BackupCatalog(store).createDescriptor(id, complete);
+          return complete;
+        },
+        onValid,
+        this::repeatStep);
+  }
+
+  private void finishStep() {
+    error = "";
+    context.environment().getEventLoop().execute(this::runStep);
+  }
+
+  private void repeatStep(String cause) {
+    error = cause;
+    context.environment().getEventLoop().schedule(Timeouts.RETRY_MILLIS, this::runStep);
+  }
+}
