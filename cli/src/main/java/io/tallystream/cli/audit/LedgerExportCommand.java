@@ -50,7 +50,8 @@ final class LedgerExportCommand extends ReadCommand {
         output -> {
           RowPrinter printer;
           long batch;
-          try (LedgerConnection.RowSource source = ledger.openRows(formatFirstPath())) {
+          try (LedgerConnection.RowSource source =
+              outputOption.openRows(ledger, formatFirstPath())) {
             batch = source.batch();
             if (invoicedBatch != null && invoicedBatch > batch) {
               throw createUsageError(
@@ -62,7 +63,7 @@ final class LedgerExportCommand extends ReadCommand {
           }
           if (period != null && invoicedBatch != null) {
             try (LedgerConnection.RowSource source =
-                ledger.openRows(formatAdjustmentsPath(invoicedBatch))) {
+                outputOption.openRows(ledger, formatAdjustmentsPath(invoicedBatch))) {
               printRows(source, batch, printer);
             }
           }
