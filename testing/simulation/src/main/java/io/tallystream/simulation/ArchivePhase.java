@@ -34,7 +34,7 @@ final class ArchivePhase {
     simulator = run.getSimulator();
   }
 
-  /** Call it before any node has started. */
+  /** A coordinator that is already running gets a configured archive at its next start. */
   void startFaults() {
     if (isSelected()) {
       if (simulator.drawChance(0.5)) {

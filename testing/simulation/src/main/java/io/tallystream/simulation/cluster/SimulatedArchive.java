@@ -10,7 +10,9 @@ import io.tallystream.simulation.runtime.Simulator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A cluster's archive, as an observer without faults sees it. */
 public final class SimulatedArchive {
@@ -18,6 +20,7 @@ public final class SimulatedArchive {
 
   private final Simulator simulator;
   private final List<ArchiveManifest> manifests = new ArrayList<>();
+  private final Set<String> configuredNames = new HashSet<>();
   private ArchiveConfig config = ArchiveConfig.NONE;
 
   SimulatedArchive(Simulator simulator) {
@@ -29,7 +32,16 @@ public final class SimulatedArchive {
     config = new ArchiveConfig(URL, () -> List.of(new byte[] {1, 2, 3}));
   }
 
-  public ArchiveConfig getConfig() {
+  /** Returns whether the running process of {@code coordinatorName} started with the archive. */
+  public boolean isConfigured(String coordinatorName) {
+    return configuredNames.contains(coordinatorName);
+  }
+
+  /** Returns the configuration with which {@code coordinatorName} is starting. */
+  ArchiveConfig loadConfig(String coordinatorName) {
+    if (!config.url().isEmpty()) {
+      configuredNames.add(coordinatorName);
+    }
     return config;
   }
 

@@ -279,7 +279,7 @@ public final class SimulatedNode {
       case COORDINATOR -> {
         coordinator =
             Coordinator.start(
-                environment, clusterSpec, name, messenger, cluster.getArchive().getConfig());
+                environment, clusterSpec, name, messenger, cluster.getArchive().loadConfig(name));
         AuditReplicaHost.start(environment, clusterSpec, name, messenger);
       }
       case LEDGER -> {

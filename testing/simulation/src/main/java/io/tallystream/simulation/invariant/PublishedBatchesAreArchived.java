@@ -36,6 +36,9 @@ final class PublishedBatchesAreArchived implements Invariant {
   private int checkedManifestCount;
   private long checkedReleaseBatch;
 
+  /** The last batch whose intent a leader without a configured archive can have proposed. */
+  private long lastUnconfiguredBatch;
+
   PublishedBatchesAreArchived(SimulatedCluster cluster, BatchHistory history) {
     this.cluster = cluster;
     this.history = history;
@@ -44,14 +47,20 @@ final class PublishedBatchesAreArchived implements Invariant {
   @Override
   public void checkSentMessage(MessageFaults.Message message) {
     long batch = message.envelope().getPublish().getManifest().getHeader().getBatch();
-    Coordinator sender = batch == 0 ? null : cluster.getNode(message.sender()).findCoordinator();
-    if (sender == null) {
+    Coordinator sender = cluster.getNode(message.sender()).findCoordinator();
+    if (sender != null
+        && sender.findArchive().isPresent()
+        && !cluster.getArchive().isConfigured(message.sender())) {
+      lastUnconfiguredBatch =
+          Math.max(lastUnconfiguredBatch, sender.getMetadata().getPlannedBatch());
+    }
+    if (sender == null || batch == 0) {
       return;
     }
     ArchiveState archive = sender.getMetadata().getArchive();
-    boolean configured = !cluster.getArchive().getConfig().url().isEmpty();
     if (archive.isPaused()
-        || (!configured && (!archive.isEnabled() || batch < archive.getFirstBatch()))) {
+        || (batch <= lastUnconfiguredBatch
+            && (!archive.isEnabled() || batch < archive.getFirstBatch()))) {
       permittedBatches.add(batch);
     }
     checkPermitted(batch, "published");
