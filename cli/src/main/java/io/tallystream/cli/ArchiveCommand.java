@@ -10,6 +10,7 @@ import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.status.ArchiveStatus;
 import io.tallystream.protocol.archive.ArchiveReader;
 import io.tallystream.protocol.archive.ArchiveVerifier;
+import io.tallystream.protocol.archive.BackupCatalog;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -144,7 +145,8 @@ final class ArchiveCommand {
 
   @Command(
       name = "verify",
-      description = "Read every archived batch, and check the hash chain and the checksums.",
+      description =
+          "Read every archived batch and the latest backup, and check the hash chain and the checksums.",
       footer = {
         "  tally archive verify --directory my-cluster",
         "  tally archive verify --archive /mnt/archive"
@@ -186,9 +188,21 @@ final class ArchiveCommand {
         if (config.isPresent()) {
           new ArchiveReader(store).checkOwner(config.get().spec().clusterId());
         }
+        Optional<Long> backupIndex =
+            new BackupCatalog(store)
+                .verifyLatestBackup()
+                .map(backup -> backup.getFirstManifest().getIndex());
         ArchiveVerifier.Report report =
             ArchiveVerifier.verifyArchive(
-                store, status.map(ArchiveStatus::manifestIndex).orElse(0L));
+                store,
+                Math.max(
+                    backupIndex.orElse(0L), status.map(ArchiveStatus::manifestIndex).orElse(0L)));
+        if (backupIndex.isEmpty()) {
+          command
+              .commandLine()
+              .getErr()
+              .println("The archive has no backup, which a restore needs. Run 'tally backup'.");
+        }
         command
             .commandLine()
             .getOut()

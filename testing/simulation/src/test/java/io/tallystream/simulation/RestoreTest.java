@@ -131,6 +131,43 @@ class RestoreTest extends ScenarioTestBase {
     }
   }
 
+  @SeededTest
+  void refusesArchiveThatEndsBeforeTheLastBatchOfItsBackup(long seed) throws IOException {
+    startWithBackup(seed);
+    run.waitUntil("three backups", () -> getCount("backups_total") >= 3);
+    RestoredCluster restored = copyArchive(cluster);
+    ObjectStore copy = restored.getCluster().getArchive().getStore();
+    long requiredBatch =
+        BackupCatalog.getRequiredBatch(new BackupCatalog(copy).verifyLatestBackup().orElseThrow());
+    ArchiveReader reader = new ArchiveReader(copy);
+    long lastIndex = reader.findLastIndex();
+    while (reader.readManifest(lastIndex).getBatch() >= requiredBatch) {
+      copy.deleteObject(ArchiveLayout.getManifestKey(lastIndex--));
+    }
+
+    assertThatThrownBy(restored::restoreDisks)
+        .isInstanceOf(InvalidArchiveException.class)
+        .hasMessageContaining(ArchiveLayout.getManifestKey(lastIndex + 1).path());
+    assertThat(reader.findLastIndex()).isEqualTo(lastIndex);
+  }
+
+  @Test
+  void verifiesEachFileOfTheLatestBackup() throws IOException {
+    startWithBackup(1);
+    run.waitUntil("three backups", () -> getCount("backups_total") >= 3);
+    ObjectStore store = cluster.getArchive().getStore();
+    BackupCatalog catalog = new BackupCatalog(store);
+
+    for (var file : BackupCatalog.listFiles(catalog.verifyLatestBackup().orElseThrow())) {
+      ObjectKey key = new ObjectKey(file.getKey());
+      byte[] content = store.findObject(key).orElseThrow();
+      store.deleteObject(key);
+
+      assertThatThrownBy(catalog::verifyLatestBackup).hasMessageContaining(key.path());
+      store.createObject(key, content);
+    }
+  }
+
   /** The first claim is that of a restore whose disks never start. */
   private void checkRepeatedRestores() throws IOException {
     RestoredCluster first = copyArchive(cluster);

@@ -104,7 +104,16 @@ public final class ArchiveRestorer {
     }
     replay = new MetadataReplay(store, url, ReplicatedMetadata.replayPages(pages).getMetadata());
     maxTimeline = replay.getMetadata().getTimeline().getResolution().getHistoryNumber();
-    reader.readChain(getFirstIndex(), reader.findLastIndex(), this::recordManifest);
+    reader.readChain(getFirstIndex(), reader.findLastIndex(getFirstIndex()), this::recordManifest);
+    long requiredBatch = BackupCatalog.getRequiredBatch(backup);
+    if (requiredBatch >= replay.getMetadata().getArchive().getFirstBatch()
+        && requiredBatch > lastManifest.getBatch()) {
+      throw new InvalidArchiveException(
+          store,
+          ArchiveLayout.getManifestKey(lastManifest.getIndex() + 1),
+          "is missing: the manifests end at batch %d, but %s needs batch %d"
+              .formatted(lastManifest.getBatch(), key.path(), requiredBatch));
+    }
   }
 
   /** Returns the claim with the cluster's definition and its configured JAR files. */

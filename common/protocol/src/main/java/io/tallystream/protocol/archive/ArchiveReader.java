@@ -53,7 +53,11 @@ public record ArchiveReader(ObjectStore store) {
    * not mistaken for the end of the chain.
    */
   public long findLastIndex() throws IOException {
-    long firstIndex = findFirstIndex();
+    return findLastIndex(findFirstIndex());
+  }
+
+  /** Like {@link #findLastIndex()}, but ignores the groups before that of {@code firstIndex}. */
+  public long findLastIndex(long firstIndex) throws IOException {
     long lastIndex = firstIndex;
     for (long index = firstIndex; ; index += ArchiveLayout.GROUP_SIZE) {
       OptionalLong greatest = findGreatestNumber(ArchiveLayout.getManifestGroupKey(index));

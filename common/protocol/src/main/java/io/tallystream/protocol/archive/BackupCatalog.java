@@ -97,6 +97,35 @@ public record BackupCatalog(ObjectStore store) {
     }
   }
 
+  /**
+   * Returns the last batch whose ids a backup holds. A restore of ids without their records would
+   * exclude the resends of those records.
+   */
+  public static long getRequiredBatch(BackupDescriptor descriptor) {
+    return descriptor.getAuditTrailsList().stream()
+        .mapToLong(trail -> trail.getEnd().getBatch())
+        .reduce(descriptor.getPlannedBatch(), Math::max);
+  }
+
+  /** Reads every file of the latest backup, and returns its descriptor, if there is a backup. */
+  public Optional<BackupDescriptor> verifyLatestBackup() throws IOException {
+    for (Optional<ObjectKey> key = findLatestKey(); key.isPresent(); key = findLatestKey()) {
+      try {
+        BackupDescriptor descriptor = readDescriptor(key.get());
+        for (ArchivedFile file : listFiles(descriptor)) {
+          readFile(file);
+        }
+        return Optional.of(descriptor);
+      } catch (InvalidArchiveException invalid) {
+        // Otherwise the leader may have deleted this backup meanwhile.
+        if (findLatestKey().equals(key)) {
+          throw invalid;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   public static List<ArchivedFile> listFiles(BackupDescriptor descriptor) {
     List<ArchivedFile> files = new ArrayList<>(descriptor.getLogFilesList());
     files.addAll(descriptor.getCheckpointFilesList());

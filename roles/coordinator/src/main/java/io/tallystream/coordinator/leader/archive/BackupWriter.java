@@ -111,17 +111,13 @@ final class BackupWriter {
   }
 
   private void writeDescriptor() {
-    // A restore of ids without their records would exclude the resends of those records.
-    long requiredBatch =
-        descriptor.getAuditTrailsList().stream()
-            .mapToLong(trail -> trail.getEnd().getBatch())
-            .reduce(descriptor.getPlannedBatch(), Math::max);
+    BackupDescriptor content = descriptor.build();
+    long requiredBatch = BackupCatalog.getRequiredBatch(content);
     if (requiredBatch >= firstArchivedBatch
         && requiredBatch > context.getArchive().getPosition().getBatch()) {
       repeatStep("the archive does not have batch %d yet".formatted(requiredBatch));
       return;
     }
-    BackupDescriptor content = descriptor.build();
     context.submitTask(
         url,
         store -> {
