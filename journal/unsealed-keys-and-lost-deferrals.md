@@ -10,7 +10,7 @@ Their totals restarted unless the operator ran `tally job seal-keys` before the 
 | Wait if a shard's audit trail has final rows | Chosen. Every evicted key with output has one, and none expires. The trail must first have reached the last batch of the earlier release. |
 | Seal without an operator | Rejected. A final row does not say whether `restartState` evicted it on purpose, sealing cannot be undone, and the tombstones of years of keys may not fit the workers' heaps. |
 
-The leader logs the decision by itself for `period-totals`, for a job that evicts only by windows or restarts, and for a ledger without final rows. A job that has windows or restarts now, and had `finalizeWhen` only in an earlier version, is not detected.
+The leader logs the decision by itself for `period-totals`, for a job at version 0 that evicts only by windows or restarts, and for a ledger without final rows. Exempting later versions too was wrong, since an earlier version may have had `finalizeWhen`. Such a job can be sealed only while the decision is pending.
 
 `seal-keys` used to scan the ledger while batches of the earlier release could still be unpublished, and so miss their keys. It now publishes a batch first. The refusal of upgrades before sealing is deleted, since no record is planned then.
 

@@ -21,6 +21,7 @@ public final class EvictingJob implements Job {
               row ->
                   row.getLong(KEY) == 1 && row.getBatchContext().planTimeMillis() < reopenMillis);
       case "unmatched" -> counts.finalizeWhen(row -> row.getLong(KEY) == 9);
+      case "restarting" -> counts.restartWhen(row -> row.getLong(KEY) == 9);
       default -> counts;
     };
   }

@@ -29,7 +29,7 @@ def upgrade_cluster(work_directory, eviction):
 
 def run_case(work_directory):
     sealed = (True, {1: 2, 2: 3, 3: 1}, {"key_finalized": 1})
-    expected = {"expired": sealed, "final": sealed, "reopened": sealed, "unmatched": (False, {1: 3, 2: 3, 3: 1}, {})}
+    expected = {"expired": sealed, "final": sealed, "reopened": sealed, "restarting": sealed, "unmatched": (False, {1: 3, 2: 3, 3: 1}, {})}
     actual = {eviction: upgrade_cluster(work_directory, eviction) for eviction in expected}
     return report_result(expected, actual, actual == expected)
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Writes a cluster that evicted_keys_are_sealed.py reads. Key 1 has two records, and key 2 has three.
 # Usage: unshare --net create-archive.sh RELEASE_DIRECTORY EVICTION
-# "expired" was written by release 0.1.0; "final", "reopened" and "unmatched" by commit cb435ba5.
+# "expired" was written by release 0.1.0; "final", "reopened", "restarting" and "unmatched" by commit cb435ba5.
 set -euo pipefail
 output_directory=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
 release=${1:?RELEASE_DIRECTORY is required} eviction=${2:?EVICTION is required}
@@ -23,9 +23,10 @@ initial_eviction=$([[ $eviction == expired ]] && echo expired || echo none)
 run_tally cluster start --coordinators 1 --workers 2 --partitions 2 --batch-interval 100ms \
   --job com.example.EvictingJob --job-jar "$directory/job.jar" --job-option "eviction=$initial_eviction"
 send_rows 0,1 1,1
-[[ $eviction == expired ]] || run_tally job upgrade --job-option "eviction=$eviction" --job-option "reopen_millis=$(date --date '40 seconds' +%s000)"
+[[ $eviction == expired ]] || run_tally job upgrade --job-option "eviction=${eviction/restarting/final}" --job-option "reopen_millis=$(date --date '40 seconds' +%s000)"
 send_rows 2,2 3,2 4,2
 [[ $eviction != final ]] || run_tally job upgrade --job-option eviction=none
+[[ $eviction != restarting ]] || run_tally job upgrade --job-option eviction=restarting
 run_tally cluster stop
 tar --create --gzip --owner=0 --group=0 --numeric-owner --sort=name --exclude=.lock --exclude=compiler-directives.json --exclude=reserve \
   --exclude=logs --exclude=run --file "$output_directory/$eviction.tar.gz" --directory "$directory/cluster" .

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "seal-keys",
     description =
-        "Reject all later records of the keys that an earlier release evicted, so that none replaces a total. This cannot be undone, and does not suit a job that calls restartState.",
+        "Reject all later records of the keys that an earlier release evicted, so that none replaces a total. This cannot be undone, and does not suit a job that reuses restarted keys.",
     footer = "  tally job seal-keys --directory my-cluster")
 final class SealKeysCommand implements Callable<Integer> {
   /** The output of {@code --json}. */

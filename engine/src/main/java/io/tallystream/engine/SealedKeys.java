@@ -46,12 +46,16 @@ public final class SealedKeys {
         .build();
   }
 
-  /** Throws {@link MalformedDataException} unless the workers can apply {@code command}. */
-  public static void checkCommand(ControlCommand command, Pipeline pipeline) {
+  /** Throws {@link MalformedDataException} if {@code pipeline} evicts keys only on purpose. */
+  public static void checkSealable(Pipeline pipeline) {
     if (evictsOnlyOnPurpose(pipeline)) {
       throw new MalformedDataException(
           "a job with windows, restartAfter or restartWhen evicts its keys on purpose, so they cannot be sealed");
     }
+  }
+
+  /** Throws {@link MalformedDataException} unless the workers can apply {@code command}. */
+  public static void checkCommand(ControlCommand command, Pipeline pipeline) {
     Columns keys = new Columns(pipeline.getSchemas().getKeySchema(), 0);
     for (LookupChunk.PartitionRows part :
         JobCommands.parseLookupChunk(command).getPartitionsList()) {

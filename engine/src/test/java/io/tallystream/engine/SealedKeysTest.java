@@ -63,9 +63,7 @@ class SealedKeysTest {
 
   @Test
   void refusesAJobThatRestartsItsKeysAndAnOversizedCommand() {
-    assertThatThrownBy(
-            () ->
-                SealedKeys.checkCommand(createCommand(1), COUNTS.restartAfter(Duration.ofHours(1))))
+    assertThatThrownBy(() -> SealedKeys.checkSealable(COUNTS.restartAfter(Duration.ofHours(1))))
         .hasMessageContaining("cannot be sealed");
     assertThatThrownBy(
             () -> SealedKeys.checkCommand(createCommand(SealedKeys.MAX_KEY_COUNT + 1), COUNTS))

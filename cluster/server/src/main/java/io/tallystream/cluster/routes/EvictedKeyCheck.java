@@ -32,15 +32,18 @@ record EvictedKeyCheck(NodeEnvironment environment, Coordinator coordinator, Job
     environment
         .getComputeExecutor()
         .submitTask(
-            () -> evictsSafely(loader.loadVersion(version, jar)),
+            () -> evictsSafely(loader.loadVersion(version, jar), version.getNumber()),
             this::finishCheck,
             failure -> finishCheck(false));
   }
 
-  /** Every release closed the periods of period-totals by a logged bound. */
-  private static boolean evictsSafely(LoadedJob loaded) {
+  /**
+   * Every release closed the periods of period-totals by a logged bound. Another job's pipeline
+   * proves nothing about its earlier versions, which the log does not keep.
+   */
+  private static boolean evictsSafely(LoadedJob loaded, long versionNumber) {
     return loaded.job() instanceof PeriodTotalsJob
-        || SealedKeys.evictsOnlyOnPurpose(loaded.pipeline());
+        || (versionNumber == 0 && SealedKeys.evictsOnlyOnPurpose(loaded.pipeline()));
   }
 
   private void finishCheck(boolean evictsSafely) {

@@ -14,6 +14,7 @@ import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.leader.state.JobAlarms;
 import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.jobs.JobRegistry;
+import io.tallystream.engine.SealedKeys;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;
@@ -180,10 +181,14 @@ public final class JobRoutes {
       ByteSlice jar = getJar(version);
       List<LookupTableState> loadedTables =
           coordinator.getMetadata().getJobRegistry().listLoadedTables();
+      boolean awaitsSeal = coordinator.getMetadata().getSourceRegistry().awaitsEvictedKeyDecision();
 
       runJobCode(
           validationExecutor,
           () -> {
+            if (command.getType().equals(SealedKeys.COMMAND_TYPE) && !awaitsSeal) {
+              validator.checkSealable(version, jar);
+            }
             if (command.getType().equals(JobCommands.UPGRADE)
                 && !BuiltInJobs.NAMES.contains(
                     JobCommands.parseUpgrade(command).getVersion().getJobName())) {

@@ -91,6 +91,11 @@ public final class CommandValidator {
     return command;
   }
 
+  /** Throws {@link MalformedDataException} if {@code version} evicts keys only on purpose. */
+  public void checkSealable(JobVersion version, ByteSlice jar) {
+    SealedKeys.checkSealable(loader.loadVersion(version, jar).pipeline());
+  }
+
   public static LookupTable findTable(List<LookupTable> tables, String name) {
     return tables.stream()
         .filter(table -> table.name().equals(name))

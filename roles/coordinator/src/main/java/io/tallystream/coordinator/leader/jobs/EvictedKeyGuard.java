@@ -17,7 +17,7 @@ public final class EvictedKeyGuard {
   private static final AlarmType KEYS_UNSEALED =
       new AlarmType(
           "keys_unsealed",
-          "Run `tally job seal-keys`. Add `--allow-restarts` if the job reuses keys after restartState.");
+          "Run `tally job seal-keys`. Add `--allow-restarts` if the job reuses keys after restartState, restartAfter or restartWhen.");
 
   private final Metadata metadata;
   private final ShardTable shards;
