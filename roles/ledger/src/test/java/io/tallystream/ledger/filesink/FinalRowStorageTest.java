@@ -43,10 +43,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Final rows beside a state, in a sink without row history, which merges after every batch. */
 class FinalRowStorageTest {
-  private static final Schema SCHEMA = Schema.of(Field.ofInteger("key"), Field.ofInteger("total"));
+  private static final Field PERIOD = Field.ofDate("period");
   private static final WriteToken TOKEN = new WriteToken(0, 0);
   private static final int ROWS_PER_BATCH = 4_096;
   private static final int BATCH_COUNT = 20;
+
+  /** The batches written in all if each of 20 absorbs the runs of at most twice its size. */
+  private static final int MERGED_BATCH_COUNT = 58;
 
   @TempDir private Path directory;
   private final Random random = new Random(1);
@@ -54,13 +57,25 @@ class FinalRowStorageTest {
   private final List<Integer> pageRowCounts = new ArrayList<>();
   private long maxMergeBytes = Long.MAX_VALUE;
   private long batchBytes;
+  private Schema schema = Schema.of(Field.ofInteger("key"), Field.ofInteger("total"));
+
+  @Test
+  void writesRowsOfDistinctMonthsOnce() throws IOException {
+    schema = Schema.of(Field.ofInteger("key"), PERIOD, Field.ofInteger("total"));
+
+    assertThat(publishFinalRows(/* distinct= */ true)).isEqualTo(BATCH_COUNT * ROWS_PER_BATCH);
+
+    assertThat(measureSnapshotLog())
+        .isBetween((BATCH_COUNT - 2) * batchBytes * 9 / 10, BATCH_COUNT * batchBytes * 11 / 10);
+  }
 
   @Test
   void rewritesRowsOfOneMonthLogarithmicallyOften() throws IOException {
     assertThat(publishFinalRows(/* distinct= */ true)).isEqualTo(BATCH_COUNT * ROWS_PER_BATCH);
 
     assertThat(measureSnapshotLog())
-        .isBetween((BATCH_COUNT - 2) * batchBytes * 9 / 10, BATCH_COUNT * batchBytes * 5);
+        .isBetween(
+            (BATCH_COUNT - 2) * batchBytes * 9 / 10, MERGED_BATCH_COUNT * batchBytes * 11 / 10);
   }
 
   @Test
@@ -79,7 +94,9 @@ class FinalRowStorageTest {
 
   /** Returns the number of totals at the end. */
   private int publishFinalRows(boolean distinct) throws IOException {
-    SinkSpec spec = new SinkSpec("cluster", 0, 1, 1, new JobSchemas(SCHEMA, SCHEMA, 1, 1));
+    SinkSpec spec =
+        new SinkSpec(
+            "cluster", 0, 1, 1, new JobSchemas(schema, schema, schema.getFieldCount() - 1, 1));
     // The log has one file, which therefore keeps all that was written.
     try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory);
         FileSink sink =
@@ -104,7 +121,7 @@ class FinalRowStorageTest {
             sink.readTotalsPage(
                     BATCH_COUNT,
                     0,
-                    new KeyFilter(List.of(), new Columns(SCHEMA, 0)),
+                    new KeyFilter(List.of(), new Columns(schema, 0)),
                     KeyMinimum.NONE,
                     keyPosition)
                 .orElseThrow();
@@ -125,27 +142,34 @@ class FinalRowStorageTest {
     }
   }
 
-  private static Map<Long, Long> collectFirstTotals(List<PackedRows> chunks) {
-    Columns rows = new Columns(SCHEMA, 0);
+  private Map<Long, Long> collectFirstTotals(List<PackedRows> chunks) {
+    Columns rows = new Columns(schema, 0);
     chunks.forEach(chunk -> chunk.appendTo(rows));
     Map<Long, Long> totals = new HashMap<>();
     for (int row = 0; row < rows.getRowCount(); row++) {
-      totals.putIfAbsent(rows.getLong(0, row), rows.getLong(1, row));
+      totals.putIfAbsent(rows.getLong(0, row), rows.getLong(schema.getFieldIndex("total"), row));
     }
     return totals;
   }
 
   private StateCommit createCommit(long batch, long firstKey) {
-    Columns rows = new Columns(SCHEMA, 0);
+    Columns rows = new Columns(schema, 0);
     for (int index = 0; index < ROWS_PER_BATCH; index++) {
-      EncodedRowsCodec.appendValues(rows, firstKey + index, random.nextLong(1L << 40));
-      expectedTotals.put(firstKey + index, rows.getLong(1, index));
+      long total = random.nextLong(1L << 40);
+      if (schema.fields().contains(PERIOD)) {
+        EncodedRowsCodec.appendValues(rows, firstKey + index, 31 * batch, total);
+      } else {
+        EncodedRowsCodec.appendValues(rows, firstKey + index, total);
+      }
+      expectedTotals.put(firstKey + index, total);
     }
     PackedRows finalRows = PackedRows.encodeRows(rows);
     batchBytes = finalRows.bytes().length();
     StateStep.Builder reset =
         StateStep.newBuilder()
-            .setReset(StateShape.newBuilder().setLayout(TableLayouts.describeSchema(SCHEMA, 1)));
+            .setReset(
+                StateShape.newBuilder()
+                    .setLayout(TableLayouts.describeSchema(schema, schema.getFieldCount() - 1)));
     return new StateCommit(
         new Commit(
             new CommitSummary(new PartitionHead(0, batch, batch), ByteSlice.EMPTY),
