@@ -14,15 +14,24 @@ import io.tallystream.engine.operator.RowDigest;
 final class OutputHasher {
   private final boolean coversEncoding;
   private long inputHash;
+  private long inputRowCount;
+
+  /** The index, among the batch's input rows, of the first row of the current chunk. */
+  private long chunkStartIndex;
 
   OutputHasher(PlanRules rules) {
     coversEncoding = !rules.isAtLeast(PlanRules.VERSION_4);
   }
 
-  /** Adds shuffled rows whose effect on the state the output may not show. */
+  void startChunk(int rowCount) {
+    chunkStartIndex = inputRowCount;
+    inputRowCount += rowCount;
+  }
+
+  /** Adds the current chunk, whose effect on the state the output may not show. */
   void addInputRows(Columns rows) {
     if (!coversEncoding) {
-      inputHash += RowDigest.computeDigest(rows);
+      inputHash += RowDigest.computeOrderedDigest(rows, chunkStartIndex);
     }
   }
 
@@ -31,12 +40,12 @@ final class OutputHasher {
         coversEncoding ? KeyHash.combineBytes(inputHash, encodedSummary) : inputHash + rejectDigest;
   }
 
-  /** The low half of {@code recordKey} depends on whether the shuffle uses {@link RecordRanks}. */
-  void addReducerReject(long recordKey, ByteSlice reason) {
+  /** {@code recordKey} depends on whether the shuffle uses {@link RecordRanks}; {@code origin}, the record's first row in the current chunk, does not. */
+  void addReducerReject(long recordKey, int origin, ByteSlice reason) {
     inputHash =
         coversEncoding
             ? KeyHash.combineBytes(KeyHash.combineHash(inputHash, recordKey), reason)
-            : inputHash + KeyHash.combineBytes(recordKey & (-1L << 32), reason);
+            : inputHash + KeyHash.combineBytes(KeyHash.combineHash(recordKey & (-1L << 32), chunkStartIndex + origin), reason);
   }
 
   long computeHash(

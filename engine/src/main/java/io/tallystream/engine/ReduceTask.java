@@ -298,6 +298,7 @@ final class ReduceTask {
       if (input.getRowCount() == 0) {
         return;
       }
+      hasher.startChunk(input.getRowCount());
       if (program.layout.hasStatus) {
         hasher.addInputRows(input.getColumns());
       }
@@ -391,7 +392,7 @@ final class ReduceTask {
           bytesByReason.computeIfAbsent(
               reason, text -> ByteSlice.wrap(text.getBytes(StandardCharsets.UTF_8)));
       rejects.addRecord(rangeIndexes[origin], getRecordIndex(origin), reason);
-      hasher.addReducerReject(getRecordKey(origin), reasonBytes);
+      hasher.addReducerReject(getRecordKey(origin), origin, reasonBytes);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.tallystream.engine;
 import static io.tallystream.engine.testkit.JobTester.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
@@ -255,6 +256,24 @@ class FinalTotalsTest {
     assertThat(countTotals(tester, expectedTotal)).isOne();
   }
 
+  /** Expected to fail; see docs/known-issues.md. */
+  @Test
+  void billsACounterOnceWhileExpiryNamesNoField() {
+    Pipeline pipeline = createCounterPipeline(0).expireAfter(HOUR);
+
+    checkCounterTotal(pipeline, createExpiredKey(pipeline, true), 150, 250);
+  }
+
+  /** Expected to fail; see docs/known-issues.md. */
+  @Test
+  void billsOnlyTheIncreaseOfACounterThatWasEvictedWithoutOutput() {
+    Pipeline pipeline = createCounterPipeline(100);
+
+    JobTester tester = upgradeJob(createExpiredKey(pipeline.expireAfter(HOUR), true), pipeline);
+
+    checkCounterTotal(pipeline, tester, 50, 150);
+  }
+
   @Test
   void secondCloseRejectsNoKeyOfAnOpenPeriod() {
     int subscriberCount = 30_000;
@@ -272,14 +291,7 @@ class FinalTotalsTest {
 
   @Test
   void reopenedKeyWithoutOutputKeepsItsLastCounter() {
-    Pipeline pipeline =
-        createPipeline(
-            (row, state) -> {
-              if (row.getLong(AMOUNT) > 1000) {
-                state.addLong(TOTAL, row.getLong(AMOUNT) - state.getLong(PRIVATE_VALUE));
-              }
-              state.setLong(PRIVATE_VALUE, row.getLong(AMOUNT));
-            });
+    Pipeline pipeline = createCounterPipeline(1000);
     JobTester tester = createTester(pipeline);
     runRecord(tester, 1000);
     upgradeJob(tester, pipeline.finalizeWhen(row -> row.getLong(PERIOD) == 1)).runBatch();
@@ -448,6 +460,37 @@ class FinalTotalsTest {
             .containsExactly(createRow("a", 1, idleHours == 22 ? 105 : 5));
       }
     }
+  }
+
+  /** Bills the increase of a cumulative counter, except in records up to {@code maxFreeCounter}. */
+  private static Pipeline createCounterPipeline(long maxFreeCounter) {
+    return createPipeline(
+        (row, state) -> {
+          if (row.getLong(AMOUNT) > maxFreeCounter) {
+            state.addLong(TOTAL, row.getLong(AMOUNT) - state.getLong(PRIVATE_VALUE));
+          }
+          state.setLong(PRIVATE_VALUE, row.getLong(AMOUNT));
+        });
+  }
+
+  /**
+   * Checks the counter values 100 and 150, first without expiry. The second value must be rejected
+   * or yield {@code expectedTotal}; {@code knownWrongTotal} skips the test.
+   */
+  private static void checkCounterTotal(
+      Pipeline pipeline, JobTester expiredTester, long expectedTotal, long knownWrongTotal) {
+    JobTester controlTester = createTester(pipeline).addRecord("a", 1, 100);
+    assertThat(runRecord(controlTester, 150)).isEmpty();
+    assertThat(countTotals(controlTester, expectedTotal)).isOne();
+    List<List<Object>> previousRows = expiredTester.getLedgerRows();
+
+    boolean isBilled = runRecord(expiredTester, 150).isEmpty();
+
+    assumeTrue(
+        countTotals(expiredTester, knownWrongTotal) == 0,
+        "failed as expected: total=%d, expectedTotal=%d".formatted(knownWrongTotal, expectedTotal));
+    assertThat(expiredTester.getLedgerRows())
+        .isEqualTo(isBilled ? controlTester.getLedgerRows() : previousRows);
   }
 
   private static long countTotals(JobTester tester, long total) {

@@ -11,6 +11,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.KeyedStream;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.RecordRejectedException;
 import io.tallystream.api.job.Window;
 import io.tallystream.engine.testkit.LocalRunner;
 import io.tallystream.engine.testkit.TestRange;
@@ -72,11 +73,45 @@ class LogicalDigestTest {
     assertThat(computeHashOfReject(1)).isNotEqualTo(computeHashOfReject(2));
   }
 
+  @Test
+  void outputHashCoversWhichRecordTheKeyedFunctionRejected() {
+    assertThat(computeHashOfPrivateState(1, 1, 2)).isNotEqualTo(computeHashOfPrivateState(2, 1, 2));
+  }
+
+  @Test
+  void outputHashCoversTheOrderOfPrivateInput() {
+    assertThat(computeHashOfPrivateState(0, 1, 2))
+        .isEqualTo(computeHashOfPrivateState(0, 1, 2))
+        .isNotEqualTo(computeHashOfPrivateState(0, 2, 1));
+  }
+
+  /** One key stores the last of {@code amounts} other than {@code rejectedAmount}, without output. */
+  private static long computeHashOfPrivateState(long rejectedAmount, long... amounts) {
+    Pipeline pipeline = KEYED.process(List.of(AMOUNT), List.of(SUM), (row, state) -> {
+      if (row.getLong(AMOUNT) == rejectedAmount) {
+        throw new RecordRejectedException("amount");
+      }
+      state.setLong(SUM, row.getLong(AMOUNT));
+    });
+    Columns records = createRecords(1);
+    records.truncateRows(amounts.length);
+    for (int rowIndex = 0; rowIndex < amounts.length; rowIndex++) {
+      records.setLong(0, rowIndex, 2);
+      records.setLong(2, rowIndex, amounts[rowIndex]);
+      records.setLong(1, rowIndex, 100_000);
+    }
+    return computeBatchHash(pipeline, records);
+  }
+
   private static long computeHashOfReject(long amount) {
     Columns records = createRecords(1);
     records.setLong(0, 0, 50);
     records.setLong(2, 0, amount);
-    return new LocalRunner(JobCompiler.compileJob(parameters -> SUMS, 1), 1)
+    return computeBatchHash(SUMS, records);
+  }
+
+  private static long computeBatchHash(Pipeline pipeline, Columns records) {
+    return new LocalRunner(JobCompiler.compileJob(parameters -> pipeline, 1), 1)
         .runBatch(createHeader(1), List.of(TestRange.encodeRange(0, 1, 0, records, 50)))
         .get(0)
         .getOutputHash();

@@ -15,11 +15,26 @@ public final class RowDigest {
   private RowDigest() {}
 
   public static long computeDigest(Columns rows) {
+    return sumRowHashes(rows, 0, /* isOrdered= */ false);
+  }
+
+  /**
+   * Also covers the index of each row, counted from {@code firstRowIndex}. The sum over consecutive
+   * chunks does not depend on their sizes.
+   */
+  public static long computeOrderedDigest(Columns rows, long firstRowIndex) {
+    return sumRowHashes(rows, firstRowIndex, /* isOrdered= */ true);
+  }
+
+  private static long sumRowHashes(Columns rows, long firstRowIndex, boolean isOrdered) {
     int rowCount = rows.getRowCount();
     long[] hashes = new long[Math.min(rowCount, GROUP_SIZE)];
     long sum = rowCount;
     for (int start = 0; start < rowCount; start += GROUP_SIZE) {
       int count = Math.min(GROUP_SIZE, rowCount - start);
+      for (int index = 0; isOrdered && index < count; index++) {
+        hashes[index] = firstRowIndex + start + index;
+      }
       for (int fieldIndex = 0; fieldIndex < rows.getSchema().getFieldCount(); fieldIndex++) {
         addColumn(rows, fieldIndex, start, count, hashes);
       }
