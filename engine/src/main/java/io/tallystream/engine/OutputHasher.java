@@ -40,12 +40,17 @@ final class OutputHasher {
         coversEncoding ? KeyHash.combineBytes(inputHash, encodedSummary) : inputHash + rejectDigest;
   }
 
-  /** {@code recordKey} depends on whether the shuffle uses {@link RecordRanks}; {@code origin}, the record's first row in the current chunk, does not. */
+  /**
+   * {@code recordKey} depends on whether the shuffle uses {@link RecordRanks}; {@code origin}, the
+   * record's first row in the current chunk, does not.
+   */
   void addReducerReject(long recordKey, int origin, ByteSlice reason) {
     inputHash =
         coversEncoding
             ? KeyHash.combineBytes(KeyHash.combineHash(inputHash, recordKey), reason)
-            : inputHash + KeyHash.combineBytes(KeyHash.combineHash(recordKey & (-1L << 32), chunkStartIndex + origin), reason);
+            : inputHash
+                + KeyHash.combineBytes(
+                    KeyHash.combineHash(recordKey & (-1L << 32), chunkStartIndex + origin), reason);
   }
 
   long computeHash(

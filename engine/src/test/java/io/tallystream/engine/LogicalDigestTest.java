@@ -85,14 +85,20 @@ class LogicalDigestTest {
         .isNotEqualTo(computeHashOfPrivateState(0, 2, 1));
   }
 
-  /** One key stores the last of {@code amounts} other than {@code rejectedAmount}, without output. */
+  /**
+   * One key stores the last of {@code amounts} other than {@code rejectedAmount}, without output.
+   */
   private static long computeHashOfPrivateState(long rejectedAmount, long... amounts) {
-    Pipeline pipeline = KEYED.process(List.of(AMOUNT), List.of(SUM), (row, state) -> {
-      if (row.getLong(AMOUNT) == rejectedAmount) {
-        throw new RecordRejectedException("amount");
-      }
-      state.setLong(SUM, row.getLong(AMOUNT));
-    });
+    Pipeline pipeline =
+        KEYED.process(
+            List.of(AMOUNT),
+            List.of(SUM),
+            (row, state) -> {
+              if (row.getLong(AMOUNT) == rejectedAmount) {
+                throw new RecordRejectedException("amount");
+              }
+              state.setLong(SUM, row.getLong(AMOUNT));
+            });
     Columns records = createRecords(1);
     records.truncateRows(amounts.length);
     for (int rowIndex = 0; rowIndex < amounts.length; rowIndex++) {
