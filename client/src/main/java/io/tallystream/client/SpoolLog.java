@@ -133,13 +133,13 @@ final class SpoolLog implements Closeable {
 
           @Override
           public void handleBadSector(long fileId, UnreadableDataException failure) {
-            filesById.computeIfAbsent(fileId, LogFile::new);
+            addDamagedFile(fileId);
             reportBadSector(fileId);
           }
 
           @Override
           public void handleDamage(RecordLog.Damage damage) {
-            filesById.computeIfAbsent(damage.fileId(), LogFile::new);
+            addDamagedFile(damage.fileId());
             reportLoss(damage.fileId(), "damaged or truncated");
           }
         };
@@ -147,7 +147,7 @@ final class SpoolLog implements Closeable {
     for (SyncedFile synced : syncedFiles) {
       LogFile file = filesById.get(synced.fileId());
       if (file != null && synced.prefix().equals(prefix)) {
-        file.retainedOffset = synced.retainedOffset();
+        file.retainedOffset = Math.max(file.retainedOffset, synced.retainedOffset());
         file.refusedSiteIds.addAll(synced.refusedSiteIds());
       }
     }
@@ -321,6 +321,11 @@ final class SpoolLog implements Closeable {
         .findFirst()
         .map(file -> new Position(file.id, getOffset.applyAsLong(file)))
         .orElse(Position.END);
+  }
+
+  /** A damaged file retains nothing, because each start would report it again. */
+  private void addDamagedFile(long fileId) {
+    filesById.computeIfAbsent(fileId, LogFile::new).retainedOffset = Long.MAX_VALUE;
   }
 
   private LogFile addEntry(RecordLocation location, SpoolEntry entry) {

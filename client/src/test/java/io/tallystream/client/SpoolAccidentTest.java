@@ -141,6 +141,28 @@ class SpoolAccidentTest {
   }
 
   @Test
+  void reportsTruncatedFileOnceWithoutPublication() throws Exception {
+    receiver.answersQueries = false;
+    reportsLostFileUntilFlushHasThrownAndKeepsTheCursor(1, 50);
+  }
+
+  @Test
+  void reportsLostStateAndRecoversCursorFromRetainedEntries() throws Exception {
+    receiver.answersQueries = false;
+    acceptFrames();
+    try (TallyClient client = openClient()) {
+      sendRecords(client);
+      client.flush(TIMEOUT);
+    }
+    deleteFiles("state-");
+
+    try (TallyClient client = openClient()) {
+      assertThat(client.findCursor()).contains(Integer.toString(SEND_COUNT));
+      assertThatThrownBy(() -> client.flush(TIMEOUT)).hasMessageContaining("both state files");
+    }
+  }
+
+  @Test
   void refusesCursorOfDrainedSpoolWithoutStateUntilFlushHasThrown() throws Exception {
     acceptFrames();
     try (TallyClient client = openClient()) {

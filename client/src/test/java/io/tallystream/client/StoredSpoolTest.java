@@ -66,11 +66,15 @@ class StoredSpoolTest {
       Files.copy(file, directory.resolve(file.getFileName()));
     }
 
+    int flushedFrameCount;
     try (TallyClient client = openClient(startReceiver(receiver, server), directory)) {
       client.sendRecords(7, 1, 5, createRecords("005")).join();
+      client.flush(TIMEOUT);
+      flushedFrameCount = receiver.frames.size();
       client.awaitPublication(TIMEOUT);
     }
 
+    assertThat(receiver.frames).hasSize(flushedFrameCount);
     assertThat(receiver.frames.stream().flatMap(StoredSpoolTest::formatRecords))
         .containsOnly(
             "7,1,0,001,1000",
