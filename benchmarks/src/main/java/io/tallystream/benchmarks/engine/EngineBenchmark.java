@@ -1,6 +1,5 @@
 package io.tallystream.benchmarks.engine;
 
-import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.benchmarks.workload.Traffic;
 import io.tallystream.benchmarks.workload.Workload;
@@ -11,6 +10,7 @@ import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.PartitionState;
 import io.tallystream.engine.testkit.TestRange;
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.PartitionOutput;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -27,8 +27,8 @@ import java.util.stream.IntStream;
 
 /**
  * Measures the CPU time of each stage of the engine in one thread, on the keys and volumes of a
- * workload file. A batch holds one second of a phase, in one range per worker and one frame per site; the first phase only
- * fills the state.
+ * workload file. A batch holds one second of a phase, in one range per worker and one frame per
+ * site; the first phase only fills the state.
  *
  * <p>Arguments: the workload file, then JSON objects that override its fields.
  */
@@ -40,13 +40,15 @@ public final class EngineBenchmark {
   private static final int RECOVERY_SHARE = 8;
 
   private final CompiledJob job;
-  private final int rangeCount; private final int siteCount;
+  private final int rangeCount;
+  private final int siteCount;
   private final List<PartitionState> states;
   private final RangeGenerator generator;
   private final Map<String, List<Double>> samples = new LinkedHashMap<>();
   private long batch;
 
-  private EngineBenchmark(Workload workload, int siteCount) { this.siteCount = siteCount;
+  private EngineBenchmark(Workload workload, int siteCount) {
+    this.siteCount = siteCount;
     int partitionCount = workload.cluster().partitionCount();
     job =
         new JobLoader(new JobConfig(workload.cluster().job(), Map.of(), List.of()))
@@ -58,9 +60,10 @@ public final class EngineBenchmark {
 
   public static void main(String[] arguments) throws IOException {
     List<String> overrides = new ArrayList<>(Arrays.asList(arguments).subList(1, arguments.length));
-    String text = Files.readString(Path.of(arguments[0])); int siteCount = WorkloadParser.parseWorkload(text, overrides).traffic().siteCount(); overrides.add("{\"sites\": 1}");
-    Workload workload =
-        WorkloadParser.parseWorkload(text, overrides);
+    String text = Files.readString(Path.of(arguments[0]));
+    int siteCount = WorkloadParser.parseWorkload(text, overrides).traffic().siteCount();
+    overrides.add("{\"sites\": 1}");
+    Workload workload = WorkloadParser.parseWorkload(text, overrides);
     EngineBenchmark benchmark = new EngineBenchmark(workload, siteCount);
     benchmark.runPhases(workload.traffic());
     benchmark.samples.forEach(
@@ -90,9 +93,15 @@ public final class EngineBenchmark {
   }
 
   private void runBatch(int recordCount, boolean replay) {
-    List<TestRange> ranges = generator.generateBatch(recordCount, rangeCount, Math.max(1, recordCount / siteCount));
+    List<TestRange> ranges =
+        generator.generateBatch(recordCount, rangeCount, Math.max(1, recordCount / siteCount));
     BatchHeader header =
-        BatchHeader.newBuilder().setBatch(++batch).setRangeCount(rangeCount).setPlanVersion(4).setTimes(BatchTimes.newBuilder().setMaxEventTimeMillis(1L << 60)).build();
+        BatchHeader.newBuilder()
+            .setBatch(++batch)
+            .setRangeCount(rangeCount)
+            .setPlanVersion(4)
+            .setTimes(BatchTimes.newBuilder().setMaxEventTimeMillis(1L << 60))
+            .build();
     if (replay) {
       mapRanges("map of 1/8 partitions, ns/record", header, ranges, RECOVERY_SHARE, recordCount);
     }

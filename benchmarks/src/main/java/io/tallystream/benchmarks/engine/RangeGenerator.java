@@ -13,7 +13,6 @@ import java.util.List;
 /** Cuts the records of a workload with one site into batches of equal ranges. */
 final class RangeGenerator {
   private static final long EVENT_TIME_START_MILLIS = 1_799_000_000_000L;
-  
 
   private final RecordGenerator generator;
   private final SubscriberIds subscriberIds;
@@ -32,8 +31,7 @@ final class RangeGenerator {
       records.clear();
       generator.generateRecords(
           0, nextRecordIndex, nextRecordIndex + rangeRecordCount, this::appendRecord);
-      ranges.add(
-          TestRange.encodeRange(rangeIndex, 0, nextRecordIndex, records, frameRecordCount));
+      ranges.add(TestRange.encodeRange(rangeIndex, 0, nextRecordIndex, records, frameRecordCount));
       nextRecordIndex += rangeRecordCount;
     }
     return ranges;
