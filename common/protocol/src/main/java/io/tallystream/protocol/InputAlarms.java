@@ -21,8 +21,17 @@ public final class InputAlarms {
           "input_unreadable",
           "Keep the disks that disk_unreadable names. See \"A disk is lost, rolled back or corrupt\" in the runbook.");
 
+  public static final AlarmType INPUT_LOST =
+      new AlarmType(
+          "input_lost",
+          "Start the nodes that held the data, on their original disks, or make the sites resend it and restart the leader.");
+
   public static final List<String> CODES =
-      List.of(INPUT_UNREPORTED.code(), INPUT_POSSIBLY_LOST.code(), INPUT_UNREADABLE.code());
+      List.of(
+          INPUT_UNREPORTED.code(),
+          INPUT_POSSIBLY_LOST.code(),
+          INPUT_UNREADABLE.code(),
+          INPUT_LOST.code());
 
   private InputAlarms() {}
 }

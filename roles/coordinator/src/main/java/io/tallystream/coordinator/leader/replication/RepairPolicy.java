@@ -17,6 +17,7 @@ import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.InputAlarms;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.SegmentId;
@@ -37,11 +38,6 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
       new AlarmType(
           "blocks_missing",
           "Start the nodes that held the data, on their original disks. Before you replace a worker's data directory, save its input with `tally cluster export-records`.");
-
-  private static final AlarmType INPUT_LOST =
-      new AlarmType(
-          "input_lost",
-          "Start the nodes that held the data, on their original disks, or make the sites resend it and restart the leader.");
 
   /** The rounds after which the source of a copy changes, in case its target cannot reach one. */
   private static final int ROUNDS_PER_SOURCE = 8;
@@ -96,7 +92,8 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
           .runs
           .getLostBlocks()
           .describeLoss(metadata)
-          .ifPresent(cause -> round.commands.add(new RaiseAlarm(INPUT_LOST, "", cause)));
+          .ifPresent(
+              cause -> round.commands.add(new RaiseAlarm(InputAlarms.INPUT_LOST, "", cause)));
     }
     round.commands.add(new FinishRepairRound(round.complete, round.drained, ends));
     return round.commands;
