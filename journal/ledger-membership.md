@@ -29,5 +29,5 @@ The address is now logged as the next one first, and the other coordinators foll
 
 ## A domain that returns after an undetected restore
 
-Its workers are the only evidence of batches whose numbers the cluster has already reused, so no log can cover both. `resolve-fork --accept-loss` forgets that evidence only if those workers are emptied, share one domain, and no other node has such evidence.
-It deletes nothing from the ledger, and starts a new timeline.
+Its workers are the only evidence of batches whose numbers the cluster has already reused, so no log can cover both. `4e4a034d` added `resolve-fork --accept-loss`, which forgot that evidence once those workers were emptied.
+A review found that it gave published batch numbers other plans for good, and logged nothing about the loss, so it was removed. The cluster refuses again, and its ledger cannot be read until a restore starts a new timeline.

@@ -2,7 +2,6 @@ package io.tallystream.cli;
 
 import io.tallystream.cli.common.DirectoryOption;
 import io.tallystream.cli.common.ExitCode;
-import io.tallystream.cluster.admin.local.MembershipClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.recovery.ClusterRecovery;
 import io.tallystream.cluster.recovery.RecordExporter;
@@ -10,7 +9,6 @@ import io.tallystream.protocol.TimelineStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +36,6 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
       description = "Stop waiting for the resolution after this long. Default: 10m.")
   private Duration timeout = Duration.ofMinutes(10);
 
-  @Option(
-      names = "--accept-loss",
-      paramLabel = "WORKER",
-      split = ",",
-      description =
-          "Continue without the published batches that only these workers saw, after every other node was restored. First export their records and empty their data directories.")
-  private List<String> emptiedWorkerNames = List.of();
-
   @ArgGroup(
       exclusive = false,
       heading = "To first save the unpublished records, which the resolution does not need:%n")
@@ -56,13 +46,6 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
     PrintWriter progress = command.commandLine().getErr();
     ClusterConfig config = directoryOption.openCluster().getConfig();
     ClusterRecovery recovery = new ClusterRecovery(config);
-    if (!emptiedWorkerNames.isEmpty()) {
-      confirmation.requireConfirmation(
-          "The batches that only %s saw stay lost, and their records must be sent again. Continue?"
-              .formatted(emptiedWorkerNames),
-          progress);
-      MembershipClient.acceptLostBatches(config, emptiedWorkerNames);
-    }
     TimelineStatus fork = recovery.waitForResolvableFork();
     if (!fork.forked()) {
       progress.printf(

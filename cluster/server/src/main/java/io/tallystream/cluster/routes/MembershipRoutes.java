@@ -12,7 +12,6 @@ import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -65,15 +64,6 @@ public final class MembershipRoutes {
                     ? coordinator.getMembers()::prepareCoordinatorMove
                     : coordinator.getMembers()::moveCoordinator,
                 onResponse));
-    addRoute(
-        context,
-        "/v1/emptied-workers/{names}",
-        (request, body, onResponse) ->
-            coordinator
-                .getMembers()
-                .acceptLostBatches(
-                    List.of(request.getPathParameter("names").split(",", -1)),
-                    createResultSender(onResponse)));
     addRoute(
         context,
         "/v1/feature-level",

@@ -5,7 +5,6 @@ import io.tallystream.coordinator.leader.membership.MembershipManager;
 import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.membership.MembershipTracker;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -56,13 +55,6 @@ public final class MembershipService {
   /** Announces the address of {@code node}, before that coordinator restarts there. */
   public void prepareCoordinatorMove(NodeSpec node, Consumer<MembershipResult> onResult) {
     changeMembership(current -> current.moveCoordinator(node, /* prepareOnly= */ true), onResult);
-  }
-
-  /** Gives up the published batches that only the emptied {@code workerNames} knew of. */
-  public void acceptLostBatches(List<String> workerNames, Consumer<MembershipResult> onResult) {
-    confirmResult(
-        context.findLeader().map(leader -> leader.getTimelines().acceptLostBatches(workerNames)),
-        onResult);
   }
 
   /** Raises the logged feature level to {@code level}. The result is pending on a follower. */

@@ -8,7 +8,6 @@ import io.tallystream.cluster.admin.NodeHttpClient.Response;
 import io.tallystream.cluster.admin.Polling;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
-import io.tallystream.cluster.config.SpecValidator;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -35,17 +34,6 @@ public final class MembershipClient {
         "/v1/feature-level",
         Map.of("level", FeatureLevel.BUILD_LEVEL),
         "no leader has logged the feature level",
-        () -> {});
-  }
-
-  /** Lets a fork be resolved without the batches that only the emptied {@code workerNames} saw. */
-  public static void acceptLostBatches(ClusterConfig config, List<String> workerNames) {
-    workerNames.forEach(name -> SpecValidator.checkName("name", name));
-    requestChange(
-        config,
-        "/v1/emptied-workers/" + String.join(",", workerNames),
-        Map.of(),
-        "no leader has accepted the loss",
         () -> {});
   }
 

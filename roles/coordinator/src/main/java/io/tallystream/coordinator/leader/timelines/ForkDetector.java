@@ -7,7 +7,6 @@ import io.tallystream.coordinator.leader.state.ShardTable;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.TimelineView;
-import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.ForkEvidence;
@@ -142,30 +141,6 @@ public final class ForkDetector {
   /** Returns each worker's latest full report, whether or not it was accepted. */
   Collection<WorkerReport> getWorkerReports() {
     return reportsByWorker.values();
-  }
-
-  /**
-   * Forgets the published batches that only {@code names} saw, once those workers agree with the
-   * log. The fork still needs a resolution, so that senders and readers see a new timeline.
-   */
-  MembershipResult acceptLostBatches(List<String> names) {
-    for (String name : names) {
-      WorkerReport report = reportsByWorker.get(name);
-      if (report == null || comparison.compareWorker(name, report).isPresent()) {
-        return MembershipResult.refuse(
-            "%s must be a worker that runs on an emptied data directory; stop it, run `tally cluster export-records`, move its directory away, and start it"
-                .formatted(name));
-      }
-    }
-    for (Map.Entry<String, TimelineMark> seen : publishedMarksByNode.entrySet()) {
-      if (!names.contains(seen.getKey()) && !logTimeline.coversBatch(seen.getValue())) {
-        return MembershipResult.refuse(
-            "%s also saw a published batch=%d that the log lacks, so its loss cannot be accepted"
-                .formatted(seen.getKey(), seen.getValue().getBatch()));
-      }
-    }
-    names.forEach(publishedMarksByNode::remove);
-    return MembershipResult.DONE;
   }
 
   /** Keeps the cluster stopped for the rest of this epoch, which the resolution ends. */

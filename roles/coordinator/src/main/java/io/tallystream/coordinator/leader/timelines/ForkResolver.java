@@ -38,7 +38,7 @@ public final class ForkResolver {
   private static final String RECOVERY_OPTIONS =
       "Put back a current data directory of a ledger node, or those of the coordinators; if only one"
           + " coordinator has a current one, empty the others'. Without any, stop the cluster, run"
-          + " `tally cluster export-records`, and send the export to a new cluster with a new cluster_id. If only workers of one failure domain saw that batch, because all other nodes were restored, see `resolve-fork --accept-loss` in docs/forks.md.";
+          + " `tally cluster export-records`, and send the export to a new cluster with a new cluster_id.";
 
   /** Applies for as long as the log copies have these statuses. */
   private record Refusal(Map<String, LogCopyStatus> statuses, String reason) {}
@@ -115,10 +115,6 @@ public final class ForkResolver {
     running = true;
     // The first selection only keeps a refused resolution from fencing anything.
     selectLog(copier.getStatuses(), () -> fenceNodes(createFence(), new TreeMap<>()));
-  }
-
-  void clearRefusal() {
-    refusal = null;
   }
 
   /** Runs {@code onSelected} if the latest log has every published batch. */

@@ -1,15 +1,12 @@
 package io.tallystream.coordinator.leader.timelines;
 
 import io.tallystream.coordinator.leader.state.ClusterState;
-import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
-import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.proto.WorkerReport;
-import java.util.List;
 import java.util.Optional;
 
 /** The leader's entry point for the reports and requests that detect or resolve a fork. */
@@ -48,22 +45,6 @@ public final class TimelineController {
 
   public void resolveFork(int historyNumber) {
     resolver.resolveFork(historyNumber);
-  }
-
-  /**
-   * See {@link ForkDetector#acceptLostBatches}. A restore goes undetected for one domain at most.
-   */
-  public MembershipResult acceptLostBatches(List<String> workerNames) {
-    List<WorkerView> workers =
-        state.workers.getWorkers().stream()
-            .filter(worker -> workerNames.contains(worker.name))
-            .toList();
-    if (WorkerRegistry.countDomains(workers) != 1) {
-      return MembershipResult.refuse(
-          "%s must be workers of one failure domain".formatted(workerNames));
-    }
-    resolver.clearRefusal();
-    return forks.acceptLostBatches(workerNames);
   }
 
   public void handleCommittedMark(String coordinatorName, TimelineMark mark) {
