@@ -285,6 +285,7 @@ public final class MembershipTracker {
   }
 
   private void runTick() {
+    boolean urgent = !confirmed || (!refreshSkipped && hasPendingEdit());
     if (!confirmed || !refreshSkipped) {
       sendRequests();
     }
@@ -293,7 +294,17 @@ public final class MembershipTracker {
     long retryMillis = Math.max(MIN_RETRY_INTERVAL_MILLIS, cluster.nodes().size());
     environment
         .getEventLoop()
-        .schedule(confirmed ? REFRESH_INTERVAL_MILLIS : retryMillis, this::runTick);
+        .schedule(urgent ? retryMillis : REFRESH_INTERVAL_MILLIS, this::runTick);
+  }
+
+  /**
+   * A new leader learns of an edit only from a request, and reports a healthy cluster until then.
+   */
+  private boolean hasPendingEdit() {
+    WorkerMember logged = Members.indexMembers(membership).get(ownNode.name());
+    return logged != null
+        && Members.describeDifferences(Members.toMember(ownNode, WorkerMember.State.ACTIVE), logged)
+            .isPresent();
   }
 
   private void sendRequests() {
