@@ -59,6 +59,10 @@ final class MetadataReplay {
       applyClaim(manifest);
       return;
     }
+    if (manifest.getBatch() <= metadata.getReleasedBatch()) {
+      // The backup's checkpoints include this batch, and its snapshot no longer has the plan.
+      return;
+    }
     if (manifest.getBatch() > metadata.getIntentBatch() + 1) {
       throw createFailure(
           manifest,
