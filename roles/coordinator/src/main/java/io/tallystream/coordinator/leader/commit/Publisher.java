@@ -87,6 +87,7 @@ public final class Publisher {
   /** Follows the shards' statuses, and returns whether they are all fenced in one timeline. */
   public boolean updateProgress(boolean forked) {
     long nowMillis = context.getMonotonicMillis();
+    sampleGate.recordMatches(listSampleStatuses());
     PublicationProgress publication = state.publication;
     if (publication.getPublishedBatch() == metadata.getPlannedBatch()) {
       publication.recordProgress(nowMillis);

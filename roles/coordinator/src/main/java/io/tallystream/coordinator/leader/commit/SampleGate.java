@@ -8,6 +8,7 @@ import io.tallystream.protocol.proto.JobSampleStatus;
 import io.tallystream.protocol.proto.Manifest;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Decides whether the workers' samples of the job let a batch be published. Only the first batches
@@ -21,6 +22,9 @@ final class SampleGate {
   /** A version whose samples keep failing must not slow the cluster for good. */
   static final int MAX_TIMEOUT_COUNT = 3;
 
+  /** A worker reports only its latest version, which may be ahead of the next batch's. */
+  private final TreeMap<Long, Long> matchedBatchesByVersion = new TreeMap<>();
+
   private long versionNumber;
   private int timeoutCount;
 
@@ -33,6 +37,14 @@ final class SampleGate {
                     && status.getMismatchVersionNumber() == header.getJobVersion().getNumber())
         .map(JobSampleStatus::getMismatch)
         .findFirst();
+  }
+
+  /** Retains each version's last matched batch in {@code statuses} for {@link #admitBatch}. */
+  void recordMatches(List<JobSampleStatus> statuses) {
+    for (JobSampleStatus status : statuses) {
+      matchedBatchesByVersion.merge(status.getVersionNumber(), status.getMatchedBatch(), Math::max);
+    }
+    matchedBatchesByVersion.headMap(versionNumber).clear();
   }
 
   /**
@@ -59,9 +71,10 @@ final class SampleGate {
         || timeoutCount == MAX_TIMEOUT_COUNT) {
       return true;
     }
+    recordMatches(statuses);
     List<JobSampleStatus> ofVersion =
         statuses.stream().filter(status -> status.getVersionNumber() == versionNumber).toList();
-    if (ofVersion.stream().anyMatch(status -> status.getMatchedBatch() >= header.getBatch())
+    if (matchedBatchesByVersion.getOrDefault(versionNumber, 0L) >= header.getBatch()
         || ofVersion.stream().mapToLong(JobSampleStatus::getMatchCount).sum()
             >= JobSamples.TRUSTED_MATCH_COUNT) {
       return true;

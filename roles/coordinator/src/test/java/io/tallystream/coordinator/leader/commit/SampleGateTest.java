@@ -43,6 +43,13 @@ class SampleGateTest {
   }
 
   @Test
+  void retainsAMatchAfterItsWorkerReportsALaterVersion() {
+    assertThat(admitBatch(createMatches(3, 1, 21), 0)).isFalse();
+    gate.recordMatches(List.of(createMatches(2, 1, 20).build()));
+    assertThat(admitBatch(createMatches(3, 1, 21), 0)).isTrue();
+  }
+
+  @Test
   void neverWaitsForBuiltInCodeOrWithOneWorker() {
     assertThat(gate.admitBatch(MANIFEST.toBuilder().clearHeader().build(), List.of(IDLE, IDLE), 0))
         .isTrue();
