@@ -218,11 +218,15 @@ public final class AdmissionController {
     return meter.getOldestWaitMillis() > getMaxBacklogMillis();
   }
 
-  /** Returns the setting, unless no input limit could achieve it with this ledger. */
+  /**
+   * Returns the setting, unless no input limit could achieve it with this ledger. If the workers
+   * alone exceed the setting, the cause is load, whatever the ledger's latency is.
+   */
   private long getMaxBacklogMillis() {
-    return Math.max(
-        context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS),
-        LEDGER_LATENCY_FACTOR * ledgerLatency.getFixedLatencyMillis());
+    long configuredMillis = context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS);
+    return minWorkerMillis > configuredMillis
+        ? configuredMillis
+        : Math.max(configuredMillis, LEDGER_LATENCY_FACTOR * ledgerLatency.getFixedLatencyMillis());
   }
 
   private AdmissionPolicy getPolicy() {
