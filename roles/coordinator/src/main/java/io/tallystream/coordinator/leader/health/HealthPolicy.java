@@ -41,9 +41,17 @@ final class HealthPolicy {
 
   private HealthPolicy() {}
 
-  /** Returns what is slow, by node. A link between two workers is attributed to one of them. */
+  /**
+   * Returns what is slow, by node. A link between two workers is attributed to one of them. No wait
+   * for one of {@code recoveringLedgerNodes} is attributed to a worker, because the workers report
+   * the end of its slowness at different times.
+   */
   static SortedMap<String, Degradation> attributeWaits(
-      List<Worker> workers, List<String> ledgerNodes, List<Link> links, long slowMillis) {
+      List<Worker> workers,
+      List<String> ledgerNodes,
+      List<Link> links,
+      long slowMillis,
+      List<String> recoveringLedgerNodes) {
     SortedMap<String, Degradation> findings = new TreeMap<>();
     List<Worker> healthy = workers.stream().filter(worker -> !worker.suspected()).toList();
     List<Link> remaining = new ArrayList<>(links);
@@ -57,6 +65,8 @@ final class HealthPolicy {
     for (String ledgerNode : ledgerNodes) {
       if (isSlowForMost(ledgerNode, healthy, remaining)) {
         addFinding(findings, ledgerNode, false, takeLinks(remaining, ledgerNode), slowMillis);
+      } else if (recoveringLedgerNodes.contains(ledgerNode)) {
+        remaining.removeIf(link -> link.hasEnd(ledgerNode));
       }
     }
     SortedMap<String, Degradation> outliers = findOutliers(healthy, remaining, slowMillis);

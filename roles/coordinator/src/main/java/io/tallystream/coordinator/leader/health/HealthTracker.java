@@ -54,6 +54,7 @@ public final class HealthTracker {
     HealthReport report = HealthReport.getDefaultInstance();
     long heardMillis = Long.MIN_VALUE / 2;
     long returnMillis = Long.MIN_VALUE / 2;
+    long lastSlowMillis = Long.MIN_VALUE / 2;
 
     /** When the node last started or resumed. No earlier wait for it is its links' fault. */
     long resumedMillis = context.getMonotonicMillis();
@@ -229,7 +230,14 @@ public final class HealthTracker {
         }
       }
     }
-    return HealthPolicy.attributeWaits(present, ledgerNodes, links, slowMillis);
+    return HealthPolicy.attributeWaits(
+        present,
+        ledgerNodes,
+        links,
+        slowMillis,
+        ledgerNodes.stream()
+            .filter(name -> nowMillis - getNode(name).lastSlowMillis < 3 * slowMillis)
+            .toList());
   }
 
   /** An attempt that only waits for the ledger, or is one batch behind, receives no burst. */
@@ -256,6 +264,9 @@ public final class HealthTracker {
 
   /** The links of a coordinator or ledger node stay under measurement, so it needs no test. */
   private void advanceOtherNode(String name, @Nullable Degradation finding, long nowMillis) {
+    if (finding != null) {
+      getNode(name).lastSlowMillis = nowMillis;
+    }
     getNode(name).backoff.advanceState(finding, true, nowMillis);
     updateAlarms(name, "", nowMillis);
   }

@@ -85,7 +85,9 @@ class HealthPolicyTest {
             .toList();
 
     String findings =
-        HealthPolicy.attributeWaits(workers, List.of("L"), links, SLOW_MILLIS).entrySet().stream()
+        HealthPolicy.attributeWaits(workers, List.of("L"), links, SLOW_MILLIS, List.of())
+            .entrySet()
+            .stream()
             .map(
                 finding ->
                     finding.getKey()
