@@ -53,3 +53,14 @@ A cluster of three workers on four CPUs ran the same keys at 2 million records/s
 | A shuffle without length classes | map 60 to 47 and reduce 143 to 137, but 10.4 bytes per record instead of 8.2. Links limit clusters of several machines, so the bytes won. |
 
 Pruning input columns was not tried. The plan's limits need the event time, and a function does not declare what it reads.
+
+## The whole cluster against 0.3.0
+
+`peak.json` at 10 million records/s for 50 s, with the nodes on 16 CPUs of an otherwise idle machine. `50d2f604` also has the one image format. The runs alternated, and all were exact.
+
+| Commit | Million records per CPU-second | Disk bytes per record | Visible p99, s |
+|---|---|---|---|
+| `1f996ecd` | 1.92, 1.80, 2.01 | 38.1, 37.9, 38.0 | 1.42, 2.85, 1.33 |
+| `50d2f604` | 2.26, 1.62, 2.02 | 38.4, 38.5, 38.4 | 1.59, 1.88, 1.37 |
+
+The host was contended in the second pair, and the old build's feed was 451 ms late there. These runs establish no gain in CPU time.

@@ -10,4 +10,6 @@
 
 **Remaining.** The scenario still fails for some seeds. In the first 3 s of the overload, before the utilization rises, the leader retried 47 map tasks and launched about 2,900 records for about 900 planned ones. The source of the other launches is unknown.
 
+**A second cause.** One seed still took 18.9 s. Within 3 s of the end of the ledger's delay, two workers were marked as degraded and evacuated. Their last slow probes to a ledger node are the likely reason, since that node was no longer slow for most workers. For three slow-wait periods after a ledger node was slow, its links now count against no worker, and the seed passes.
+
 **Tests.** The scenario above.
