@@ -4,12 +4,15 @@ import com.google.protobuf.ByteString;
 import io.tallystream.formats.TextTable;
 import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.sources.FileKeys;
+import io.tallystream.protocol.sources.SourceStore;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code tally files}. */
 @Command(
@@ -61,19 +64,36 @@ final class FilesCommand {
   @Command(
       name = "finish-upgrade",
       description =
-          "On a cluster that an earlier release has run, let an unknown file count as new, without --billed-rows.",
+          "On a cluster that an earlier release has run, admit the unknown files that it cannot have sent, without --billed-rows.",
       footer = "  tally files finish-upgrade --directory my-cluster")
   static final class FinishUpgrade implements Runnable {
     @Mixin private JobClientOptions options;
 
+    @Option(
+        names = "--latest-event-time",
+        paramLabel = "TIME",
+        description =
+            "State that no file of an earlier release has a row after this event time, such as 2026-11-01T00:00:00Z.")
+    private @Nullable Instant latestEventTime;
+
     @Override
     public void run() {
+      SourceStore registry = options.createSourceStore();
+      String key = FileKeys.LATEST_EARLIER_EVENT_TIME;
+      if (latestEventTime != null) {
+        ByteString value = ByteString.copyFromUtf8(latestEventTime.toString());
+        while (!registry.compareAndSet(key, registry.readValue(key), value)) {
+          // A concurrent command has changed the value.
+        }
+      }
       // The update fails only if the key is already present.
-      options
-          .createSourceStore()
-          .compareAndSet(
-              FileKeys.UPGRADE_FINISHED, ByteString.EMPTY, ByteString.copyFromUtf8("true"));
-      options.printResult(Map.of("finished", true), "From now on, an unknown file counts as new.");
+      registry.compareAndSet(
+          FileKeys.UPGRADE_FINISHED, ByteString.EMPTY, ByteString.copyFromUtf8("true"));
+      String bound = registry.readValue(key).toStringUtf8();
+      options.printResult(
+          Map.of("finished", true),
+          "An unknown file now counts as new if every file of an earlier release is registered%s."
+              .formatted(bound.isEmpty() ? "" : ", or if all its rows are later than " + bound));
     }
   }
 }

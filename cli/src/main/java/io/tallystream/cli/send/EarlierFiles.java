@@ -1,7 +1,9 @@
 package io.tallystream.cli.send;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.proto.FileVersion;
 import io.tallystream.protocol.site.IdRange;
 import io.tallystream.protocol.sources.FileKeys;
@@ -11,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -57,6 +60,37 @@ record EarlierFiles(SourceStore registry, IdStore ids, FileRows rows) {
           .forEach(topic -> siteIds.remove(KafkaEntries.parseTopic(topic).getSiteId()));
     }
     return siteIds;
+  }
+
+  /**
+   * Returns whether the id index has ids that may derive from a file, and whose rows neither the
+   * registry nor {@code sentPrefixes} describes.
+   */
+  boolean hasUnregisteredRows(List<FileVersion> sentPrefixes) {
+    LongSet siteIds = listUnregisteredSiteIds();
+    List<FileVersion> versions = new ArrayList<>(sentPrefixes);
+    List<IdRange> laterIds = new ArrayList<>();
+    for (ByteString value : registry.listValues(FileKeys.ENTRY_PREFIX).values()) {
+      FileEntry entry = FileKeys.parseEntry(value);
+      versions.addAll(entry.getVersionsList());
+      siteIds.remove(entry.getSiteId());
+      long rowCount = FileKeys.getRowCount(entry);
+      laterIds.add(
+          new IdRange(entry.getSiteId(), entry.getStreamId(), rowCount, Long.MAX_VALUE - rowCount));
+    }
+    versions.forEach(version -> siteIds.remove(deriveWholeFileStream(version).siteId()));
+    return !siteIds.isEmpty() || (!laterIds.isEmpty() && ids.countIds(laterIds) > 0);
+  }
+
+  /**
+   * Returns whether each row from {@code startIndex} on has an event time after the logged {@link
+   * FileKeys#LATEST_EARLIER_EVENT_TIME}.
+   */
+  boolean hasOnlyLaterEventTimes(long startIndex) throws IOException {
+    ByteString bound = registry.readValue(FileKeys.LATEST_EARLIER_EVENT_TIME);
+    return !bound.isEmpty()
+        && rows.findMinEventMillis(startIndex).orElse(Long.MIN_VALUE)
+            > Instant.parse(bound.toStringUtf8()).toEpochMilli();
   }
 
   SentPrefixes findSentPrefixes() throws IOException {

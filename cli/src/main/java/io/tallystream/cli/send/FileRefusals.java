@@ -67,7 +67,13 @@ final class FileRefusals {
 
   static MalformedDataException createUnfinishedUpgrade() {
     return new MalformedDataException(
-        "it is not registered, and this cluster may have its rows under the ids that an earlier release assigned; give the number of its first rows that are billed with --billed-rows, which is 0 for a new file. After 'tally files finish-upgrade', an unknown file counts as new");
+        "it is not registered, and this cluster may have its rows under the ids that an earlier release assigned; give the number of its first rows that are billed with --billed-rows, which is 0 for a new file. Once the old files are registered, run 'tally files finish-upgrade'");
+  }
+
+  static MalformedDataException createPossibleEarlierFile(long sentRowCount) {
+    return new MalformedDataException(
+        "it may have rows of an unregistered file that an earlier release sent; give the number of its first rows that are billed with --billed-rows, which is %d if the others are new usage. 'tally files finish-upgrade --latest-event-time TIME' admits all files whose rows are later than TIME"
+            .formatted(sentRowCount));
   }
 
   static MalformedDataException createIncompleteVersion(long registeredRowCount) {

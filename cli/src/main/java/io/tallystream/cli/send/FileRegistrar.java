@@ -236,6 +236,13 @@ final class FileRegistrar {
       if (isUnregistered && !isRecognized && isUpgradeUnfinished(sentPrefixes)) {
         throw FileRefusals.createUnfinishedUpgrade();
       }
+      boolean continuesWholeFileStream = entry.getSiteId() != source.siteId();
+      if (((isUnregistered && verifiedCount == 0) || continuesWholeFileStream)
+          && (registry.isUpgraded() || sentPrefixes.hasOtherFiles())
+          && !earlierFiles.hasOnlyLaterEventTimes(hashedCount)
+          && earlierFiles.hasUnregisteredRows(sentPrefixes.versions())) {
+        throw FileRefusals.createPossibleEarlierFile(hashedCount);
+      }
     } else if (billedRowCount > hashedCount) {
       if (!isUnregistered) {
         throw FileRefusals.createRaisedCount(billedRowCount, hashedCount);

@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -145,6 +147,23 @@ final class FileRows implements Closeable {
                       : ids.getLong(field - fieldCount, idIndex));
           return visitor.test(cells);
         });
+  }
+
+  /** Returns the least event time from {@code startIndex} on, if the schema has an event time. */
+  OptionalLong findMinEventMillis(long startIndex) throws IOException {
+    int fieldIndex = records.getSchema().findEventTimeIndex();
+    if (fieldIndex < 0) {
+      return OptionalLong.empty();
+    }
+    LongSummaryStatistics times = new LongSummaryStatistics();
+    visitRows(
+        startIndex,
+        getRowCount(),
+        (rowIndex, values, valueIndex, ids, idIndex) -> {
+          times.accept(values.getLong(fieldIndex, valueIndex));
+          return true;
+        });
+    return OptionalLong.of(times.getMin());
   }
 
   @Override

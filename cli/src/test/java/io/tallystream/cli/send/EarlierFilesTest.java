@@ -38,15 +38,57 @@ class EarlierFilesTest {
   }
 
   @Test
-  void refusesAnUnknownFileUntilTheUpgradeIsFinished() {
+  void refusesAnUnknownFileUntilEveryEarlierFileIsRegistered() {
     sender.addRecords(TWO_ROW_STREAM, "a/b");
     sender.assertRefusal("a/x/b", null, "finish-upgrade");
     sender.assertRefusal("c/d", "name", "finish-upgrade");
     sender.sendFile("c/d", "name", 0L);
     sender.sendFile("c/d/e", "name");
     finishUpgrade();
+    sender.assertRefusal("a/x/b", null, "rows of an unregistered file");
+    sender.sendFile("a/b", null);
+    sender.assertRefusal("a/x/b", null, "does not start with");
     sender.sendFile("f", null);
     sender.assertBilled("a/b/c/d/e/f");
+  }
+
+  @Test
+  void refusesARenamedFileOfVersionTwoAfterTheUpgradeIsFinished() {
+    sender.addRecords(NAMED_STREAM, "a/b/c");
+    finishUpgrade();
+    sender.assertRefusal("a/b/c", "other", "rows of an unregistered file");
+    sender.sendFile("a", "name", 1L);
+    sender.assertRefusal("b/c", "other", "rows of an unregistered file");
+    sender.sendFile("a/b/c", "name", 3L);
+    sender.sendFile("d", "other");
+    sender.assertBilled("a/b/c/d");
+  }
+
+  @Test
+  void refusesAnEditOfALongerUnregisteredVersionOfVersionOne() {
+    sender.addRecords(TWO_ROW_STREAM, "a/b");
+    sender.addRecords(THREE_ROW_STREAM, "a/b/c");
+    sender.sendFile("a/b", "name");
+    finishUpgrade();
+    sender.assertRefusal("a/b/x/c", "name", "rows of an unregistered file");
+    sender.sendFile("a/b/c/x", "name");
+    sender.assertBilled("a/b/a/b/c/x");
+  }
+
+  @Test
+  void admitsAFileWhoseEventTimesAllFollowTheLoggedBound() {
+    sender.schema = Schema.of(Field.ofString("value"), Field.ofTimestamp("event_time"));
+    sender.addRecords(TWO_ROW_STREAM, "a/b");
+    finishUpgrade();
+    sender.assertRefusal("c,2026-02-02T00:00:00Z", null, "--latest-event-time");
+    sender.compareAndSet(
+        FileKeys.LATEST_EARLIER_EVENT_TIME,
+        ByteString.EMPTY,
+        ByteString.copyFromUtf8("2026-02-01T00:00:00Z"));
+    sender.assertRefusal(
+        "c,2026-02-02T00:00:00Z/b,2026-02-01T00:00:00Z", null, "rows of an unregistered file");
+    sender.sendFile("c,2026-02-02T00:00:00Z", null);
+    sender.assertBilled("a/b/c");
   }
 
   @ParameterizedTest

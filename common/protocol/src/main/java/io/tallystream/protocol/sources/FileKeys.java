@@ -13,7 +13,10 @@ public final class FileKeys {
   /** The prefix of the keys whose values are {@link FileEntry} messages. */
   public static final String ENTRY_PREFIX = "file/entry/";
 
-  /** Present once an unregistered file on an upgraded cluster counts as new. */
+  /** The stated greatest event time of the files that earlier releases sent, in ISO 8601. */
+  public static final String LATEST_EARLIER_EVENT_TIME = "file/latest-earlier-event-time";
+
+  /** Present once the id index has the streams of all files that earlier releases sent. */
   public static final String UPGRADE_FINISHED = "file/upgrade-finished";
 
   /** The prefix of the keys whose values are {@link FileSummary} messages. */
