@@ -1,4 +1,4 @@
-"""Release 0.1 sent a file with --assign-ids, and `files finish-upgrade` ran before the file was registered. A row is inserted, and the old rows are billed again.
+"""Release 0.1 sent a file with --assign-ids, and `files finish-upgrade` ran before the file was registered. A row is inserted, and the old rows must not be billed again.
 
 --control appends the row instead."""
 from harness import IS_CONTROL, Cluster, format_records, report_result, run_isolated, write_file
