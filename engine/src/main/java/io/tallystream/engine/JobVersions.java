@@ -49,6 +49,7 @@ public final class JobVersions {
     checkSameFields(
         "output", current.getSchemas().outputSchema(), next.getSchemas().outputSchema());
     checkSameFields("state", current.getStateSchema(), next.getStateSchema());
+    checkEqual("event outputs", current.eventOutputs(), next.eventOutputs());
     checkEqual("aggregates", describeAggregates(current), describeAggregates(next));
     checkEqual(
         "use of expiry", StateLayout.needsStatusField(current), StateLayout.needsStatusField(next));

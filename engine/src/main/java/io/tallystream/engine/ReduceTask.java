@@ -105,6 +105,7 @@ final class ReduceTask {
     recorder.recordLookupChanges(state.updateLookups(program, header));
     Reduction reduction = new Reduction(state, header);
     changes.startBatch(state, reduction, reduction.getEvictionExpiry());
+    updater.getEvents().startBatch(reduction);
     reduction.isSingleChunk = supportsSortedRows && fitsSingleChunk(state, shuffleBlocks);
     for (int rangeIndex = 0; rangeIndex < shuffleBlocks.size(); rangeIndex++) {
       ByteSlice shuffleBlock = shuffleBlocks.get(rangeIndex);
@@ -126,6 +127,7 @@ final class ReduceTask {
             RowDigest.computeDigest(changes.getFinalOutput()),
             reduction.summary,
             reduction.splitRecords);
+    hash = updater.getEvents().extendHash(hash);
     if (reduction.getPlanRules().isAtLeast(PlanRules.VERSION_4)) {
       reduction.summary.rowDigest = changedRowDigest + changes.getChangedFinalDigest();
     }
@@ -146,6 +148,9 @@ final class ReduceTask {
     }
     if (form.hasRows() && reduction.splitRecords.getRowCount() > 0) {
       output.setSplitRecords(RowCodec.encodeRows(reduction.splitRecords));
+    }
+    if (form.hasRows()) {
+      output.addAllEvents(updater.getEvents().encodeChunks(state.partition));
     }
     state.batch = header.getBatch();
     state.outputHash = hash;

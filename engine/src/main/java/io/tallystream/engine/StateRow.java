@@ -1,8 +1,10 @@
 package io.tallystream.engine;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.EventOutput;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.job.KeyedState;
+import io.tallystream.api.job.MutableRow;
 import io.tallystream.api.job.RecordRejectedException;
 import io.tallystream.engine.operator.RowView;
 import io.tallystream.table.RowStore;
@@ -17,6 +19,7 @@ final class StateRow extends RowView implements KeyedState {
   private final int outputFieldCount;
   private final OverwriteGuard guard;
   private final LostFieldGuard lostFieldGuard;
+  private final EventBuffer events;
   private RowStore rows;
   private int rowIndex;
   private boolean outputSet;
@@ -39,6 +42,7 @@ final class StateRow extends RowView implements KeyedState {
     layout = program.layout;
     guard = new OverwriteGuard(layout, program.pipeline.overwritableFields());
     lostFieldGuard = new LostFieldGuard(program);
+    events = new EventBuffer(program.pipeline.eventOutputs());
     this.rows = rows;
     outputFieldCount = layout.outputSchema.getFieldCount();
   }
@@ -67,6 +71,10 @@ final class StateRow extends RowView implements KeyedState {
     guarded = true;
     guard.startCall(status, isProbe);
     return guard;
+  }
+
+  EventBuffer getEvents() {
+    return events;
   }
 
   LostFieldGuard getLostFieldGuard() {
@@ -129,6 +137,11 @@ final class StateRow extends RowView implements KeyedState {
   @Override
   public void restartState() {
     restarted = true;
+  }
+
+  @Override
+  public MutableRow emitEvent(EventOutput output) {
+    return events.addEvent(output);
   }
 
   @Override

@@ -105,6 +105,10 @@ final class StateUpdater {
     return true;
   }
 
+  EventBuffer getEvents() {
+    return stateRow.getEvents();
+  }
+
   private void loadKeys(RowHashTable table) {
     rows = table.getRows();
     keys.clear();
@@ -152,6 +156,7 @@ final class StateUpdater {
     stateRow.setRows(rows);
     probeState.setContext(context);
     probeState.setRows(rows);
+    probeState.getEvents().startBatch(context);
     rules = context.getPlanRules();
     if (expiry.isActive()) {
       resetExpiredRows(expiryByOrigin);
@@ -173,6 +178,7 @@ final class StateUpdater {
         for (int index = start; index < end; index++) {
           updateRow(index);
         }
+        getEvents().acceptPending();
         for (int index = start; index < end; index++) {
           changes.getTouchedRows().addRow(rowIndexes[index]);
         }
@@ -306,6 +312,8 @@ final class StateUpdater {
       return !guard.hasReadResetState();
     } catch (Exception | AssertionError exception) {
       return false;
+    } finally {
+      probeState.getEvents().discardPending();
     }
   }
 
@@ -330,7 +338,7 @@ final class StateUpdater {
       updateRow(0);
       probeRow.clear();
       rows.gatherRows(rowIndexes, 1, probeRow);
-      return RowDigest.computeDigest(probeRow);
+      return RowDigest.computeDigest(probeRow) + getEvents().computePendingDigest();
     } catch (Exception | AssertionError exception) {
       return exception.getClass().getName().hashCode();
     } finally {
@@ -380,6 +388,7 @@ final class StateUpdater {
 
   private void restoreRows(int start, int end, int resetCount) {
     changes.truncateResets(resetCount);
+    getEvents().discardPending();
     for (int index = start; index < end; index++) {
       int rowIndex = rowIndexes[index];
       System.arraycopy(

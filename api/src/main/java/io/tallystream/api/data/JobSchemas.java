@@ -2,6 +2,7 @@ package io.tallystream.api.data;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -11,7 +12,11 @@ import java.util.stream.IntStream;
  * @param partitionFieldCount the number of leading key fields that select the partition
  */
 public record JobSchemas(
-    Schema inputSchema, Schema outputSchema, int keyFieldCount, int partitionFieldCount) {
+    Schema inputSchema,
+    Schema outputSchema,
+    int keyFieldCount,
+    int partitionFieldCount,
+    List<EventOutput> eventOutputs) {
   public static final Field SITE_ID = Field.ofInteger("site_id", 0, Long.MAX_VALUE);
   public static final Field STREAM_ID = Field.ofInteger("stream_id", 0, Long.MAX_VALUE);
   public static final Field SEQUENCE = Field.ofInteger("sequence", 0, Long.MAX_VALUE);
@@ -44,6 +49,16 @@ public record JobSchemas(
                 .formatted(reserved.name()));
       }
     }
+  }
+
+  /** Creates the schemas of a job that emits no events. */
+  public JobSchemas(
+      Schema inputSchema, Schema outputSchema, int keyFieldCount, int partitionFieldCount) {
+    this(inputSchema, outputSchema, keyFieldCount, partitionFieldCount, List.of());
+  }
+
+  public Optional<EventOutput> findEventOutput(String name) {
+    return eventOutputs.stream().filter(output -> output.name().equals(name)).findFirst();
   }
 
   /** Returns the record id fields, the input fields and {@code reason}. */

@@ -1,5 +1,7 @@
 package io.tallystream.api.job;
 
+import io.tallystream.api.data.EventOutput;
+
 /** The output fields and private fields of one key. Key fields are readable. */
 public interface KeyedState extends MutableRow {
   /** Returns whether the key was never seen, has expired or was cleared. */
@@ -30,4 +32,10 @@ public interface KeyedState extends MutableRow {
    * session, or a key that is never used again, but not a total.
    */
   void restartState();
+
+  /**
+   * Appends an event to an output that {@link Pipeline#emitTo} declares, and returns a view of it,
+   * which is valid until the next call. If the record is rejected, its events are discarded.
+   */
+  MutableRow emitEvent(EventOutput output);
 }

@@ -74,7 +74,8 @@ public final class KeyedStream {
         List.of(),
         List.of(),
         Optional.empty(),
-        Optional.empty());
+        Optional.empty(),
+        List.of());
   }
 
   private void checkInputField(Aggregate.Operation operation, Field field) {

@@ -1,5 +1,6 @@
 package io.tallystream.api.job;
 
+import io.tallystream.api.data.EventOutput;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
@@ -36,7 +37,8 @@ public record Pipeline(
     List<Field> overwritableFields,
     List<Field> resettableFields,
     Optional<FieldExpiry> fieldExpiry,
-    Optional<KeyBound> keyBound) {
+    Optional<KeyBound> keyBound,
+    List<EventOutput> eventOutputs) {
   private static final Duration MAX_TIME_TO_LIVE = Duration.ofDays(36_500);
 
   /** Starts a pipeline whose input records have the fields of {@code inputSchema} and an id. */
@@ -128,7 +130,8 @@ public record Pipeline(
     return withDeclarations(
         overwritableFields,
         resettableFields,
-        KeyBound.parseBound(keyFields.get(fieldIndex), parameters));
+        KeyBound.parseBound(keyFields.get(fieldIndex), parameters),
+        eventOutputs);
   }
 
   /**
@@ -161,7 +164,8 @@ public record Pipeline(
     return withDeclarations(
         Stream.concat(overwritableFields.stream(), Stream.of(outputFields)).toList(),
         resettableFields,
-        keyBound);
+        keyBound,
+        eventOutputs);
   }
 
   /**
@@ -183,7 +187,18 @@ public record Pipeline(
     return withDeclarations(
         overwritableFields,
         Stream.concat(resettableFields.stream(), Stream.of(privateFields)).toList(),
-        keyBound);
+        keyBound,
+        eventOutputs);
+  }
+
+  /** Declares the outputs that the keyed functions pass to {@link KeyedState#emitEvent}. */
+  public Pipeline emitTo(EventOutput... outputs) {
+    List<EventOutput> declared = Stream.concat(eventOutputs.stream(), Stream.of(outputs)).toList();
+    List<String> names = declared.stream().map(EventOutput::name).toList();
+    if (names.stream().distinct().count() != names.size()) {
+      throw new IllegalArgumentException("output names=%s must be distinct".formatted(names));
+    }
+    return withDeclarations(overwritableFields, resettableFields, keyBound, declared);
   }
 
   public JobSchemas getSchemas() {
@@ -192,7 +207,7 @@ public record Pipeline(
       outputSchema = outputSchema.appendFields(aggregate.getOutputFields());
     }
     return new JobSchemas(
-        source.getInputSchema(), outputSchema, keyFields.size(), partitionFieldCount);
+        source.getInputSchema(), outputSchema, keyFields.size(), partitionFieldCount, eventOutputs);
   }
 
   /** Returns the output fields followed by the private fields. */
@@ -268,11 +283,15 @@ public record Pipeline(
         overwritableFields,
         resettableFields,
         expiry,
-        keyBound);
+        keyBound,
+        eventOutputs);
   }
 
   private Pipeline withDeclarations(
-      List<Field> overwritable, List<Field> resettable, Optional<KeyBound> bound) {
+      List<Field> overwritable,
+      List<Field> resettable,
+      Optional<KeyBound> bound,
+      List<EventOutput> events) {
     return new Pipeline(
         source,
         keyFields,
@@ -287,6 +306,7 @@ public record Pipeline(
         overwritable,
         resettable,
         fieldExpiry,
-        bound);
+        bound,
+        events);
   }
 }

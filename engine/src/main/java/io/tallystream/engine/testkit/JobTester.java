@@ -1,6 +1,7 @@
 package io.tallystream.engine.testkit;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.EventOutput;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
@@ -16,9 +17,11 @@ import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.config.EventTimeLimits;
+import io.tallystream.protocol.events.EventChunks;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.protocol.proto.EventChunk;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.PartitionOutput;
@@ -69,6 +72,7 @@ public final class JobTester {
   private final Map<List<Object>, List<Object>> rowsByKey = new LinkedHashMap<>();
   private final BatchHeader.Builder nextHeader =
       BatchHeader.newBuilder().setBatch(1).setPlanVersion(4);
+  private final List<EventChunk> eventChunks = new ArrayList<>();
   private final StreamTimes streamTimes = new StreamTimes();
   private JobParameters parameters;
   private long nextSequence;
@@ -172,6 +176,7 @@ public final class JobTester {
     long filteredCount = 0;
     for (PartitionOutput output : outputs) {
       splitRecords.add(output.getSplitRecords());
+      eventChunks.addAll(output.getEventsList());
       processedCount += output.getTotals().getProcessed();
       filteredCount += output.getTotals().getFiltered();
       changedRows.addAll(RowValues.decodeRows(schemas.outputSchema(), output.getRows()));
@@ -191,6 +196,22 @@ public final class JobTester {
   /** Returns the latest row of every key, as the ledger would, in no particular order. */
   public List<List<Object>> getLedgerRows() {
     return List.copyOf(rowsByKey.values());
+  }
+
+  /** Returns the events of all batches so far, without their ids, in the order of those ids. */
+  public List<List<Object>> getEvents(String outputName) {
+    EventOutput output =
+        schemas
+            .findEventOutput(outputName)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "emitTo does not declare outputName=" + outputName));
+    return eventChunks.stream()
+        .filter(chunk -> chunk.getOutputName().equals(outputName))
+        .flatMap(
+            chunk -> RowValues.decodeRows(output.schema(), EventChunks.getRows(chunk)).stream())
+        .toList();
   }
 
   /** Returns the number of keys that the workers would hold. */

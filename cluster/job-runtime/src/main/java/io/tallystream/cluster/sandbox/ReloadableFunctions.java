@@ -69,7 +69,8 @@ final class ReloadableFunctions {
         getPipeline().overwritableFields(),
         getPipeline().resettableFields(),
         getPipeline().fieldExpiry(),
-        getPipeline().keyBound());
+        getPipeline().keyBound(),
+        getPipeline().eventOutputs());
   }
 
   private RecordStream appendStep(RecordStream stream, int index) {
