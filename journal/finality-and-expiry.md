@@ -32,6 +32,21 @@ For a site that its limits refused, expiry stopped for `watermark_max_lag`, and 
 
 Refusing `clearState()` at submission would need another bytecode analysis, since the pipeline does not show the call, and would help neither a running job nor a key that has already expired. `clearState(fields...)` has the same gaps. So the row's status records the loss, as it already did for keys with output, and the pipeline declares the fields that may restart. One rule then covers both cases, with no guess about what a function computes. The costs: a session job must add one line, and until then a cleared key without output keeps a row. The status has one bit, so all undeclared fields count as lost together.
 
+## A running job whose expiry names no field
+
+It kept the results of 0.3.0: 250 for the counters 100 and 150, and 150 for 50 if the key had no output.
+
+| Option for plans of version 4 | Result |
+|---|---|
+| Ignore the expiry | The counter is right, but a session job silently gets other results. |
+| Reset the fields, record the loss and reject | No wrong total, but the value that would bill the reject is destroyed. |
+| Plan no record until the job is upgraded | It also stops the keys that never expire, and the stored horizon still evicts afterwards. |
+| Leave the row unchanged, and reset it inside the call's undo scope | Chosen. A call that depends on the reset is rejected, which restores the values. The upgrade then decides for each field: 150 and 50. |
+
+The costs: a session job gets rejects until it names its fields, and its keys without output stay in memory. Tests of the frozen overwrite guard now run plan version 3.
+
+**A key without output that an earlier release evicted is undecidable.** Take a job that bills a counter's increases above 100. In history A, key *k* reports 100 and expires. In history B, another key of the same partition does so, with the same record id. Neither has output, so the ledger has no row or reject. Manifests hold only ids, counts and hashes. Once a later checkpoint is released, the block and the older images are deleted, and the ledger's merge drops the changes. What remains differs at most in fixed-size hashes, and there are more possible sets of evicted keys and counters than hash values. Now *k* reports 150: A needs 50 and B needs 150, so no function of the stored data bills both correctly. Rejecting in A means rejecting in B, that is, the first record of every new key for ever. Only the source's records can decide.
+
 ## Holds
 
 A sender's report lived in the leader's memory and ended after a timeout. A hold is now an entry of the source registry. `send` logs an event time, which needs no reports; Kafka does not know the times of unread messages, so its entry makes every leader await its reports. The cost is two published batches per send, in jobs with windows only.

@@ -320,7 +320,10 @@ final class BatchChanges {
   /** Returns whether the row has changed. */
   private boolean freeExpiredFields(RowStore rows, int rowIndex) {
     long status = rows.getLong(layout.statusField, rowIndex);
-    if (expiry.isActive() && expiry.isExpired(status) && !keepsPrivateFields(rowIndex)) {
+    if (expiry.isActive()
+        && expiry.isExpired(status)
+        && !defersExpiry(rows, rowIndex)
+        && !keepsPrivateFields(rowIndex)) {
       layout.expirePrivateFields(rows, rowIndex, rules);
       return true;
     }
@@ -419,9 +422,13 @@ final class BatchChanges {
     }
     long status = rows.getLong(layout.statusField, rowIndex);
     return status == 0
-        || (expiry.isExpired(status) && !expiry.keepsRow(status))
+        || (expiry.isExpired(status) && !expiry.keepsRow(status) && !defersExpiry(rows, rowIndex))
         || ((StateLayout.isLossMarker(status) || fieldResets.isEmptyAfterExpiry(rows, rowIndex))
             && !stateRow.getLostFieldGuard().isRequired(status, rules));
+  }
+
+  private boolean defersExpiry(RowStore rows, int rowIndex) {
+    return stateRow.getLostFieldGuard().defersExpiry(expiry, rows, rowIndex, rules);
   }
 
   private boolean matchesPredicate(int rowIndex) {

@@ -182,7 +182,7 @@ record Expiry(
     return (status & StateLayout.HAS_OUTPUT) != 0 && !isRestarted(status);
   }
 
-  private boolean isRestarted(long status) {
+  boolean isRestarted(long status) {
     if (defaultStampMillis.isPresent() && StateLayout.hasOnlyOutput(status)) {
       long stampMillis =
           StateLayout.lacksUpdateTime(status)

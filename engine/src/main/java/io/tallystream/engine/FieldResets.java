@@ -1,8 +1,6 @@
 package io.tallystream.engine;
 
-import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Field;
-import io.tallystream.api.data.FieldType;
 import io.tallystream.api.job.FieldExpiry;
 import io.tallystream.api.job.Row;
 import io.tallystream.engine.operator.OperatorContext;
@@ -116,7 +114,7 @@ final class FieldResets {
     int firstField = StateLayout.isOutputFinal(status) ? firstPrivateField : layout.keyFieldCount;
     for (int field = firstField; field < layout.statusField; field++) {
       if (isFieldExpired(status, field) || (hasGap && namedFields.get(field))) {
-        changedOutput |= clearField(rows, rowIndex, field) && field < firstPrivateField;
+        changedOutput |= layout.clearField(rows, rowIndex, field) && field < firstPrivateField;
       }
     }
     rows.setLong(layout.statusField, rowIndex, status & ~StateLayout.HAS_STATE);
@@ -149,7 +147,7 @@ final class FieldResets {
     long status = rows.getLong(layout.statusField, rowIndex);
     boolean changed = false;
     for (int field = firstPrivateField; field < layout.statusField; field++) {
-      changed |= isFieldExpired(status, field) && clearField(rows, rowIndex, field);
+      changed |= isFieldExpired(status, field) && layout.clearField(rows, rowIndex, field);
     }
     return changed;
   }
@@ -169,18 +167,6 @@ final class FieldResets {
   /** A new row has nothing to reset. */
   private static boolean canExpire(long status) {
     return status != 0 && !StateLayout.lacksUpdateTime(status);
-  }
-
-  private boolean clearField(RowStore rows, int rowIndex, int field) {
-    if (!layout.hasValue(rows, rowIndex, field)) {
-      return false;
-    }
-    if (layout.stateSchema.getField(field).type() == FieldType.STRING) {
-      rows.setUtf8(field, rowIndex, ByteSlice.EMPTY);
-    } else {
-      rows.setLong(field, rowIndex, 0);
-    }
-    return true;
   }
 
   private static void storeHorizon(StateTables state, FieldHorizon.Builder horizon) {

@@ -17,6 +17,7 @@ import java.util.Locale;
  */
 final class LostFieldGuard {
   private final StateLayout layout;
+  private final boolean expiresUnnamedFields;
   private final BitSet protectedFields = new BitSet();
 
   /** The lost fields that the current call has not set. */
@@ -28,11 +29,10 @@ final class LostFieldGuard {
   LostFieldGuard(Program program) {
     layout = program.layout;
     Pipeline pipeline = program.pipeline;
-    if (!JobVersions.resetsUnnamedFields(pipeline)) {
-      protectedFields.set(layout.outputSchema.getFieldCount(), layout.statusField);
-      excludeFields(pipeline.resettableFields());
-      pipeline.fieldExpiry().ifPresent(expiry -> excludeFields(expiry.fields()));
-    }
+    expiresUnnamedFields = JobVersions.resetsUnnamedFields(pipeline);
+    protectedFields.set(layout.outputSchema.getFieldCount(), layout.statusField);
+    excludeFields(pipeline.resettableFields());
+    pipeline.fieldExpiry().ifPresent(expiry -> excludeFields(expiry.fields()));
   }
 
   boolean isEnabled(PlanRules rules) {
@@ -51,6 +51,34 @@ final class LostFieldGuard {
     return isEnabled(rules)
         && (StateLayout.hasLostFields(rows.getLong(layout.statusField, rowIndex))
             || protectedFields.stream().anyMatch(field -> layout.hasValue(rows, rowIndex, field)));
+  }
+
+  /**
+   * Returns whether an expired row stays unchanged until a call on it succeeds. Its protected
+   * values then survive for a job version that names the fields to reset.
+   */
+  boolean defersExpiry(Expiry expiry, RowStore rows, int rowIndex, PlanRules rules) {
+    return !expiry.isRestarted(rows.getLong(layout.statusField, rowIndex))
+        && preventsEviction(rows, rowIndex, rules);
+  }
+
+  /**
+   * Expires a row before a call, within the scope of the call's undo log. Returns the status that
+   * selects the call's guards.
+   */
+  long applyDeferredExpiry(RowStore rows, int rowIndex, PlanRules rules) {
+    if (expiresUnnamedFields) {
+      layout.expirePrivateFields(rows, rowIndex, rules);
+      return rows.getLong(layout.statusField, rowIndex);
+    }
+    for (int field = layout.outputSchema.getFieldCount(); field < layout.statusField; field++) {
+      if (!protectedFields.get(field)) {
+        layout.clearField(rows, rowIndex, field);
+      }
+    }
+    long status = rows.getLong(layout.statusField, rowIndex);
+    rows.setLong(layout.statusField, rowIndex, status & ~StateLayout.HAS_STATE);
+    return status;
   }
 
   void startCall() {
@@ -86,6 +114,11 @@ final class LostFieldGuard {
               requiredFields.stream()
                   .mapToObj(field -> layout.stateSchema.getField(field).name())
                   .toList());
+      if (expiresUnnamedFields) {
+        throw new RecordRejectedException(
+            "%s: the call depends on the reset of %s; upgrade the job to expireAfter(duration, fields...)"
+                .formatted(JobSchemas.RESTART_REASON, names));
+      }
       throw new RecordRejectedException(
           "%s: the key lost %s; if no total depends on that, add .allowReset(%s)"
               .formatted(JobSchemas.RESTART_REASON, names, names.toUpperCase(Locale.ROOT)));

@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
@@ -81,6 +82,19 @@ final class StateLayout {
     long status = rows.getLong(statusField, rowIndex);
     rows.clearFields(rowIndex, outputSchema.getFieldCount());
     rows.setLong(statusField, rowIndex, status);
+  }
+
+  /** Sets a field to 0 or the empty string, and returns whether it had another value. */
+  boolean clearField(RowStore rows, int rowIndex, int field) {
+    if (!hasValue(rows, rowIndex, field)) {
+      return false;
+    }
+    if (stateSchema.getField(field).type() == FieldType.STRING) {
+      rows.setUtf8(field, rowIndex, ByteSlice.EMPTY);
+    } else {
+      rows.setLong(field, rowIndex, 0);
+    }
+    return true;
   }
 
   /** Returns whether a field is neither 0 nor the empty string. */

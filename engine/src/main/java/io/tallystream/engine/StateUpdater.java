@@ -57,6 +57,8 @@ final class StateUpdater {
   private RowStore rows;
 
   private PlanRules rules = PlanRules.VERSION_3;
+  private IntFunction<Expiry> expiryByOrigin = origin -> Expiry.NONE;
+  private boolean mayDeferExpiry;
 
   StateUpdater(Program program, RowBatch input, BatchChanges changes, FieldResets fieldResets) {
     layout = program.layout;
@@ -158,8 +160,10 @@ final class StateUpdater {
     probeState.setRows(rows);
     probeState.getEvents().startBatch(context);
     rules = context.getPlanRules();
+    this.expiryByOrigin = expiryByOrigin;
+    mayDeferExpiry = expiry.isActive() && lostFieldGuard.isEnabled(rules);
     if (expiry.isActive()) {
-      resetExpiredRows(expiryByOrigin);
+      resetExpiredRows();
     }
     int rowCount = input.getRowCount();
     int[] origins = input.getOrigins();
@@ -204,6 +208,10 @@ final class StateUpdater {
       return;
     }
     long previousStatus = page[offset + layout.statusField];
+    if (mayDeferExpiry
+        && expiryByOrigin.apply(input.getOrigins()[index]).isExpired(previousStatus)) {
+      previousStatus = lostFieldGuard.applyDeferredExpiry(rows, rowIndex, rules);
+    }
     inputRow.moveTo(index);
     boolean wasOutputReset = fieldResets.resetExpiredFields(rows, rowIndex, inputRow);
     long resetFlags = callFunctions(index, previousStatus);
@@ -346,11 +354,12 @@ final class StateUpdater {
     }
   }
 
-  private void resetExpiredRows(IntFunction<Expiry> expiryByOrigin) {
+  private void resetExpiredRows() {
     for (int index = 0; index < input.getRowCount(); index++) {
       Expiry expiry = expiryByOrigin.apply(input.getOrigins()[index]);
       long status = rows.getLong(layout.statusField, rowIndexes[index]);
       if (expiry.isExpired(status)
+          && !lostFieldGuard.defersExpiry(expiry, rows, rowIndexes[index], rules)
           && !(expiry.keepsRow(status)
               && isFinalRow(rowIndexes[index])
               && rules.isAtLeast(PlanRules.VERSION_3))) {

@@ -106,6 +106,25 @@ class FieldExpiryTest {
     assertThat(tester.getLedgerRows()).containsExactly(createRow(1, 3500, 1, 2));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void upgradeDecidesWhichFieldsAnUnnamedExpiryResets(boolean sweeps) {
+    for (Pipeline next :
+        List.of(
+            COUNTERS.expireAfter(HOUR, BURST_TEXT),
+            COUNTERS.expireAfter(Duration.ofDays(1), BURST_TEXT),
+            COUNTERS.expireAfterEventTime(TIME, HOUR, BURST_TEXT))) {
+      JobTester tester =
+          createIdleKey(EarlierReleases.resumeJob(COUNTERS.expireAfter(HOUR), START), sweeps);
+      assertThat(tester.addRecord(1, START, 3500).runBatch().rejects()).hasSize(1);
+
+      tester.upgradeJob(parameters -> next, Map.of()).runBatch();
+      tester.addRecord(1, START, 3500).addRecord(1, START, 3600).runBatch();
+
+      assertThat(tester.getLedgerRows()).containsExactly(createRow(1, 3600, 2, 2));
+    }
+  }
+
   @Test
   void evictsOnlyAKeyThatHasNoValueLeft() {
     Pipeline pipeline =
@@ -189,7 +208,9 @@ class FieldExpiryTest {
                   }
                 })
             .allowOverwrite(TOTAL, BURST_COUNT);
-    JobTester unnamed = EarlierReleases.resumeJob(sessions.expireAfter(HOUR), START);
+    JobTester unnamed =
+        EarlierReleases.setPlanVersion(
+            EarlierReleases.resumeJob(sessions.expireAfter(HOUR), START), 3);
     JobTester named = createTester(sessions.expireAfter(HOUR, LAST_COUNTER, BURST_TEXT));
     Random random = new Random(1);
 

@@ -75,7 +75,7 @@ class FinalTotalsTest {
                 state.setLong(TOTAL, total);
               }
             });
-    JobTester tester = createExpiredKey(pipeline.expireAfter(HOUR), true);
+    JobTester tester = createExpiredVersion3Key(pipeline.expireAfter(HOUR));
 
     assertThat(runRecord(tester, 6)).isEmpty();
     assertThat(runRecord(tester, 6)).containsExactly(RESTART_REASON);
@@ -94,7 +94,7 @@ class FinalTotalsTest {
               state.setLong(TOTAL, Math.max(state.getLong(TOTAL), row.getLong(AMOUNT)));
             });
 
-    assertThat(runRecord(createExpiredKey(pipeline.expireAfter(HOUR), true), 150)).isEmpty();
+    assertThat(runRecord(createExpiredVersion3Key(pipeline.expireAfter(HOUR)), 150)).isEmpty();
     assertThat(remainders).containsOnly(0L);
   }
 
@@ -109,7 +109,7 @@ class FinalTotalsTest {
                 state.addLong(TOTAL, Math.min(amount, 200 - state.getLong(TOTAL)));
               }
             });
-    JobTester tester = createExpiredKey(pipeline.expireAfter(HOUR), true);
+    JobTester tester = createExpiredVersion3Key(pipeline.expireAfter(HOUR));
 
     assertThat(runRecord(tester, 150)).isEmpty();
     assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 1, 200));
@@ -134,7 +134,7 @@ class FinalTotalsTest {
           createPipeline(
               (row, state) ->
                   writer.accept(state, state.addLong(PRIVATE_VALUE, row.getLong(AMOUNT))));
-      JobTester tester = createExpiredKey(pipeline.expireAfter(HOUR), true);
+      JobTester tester = createExpiredVersion3Key(pipeline.expireAfter(HOUR));
 
       assertThat(runRecord(tester, 150)).isEmpty();
       tester.getLedgerRows().forEach(row -> totals.add(row.get(2)));
@@ -164,7 +164,7 @@ class FinalTotalsTest {
               state.addLong(PRIVATE_VALUE, 1);
               state.setLong(TOTAL, state.getLong(TOTAL) + row.getLong(AMOUNT));
             });
-    JobTester tester = createExpiredKey(pipeline.expireAfter(HOUR), true);
+    JobTester tester = createExpiredVersion3Key(pipeline.expireAfter(HOUR));
 
     assertThat(runRecord(tester, 5)).isEmpty();
     assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 1, 105));
@@ -256,20 +256,40 @@ class FinalTotalsTest {
     assertThat(countTotals(tester, expectedTotal)).isOne();
   }
 
-  /** Expected to fail; see docs/known-issues.md. */
-  @Test
-  void billsACounterOnceWhileExpiryNamesNoField() {
-    Pipeline pipeline = createCounterPipeline(0).expireAfter(HOUR);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void billsACounterOnceWhileExpiryNamesNoField(boolean sweeps) {
+    for (int maxFreeCounter : List.of(0, 100)) {
+      Pipeline pipeline = createCounterPipeline(maxFreeCounter);
+      JobTester tester = createExpiredKey(pipeline.expireAfter(HOUR), sweeps);
+      List<List<Object>> previousRows = tester.getLedgerRows();
 
-    checkCounterTotal(pipeline, createExpiredKey(pipeline, true), 150, 250);
+      assertThat(runRecord(tester, 150))
+          .containsExactly(
+              "total_would_restart: the call depends on the reset of private_value; upgrade the job to expireAfter(duration, fields...)");
+      assertThat(tester.getLedgerRows()).isEqualTo(previousRows);
+
+      assertThat(runRecord(upgradeJob(tester, pipeline), 150)).isEmpty();
+      assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 1, 150 - maxFreeCounter));
+    }
+  }
+
+  @Test
+  void billsOnlyTheIncreaseOfACounterThatExpiredWithoutOutput() {
+    Pipeline pipeline = createCounterPipeline(100);
+    JobTester tester = upgradeJob(createExpiredKey(pipeline.expireAfter(HOUR), true), pipeline);
+
+    assertThat(runRecord(tester, 150)).isEmpty();
+    assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 1, 50));
   }
 
   /** Expected to fail; see docs/known-issues.md. */
   @Test
   void billsOnlyTheIncreaseOfACounterThatWasEvictedWithoutOutput() {
     Pipeline pipeline = createCounterPipeline(100);
+    JobTester tester = createExpiredVersion3Key(pipeline.expireAfter(HOUR));
 
-    JobTester tester = upgradeJob(createExpiredKey(pipeline.expireAfter(HOUR), true), pipeline);
+    upgradeJob(EarlierReleases.setPlanVersion(tester, 4), pipeline);
 
     checkCounterTotal(pipeline, tester, 50, 150);
   }
@@ -396,7 +416,7 @@ class FinalTotalsTest {
   @Test
   void overwritesAnOutputThatTheJobDeclaresAsALatestValue() {
     Pipeline pipeline = createPipeline(FinalTotalsTest::copyPrivateTotal);
-    JobTester tester = createExpiredKey(pipeline.expireAfter(HOUR), true);
+    JobTester tester = createExpiredVersion3Key(pipeline.expireAfter(HOUR));
     upgradeJob(tester, pipeline.allowOverwrite(TOTAL).expireAfter(HOUR));
 
     assertThat(runRecord(tester, 5)).isEmpty();
@@ -543,6 +563,14 @@ class FinalTotalsTest {
     if (sweeps) {
       tester.runBatch();
     }
+    return tester;
+  }
+
+  /** Like {@link #createExpiredKey} after a sweep, with the plans of release 0.3. */
+  private static JobTester createExpiredVersion3Key(Pipeline pipeline) {
+    JobTester tester = EarlierReleases.setPlanVersion(createTester(pipeline), 3);
+    runRecord(tester, 100);
+    tester.advanceTime(HOUR).runBatch();
     return tester;
   }
 

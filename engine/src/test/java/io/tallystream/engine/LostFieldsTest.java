@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The job bills the increases of counters of at least 100. A negative counter clears the key. */
 class LostFieldsTest {
@@ -32,14 +32,11 @@ class LostFieldsTest {
       "total_would_restart: the key lost last; if no total depends on that, add .allowReset(LAST)";
 
   @ParameterizedTest
-  @CsvSource({"2,true", "2,false", "3,true", "3,false", "4,true", "4,false"})
-  void rejectsAnExpiredCounterUntilTheJobRestoresIt(int planVersion, boolean sweeps) {
+  @ValueSource(ints = {2, 3})
+  void rejectsAnExpiredCounterUntilTheJobRestoresIt(int planVersion) {
     JobTester tester = createTester(COUNTERS.expireAfter(HOUR));
     runRecords(EarlierReleases.setPlanVersion(tester, planVersion), 3000);
-    tester.advanceTime(HOUR);
-    if (sweeps) {
-      tester.runBatch();
-    }
+    tester.advanceTime(HOUR).runBatch();
     upgradeJob(EarlierReleases.setPlanVersion(tester, 4), COUNTERS.expireAfter(HOUR, BURST));
 
     assertThat(runRecords(tester, 3500, 3600)).containsExactly(REASON, REASON);

@@ -64,8 +64,8 @@ public record Pipeline(
    * for {@code duration}, and evicts it if it has no output.
    *
    * <p>A new cluster or an upgrade refuses this call in a job with private fields: use {@link
-   * #expireAfter(Duration, Field, Field...)}. In such a job that is already running, it resets
-   * every private field; see {@link #allowOverwrite}.
+   * #expireAfter(Duration, Field, Field...)}. In such a job that is already running, a record whose
+   * call depends on an expired private field is rejected.
    */
   public Pipeline expireAfter(Duration duration) {
     return withRetention(

@@ -75,6 +75,7 @@ final class SharedChargesJob {
                         .setLong(SESSION_LENGTH, state.addLong(PRIVATE_LENGTH, 1))
                         .addLong(CENTS, row.getLong(CENTS)))
             .allowOverwrite(SESSION_LENGTH)
+            .allowReset(PRIVATE_LENGTH)
             .expireAfter(Duration.ofMillis(getTimeToLiveMillis(versionNumber)));
   }
 
