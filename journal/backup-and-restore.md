@@ -24,3 +24,16 @@ Keeping only the two latest backups would have stopped retention, which deletes 
 ## Not measured
 
 The time to restore 90 million keys, the replay rate and a backup's effect on latency. A restore copies the whole audit trail, so its time also grows with `ledger_audit_bytes`.
+
+## Deleted last manifests
+
+A hash chain does not show where it ends, so a restore succeeded without the batches whose manifests had been deleted (`regressions/restore_misses_deleted_manifests.py`).
+
+| Option | Cost | Result |
+|---|---|---|
+| Refuse if block files of a later batch exist | none | Wrong: blocks precede the manifest, so every crash in mid-batch would refuse |
+| A marker beside the manifest, in parallel | no latency | A crash can leave the marker alone, and an intact archive would refuse |
+| A marker after the publication | no latency | The last published batch can still be lost silently |
+| **A receipt between the manifest and the publication** | one more sequential request per batch; not timed | Every published batch has two objects under different prefixes |
+
+An old copy of the whole archive is a valid archive, and nothing inside it can show otherwise.

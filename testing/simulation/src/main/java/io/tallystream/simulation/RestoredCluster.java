@@ -49,6 +49,7 @@ final class RestoredCluster {
         number <= Math.max(last.getIndex(), last.getBatch());
         number += ArchiveLayout.GROUP_SIZE) {
       parents.add(ArchiveLayout.getManifestGroupKey(number));
+      parents.add(ArchiveLayout.getReceiptGroupKey(number));
       parents.add(ArchiveLayout.getBlockGroupKey(number));
     }
     for (ObjectKey parent : parents) {

@@ -29,6 +29,16 @@ public final class ArchiveLayout {
     return getGroupKey("manifests", index);
   }
 
+  /** Returns the key of the empty object that records that the manifest {@code index} exists. */
+  public static ObjectKey getReceiptKey(long index) {
+    return getReceiptGroupKey(index).resolveChild(formatNumber(index));
+  }
+
+  /** Returns the parent of the receipt {@code index} and its neighbours. */
+  public static ObjectKey getReceiptGroupKey(long index) {
+    return getGroupKey("receipts", index);
+  }
+
   /** Returns the parent of the block files of {@code batch} and its neighbours. */
   public static ObjectKey getBlockGroupKey(long batch) {
     return getGroupKey("blocks", batch);

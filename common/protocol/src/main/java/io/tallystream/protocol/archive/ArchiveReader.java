@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongFunction;
 
 /**
  * Reads an archive, also while a cluster writes it. Every method blocks, and throws {@link
@@ -58,9 +59,22 @@ public record ArchiveReader(ObjectStore store) {
 
   /** Like {@link #findLastIndex()}, but ignores the groups before that of {@code firstIndex}. */
   public long findLastIndex(long firstIndex) throws IOException {
+    return findLastNumber(firstIndex, ArchiveLayout::getManifestGroupKey);
+  }
+
+  /**
+   * Returns the index at which the chain must end. It exceeds {@link #findLastIndex(long)} if a
+   * receipt shows that the last manifests are missing.
+   */
+  public long findRequiredIndex(long firstIndex) throws IOException {
+    return findLastNumber(findLastIndex(firstIndex) , ArchiveLayout::getReceiptGroupKey);
+  }
+
+  private long findLastNumber(long firstIndex, LongFunction<ObjectKey> groupKeysByIndex)
+      throws IOException {
     long lastIndex = firstIndex;
     for (long index = firstIndex; ; index += ArchiveLayout.GROUP_SIZE) {
-      OptionalLong greatest = findGreatestNumber(ArchiveLayout.getManifestGroupKey(index));
+      OptionalLong greatest = findGreatestNumber(groupKeysByIndex.apply(index));
       if (greatest.isEmpty()) {
         return lastIndex;
       }

@@ -47,6 +47,7 @@ public record ArchiveRetention(ObjectStore store) {
       deleteBlockFiles(first.get().getBatch(), end.getBatch() + (end.hasClaim() ? 1 : 0));
     }
     for (long index = startIndex; index < endIndex; index++) {
+      store.deleteObject(ArchiveLayout.getReceiptKey(index));
       if (reader.findManifest(index).filter(ArchiveManifest::hasArchivedBatch).isPresent()) {
         store.deleteObject(ArchiveLayout.getManifestKey(index));
       }

@@ -43,7 +43,7 @@ public final class ArchiveVerifier {
       long firstIndex = reader.findFirstIndex();
       try {
         return new ArchiveVerifier(reader)
-            .verifyChain(firstIndex, Math.max(minLastIndex, reader.findLastIndex()));
+            .verifyChain(firstIndex, Math.max(minLastIndex, reader.findRequiredIndex(firstIndex)));
       } catch (InvalidArchiveException invalid) {
         // Otherwise retention may have deleted the object meanwhile.
         if (reader.findFirstIndex() == firstIndex) {

@@ -33,15 +33,22 @@ public final class ManifestChain {
   }
 
   /**
-   * Creates {@code manifest} unless its index is taken. Blocks.
+   * Creates {@code manifest} unless its index is taken, and then the index's receipt. Blocks.
    *
    * @return the manifest that has the index now
    */
   public static ArchiveManifest createManifest(ObjectStore store, ArchiveManifest manifest)
       throws IOException {
-    return ArchiveObjects.createMessage(
+    ArchiveManifest stored = ArchiveObjects.createMessage(
             store, ArchiveLayout.getManifestKey(manifest.getIndex()), manifest)
         ? manifest
         : new ArchiveReader(store).readManifest(manifest.getIndex());
+    createReceipt(store, manifest.getIndex());
+    return stored;
+  }
+
+  /** Records that the manifest {@code index} exists. It precedes the batch's publication. */
+  public static void createReceipt(ObjectStore store, long index) throws IOException {
+    store.createObject(ArchiveLayout.getReceiptKey(index), new byte[0]);
   }
 }

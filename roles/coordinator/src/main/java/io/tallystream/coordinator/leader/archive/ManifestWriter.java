@@ -85,6 +85,10 @@ final class ManifestWriter {
         store -> {
           ArchiveReader reader = new ArchiveReader(store);
           Optional<ArchiveManifest> next = reader.findManifest(end.getIndex() + 1);
+          if (next.isPresent()) {
+            // Its writer may have failed before the receipt.
+            ManifestChain.createReceipt(store, end.getIndex() + 1);
+          }
           if (next.isPresent() || skipsCheck) {
             return new ChainEnd(next, false);
           }

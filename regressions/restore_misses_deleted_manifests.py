@@ -1,4 +1,4 @@
-"""The manifests of the last published batches are deleted from the archive. A restore must refuse, but succeeds without those batches.
+"""The manifests of the last published batches are deleted from the archive. A restore must refuse.
 
 --control deletes nothing."""
 import glob
