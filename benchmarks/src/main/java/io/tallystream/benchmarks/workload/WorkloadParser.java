@@ -24,7 +24,7 @@ import java.util.TreeMap;
 
 /** Parses workload files. Errors are {@link IllegalArgumentException}s that name the field. */
 public final class WorkloadParser {
-  private static final int MAX_KEY_COUNT = 500_000_000;
+  private static final int MAX_KEY_COUNT = 1_000_000_000;
 
   /** The report figures that a workload may limit from above. */
   private static final List<String> LIMIT_NAMES =
