@@ -104,7 +104,8 @@ public final class ArchiveRestorer {
     }
     replay = new MetadataReplay(store, url, ReplicatedMetadata.replayPages(pages).getMetadata());
     maxTimeline = replay.getMetadata().getTimeline().getResolution().getHistoryNumber();
-    reader.readChain(getFirstIndex(), reader.findRequiredIndex(getFirstIndex()), this::recordManifest);
+    reader.readChain(
+        getFirstIndex(), reader.findRequiredIndex(getFirstIndex()), this::recordManifest);
     long requiredBatch = BackupCatalog.getRequiredBatch(backup);
     if (requiredBatch >= replay.getMetadata().getArchive().getFirstBatch()
         && requiredBatch > lastManifest.getBatch()) {

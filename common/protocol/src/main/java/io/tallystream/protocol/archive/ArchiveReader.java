@@ -67,7 +67,7 @@ public record ArchiveReader(ObjectStore store) {
    * receipt shows that the last manifests are missing.
    */
   public long findRequiredIndex(long firstIndex) throws IOException {
-    return findLastNumber(findLastIndex(firstIndex) , ArchiveLayout::getReceiptGroupKey);
+    return findLastNumber(findLastIndex(firstIndex), ArchiveLayout::getReceiptGroupKey);
   }
 
   private long findLastNumber(long firstIndex, LongFunction<ObjectKey> groupKeysByIndex)

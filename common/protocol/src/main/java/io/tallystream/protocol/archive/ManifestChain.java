@@ -39,10 +39,11 @@ public final class ManifestChain {
    */
   public static ArchiveManifest createManifest(ObjectStore store, ArchiveManifest manifest)
       throws IOException {
-    ArchiveManifest stored = ArchiveObjects.createMessage(
-            store, ArchiveLayout.getManifestKey(manifest.getIndex()), manifest)
-        ? manifest
-        : new ArchiveReader(store).readManifest(manifest.getIndex());
+    ArchiveManifest stored =
+        ArchiveObjects.createMessage(
+                store, ArchiveLayout.getManifestKey(manifest.getIndex()), manifest)
+            ? manifest
+            : new ArchiveReader(store).readManifest(manifest.getIndex());
     createReceipt(store, manifest.getIndex());
     return stored;
   }
