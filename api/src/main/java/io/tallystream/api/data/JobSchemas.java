@@ -10,13 +10,18 @@ import java.util.stream.IntStream;
  *
  * @param keyFieldCount the number of leading output fields that identify a row
  * @param partitionFieldCount the number of leading key fields that select the partition
+ * @param stages the outputs of all keyed stages in order, or empty if the job has only one. The
+ *     cluster's partitions are divided evenly among them, in consecutive ranges.
+ * @param stageIndex the stage that {@code outputSchema} and the field counts describe
  */
 public record JobSchemas(
     Schema inputSchema,
     Schema outputSchema,
     int keyFieldCount,
     int partitionFieldCount,
-    List<EventOutput> eventOutputs) {
+    List<EventOutput> eventOutputs,
+    List<StageOutput> stages,
+    int stageIndex) {
   public static final Field SITE_ID = Field.ofInteger("site_id", 0, Long.MAX_VALUE);
   public static final Field STREAM_ID = Field.ofInteger("stream_id", 0, Long.MAX_VALUE);
   public static final Field SEQUENCE = Field.ofInteger("sequence", 0, Long.MAX_VALUE);
@@ -57,6 +62,59 @@ public record JobSchemas(
     this(inputSchema, outputSchema, keyFieldCount, partitionFieldCount, List.of());
   }
 
+  /** Creates the schemas of a job with one keyed stage. */
+  public JobSchemas(
+      Schema inputSchema,
+      Schema outputSchema,
+      int keyFieldCount,
+      int partitionFieldCount,
+      List<EventOutput> eventOutputs) {
+    this(inputSchema, outputSchema, keyFieldCount, partitionFieldCount, eventOutputs, List.of(), 0);
+  }
+
+  public int getStageCount() {
+    return Math.max(1, stages.size());
+  }
+
+  /** Returns these schemas with the output of the stage at {@code index}. */
+  public JobSchemas selectStage(int index) {
+    if (index == stageIndex) {
+      return this;
+    }
+    StageOutput stage = stages.get(index);
+    return new JobSchemas(
+        inputSchema,
+        stage.schema(),
+        stage.keyFieldCount(),
+        stage.partitionFieldCount(),
+        eventOutputs,
+        stages,
+        index);
+  }
+
+  /** Returns these schemas with the output of the stage that {@code partition} belongs to. */
+  public JobSchemas selectPartition(int partition, int partitionCount) {
+    return selectStage(((partition + 1) * getStageCount() - 1) / partitionCount);
+  }
+
+  /** Returns these schemas with the table output {@code name}, if a stage has that name. */
+  public Optional<JobSchemas> findTableOutput(String name) {
+    return IntStream.range(0, stages.size())
+        .filter(index -> stages.get(index).name().equals(name))
+        .mapToObj(this::selectStage)
+        .findFirst();
+  }
+
+  /** Returns the first partition of the selected stage. */
+  public int getFirstPartition(int partitionCount) {
+    return stageIndex * partitionCount / getStageCount();
+  }
+
+  /** Returns the partition after the last one of the selected stage. */
+  public int getEndPartition(int partitionCount) {
+    return (stageIndex + 1) * partitionCount / getStageCount();
+  }
+
   public Optional<EventOutput> findEventOutput(String name) {
     return eventOutputs.stream().filter(output -> output.name().equals(name)).findFirst();
   }
@@ -77,8 +135,15 @@ public record JobSchemas(
   public int getPartition(Columns rows, int rowIndex, int partitionCount) {
     int[] fieldIndexes = IntStream.range(0, partitionFieldCount).toArray();
     int[] partition = new int[1];
+    int firstPartition = getFirstPartition(partitionCount);
     KeyHash.computePartitions(
-        rows, fieldIndexes, rowIndex, 1, partitionCount, new long[1], partition);
-    return partition[0];
+        rows,
+        fieldIndexes,
+        rowIndex,
+        1,
+        getEndPartition(partitionCount) - firstPartition,
+        new long[1],
+        partition);
+    return firstPartition + partition[0];
   }
 }
