@@ -9,6 +9,7 @@ import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 
@@ -22,6 +23,11 @@ final class NodeAlarmReporter {
       new AlarmType(
           "audit_heap_low",
           "Raise -Xmx in the node's jvm_options, or lower ledger_audit_bytes, and restart it.");
+  private static final AlarmType EVENTS_UNDELIVERED =
+      new AlarmType(
+          "events_undelivered",
+          "Find the oldest cursor with 'tally deliver --list'. Start that delivery again, or end it with --remove.");
+
   private static final long LOW_DISK_BYTES = 1L << 30;
   private static final long INTERVAL_MILLIS = 5_000;
 
@@ -56,13 +62,22 @@ final class NodeAlarmReporter {
 
   static List<Alarm> listAuditAlarms(String nodeName, Metrics metrics) {
     long batchLimit = AuditStore.getHeapBatchLimit(metrics).value().get();
-    return batchLimit == 0
-        ? List.of()
-        : List.of(
-            AUDIT_HEAP_LOW.createAlarm(
-                nodeName,
-                "%s deletes manifests before ledger_audit_bytes is reached, because its heap can index only %d batches."
-                    .formatted(nodeName, batchLimit)));
+    List<Alarm> alarms = new ArrayList<>();
+    if (batchLimit > 0) {
+      alarms.add(
+          AUDIT_HEAP_LOW.createAlarm(
+              nodeName,
+              "%s deletes manifests before ledger_audit_bytes is reached, because its heap can index only %d batches."
+                  .formatted(nodeName, batchLimit)));
+    }
+    if (AuditStore.getHeldStoreCount(metrics).value().get() > 0) {
+      alarms.add(
+          EVENTS_UNDELIVERED.createAlarm(
+              nodeName,
+              "The audit trail on %s grows beyond its retention, because a consumer has not read its oldest events."
+                  .formatted(nodeName)));
+    }
+    return alarms;
   }
 
   private static void sendAlarm(NodeContext context, Alarm alarm) {

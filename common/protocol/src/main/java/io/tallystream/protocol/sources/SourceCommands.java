@@ -3,6 +3,7 @@ package io.tallystream.protocol.sources;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.events.EventConsumers;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.sources.kafka.KafkaEntries;
@@ -43,6 +44,7 @@ public final class SourceCommands {
       checkRange("key length", change.getKey().length(), 1, MAX_KEY_LENGTH);
       checkRange("value size", change.getValue().size(), 0, MAX_VALUE_BYTES);
       KafkaEntries.checkEntry(change.getKey(), change.getValue());
+      EventConsumers.checkEntry(change.getKey(), change.getValue());
       if (!keys.add(change.getKey())) {
         throw new MalformedDataException("the update repeats key=" + change.getKey());
       }

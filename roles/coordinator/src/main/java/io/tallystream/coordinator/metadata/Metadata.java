@@ -360,6 +360,7 @@ public final class Metadata {
     sources.applyPublication(getIntentBatch() - 1);
     allocation.getCommandsList().forEach(command -> planCommand(command, header));
     jobRegistry.completeHeader(header);
+    sources.findConsumedEventBatch().ifPresent(header::setConsumedEventBatch);
 
     plans.addPlan(allocation, builder.buildPlan(allocation, header.build(), excludedRecords));
     timeline.removeDeferredBlocks(plans.getPlannedBlocks());

@@ -69,6 +69,7 @@ public final class AuditStore implements Closeable {
   private volatile AuditIndex index = new AuditIndex();
   private AuditPosition position;
   private boolean erased;
+  private boolean isHeldByConsumer;
   private volatile long maxFirstBatch = Long.MAX_VALUE;
   private volatile long floorBatch = Long.MAX_VALUE;
 
@@ -370,7 +371,8 @@ public final class AuditStore implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    setHeldByConsumer(false);
     resources.close();
   }
 
@@ -402,6 +404,12 @@ public final class AuditStore implements Closeable {
     return metrics.getMetric(
         "audit_heap_limit_batches",
         "The batches that the heap can index if that limit caused the last expiry; otherwise 0.");
+  }
+
+  public static Metrics.Metric getHeldStoreCount(Metrics metrics) {
+    return metrics.getMetric(
+        "audit_stores_held_for_events",
+        "The copies of audit trails that exceed their retention because a consumer needs their events.");
   }
 
   /** Expires batches before the indexes of {@code storeCount} stores take a quarter of the heap. */
@@ -444,8 +452,12 @@ public final class AuditStore implements Closeable {
   synchronized void appendItem(long batch, int kind, ByteString payload) throws IOException {
     StoredAuditItem.Builder item = StoredAuditItem.newBuilder().setBatch(batch).setKind(kind);
     if (kind == AuditItem.Kind.SUMMARY_VALUE) {
-      item.setMark(
-          ByteStrings.parseMessage(BatchSummary.parser(), ByteStrings.toSlice(payload)).getMark());
+      BatchSummary summary =
+          ByteStrings.parseMessage(BatchSummary.parser(), ByteStrings.toSlice(payload));
+      item.setMark(summary.getMark());
+      if (summary.hasConsumedEventBatch()) {
+        item.setConsumedEventBatch(summary.getConsumedEventBatch());
+      }
     }
     if (kind == AuditItem.Kind.CARRIED_REJECTS_VALUE) {
       item.setChecksum(Checksums.computeCrc32c(ByteStrings.toSlice(payload)));
@@ -485,7 +497,12 @@ public final class AuditStore implements Closeable {
     long retentionBytes = computeRetentionBytes();
     long retainedBatch =
         index.findRetainedBatch(retentionBytes, Math.min(maxFirstBatch, floorBatch));
-    if (retainedBatch > previousFirstBatch) {
+    boolean isHeld =
+        retainedBatch > previousFirstBatch && retainedBatch > findConsumedEventBatch(lastBatch);
+    setHeldByConsumer(isHeld);
+    if (isHeld) {
+      retainedBatch = previousFirstBatch;
+    } else if (retainedBatch > previousFirstBatch) {
       getHeapBatchLimit(context.metrics()).set(index.findHeapBatchLimit(retentionBytes));
     }
     AuditIndexUpdate update =
@@ -518,6 +535,22 @@ public final class AuditStore implements Closeable {
     position = createPosition(lastBatch, 0);
     if (index.getFirstBatch() > previousFirstBatch || deletesRejects) {
       deleteUnreferencedFiles();
+    }
+  }
+
+  /** Returns the last batch whose events no consumer needs, as of {@code batch}. */
+  private long findConsumedEventBatch(long batch) throws IOException {
+    return Stream.concat(pendingItems.stream(), listItems(batch).stream())
+        .filter(item -> item.getBatch() == batch && item.hasConsumedEventBatch())
+        .mapToLong(StoredAuditItem::getConsumedEventBatch)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private void setHeldByConsumer(boolean isHeld) {
+    if (isHeld != isHeldByConsumer) {
+      isHeldByConsumer = isHeld;
+      getHeldStoreCount(context.metrics()).value().addAndGet(isHeld ? 1 : -1);
     }
   }
 
@@ -612,7 +645,7 @@ public final class AuditStore implements Closeable {
         : retentionBytes;
   }
 
-  private ByteSlice readItem(StoredAuditItem item) throws IOException {
+  synchronized ByteSlice readItem(StoredAuditItem item) throws IOException {
     try {
       return readPayload(item);
     } catch (CorruptDataException damage) {

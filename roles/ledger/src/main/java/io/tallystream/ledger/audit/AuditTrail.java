@@ -83,10 +83,8 @@ public final class AuditTrail {
     store.discardPendingItems();
     while (writerState.getBatch() < Math.min(publishedBatch, storedBatch + MAX_BATCHES_PER_SYNC)) {
       long batch = writerState.getBatch() + 1;
-      BatchSummary summary =
-          new BatchRecorder(spec, sink, store, batch, pageBytes)
-              .recordBatch(writerState)
-              .orElse(null);
+      BatchRecorder recorder = new BatchRecorder(spec, sink, store, batch, pageBytes);
+      BatchSummary summary = recorder.recordBatch(writerState).orElse(null);
       if (summary == null) {
         break;
       }
@@ -97,6 +95,7 @@ public final class AuditTrail {
       if (batch == storedBatch + 1) {
         rejects.carryRejects(writerState, batch);
       }
+      recorder.recordEvents();
       if (batch % checkpointInterval == 0 && writerState.isCheckpointDue()) {
         writerState
             .getPackedStreams()
@@ -182,6 +181,12 @@ public final class AuditTrail {
     result.setStoreId(store.getRandomSeed());
     if (query.getKind() == ShardQuery.Kind.STORED_REJECTS) {
       return result.setOutcome(exportRejects(query, result)).build();
+    }
+    if (query.getKind() == ShardQuery.Kind.EVENTS) {
+      return result
+          .setOutcome(ShardResult.Outcome.FOUND)
+          .setEventPage(new EventPager(store, query.getEventQuery(), pageBytes).readPage(batch))
+          .build();
     }
     boolean cumulative =
         query.getKind() != ShardQuery.Kind.BATCH_DETAILS

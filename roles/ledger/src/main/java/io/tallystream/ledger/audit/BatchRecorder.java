@@ -23,12 +23,16 @@ import io.tallystream.protocol.proto.BatchSummary;
 import io.tallystream.protocol.proto.CommitDetails;
 import io.tallystream.protocol.proto.ControlTotals;
 import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.protocol.proto.EventChunk;
+import io.tallystream.protocol.proto.EventChunkList;
 import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.SplitOutcomes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,6 +65,8 @@ final class BatchRecorder {
   private final long pageBytes;
   private final Map<Long, long[]> countsBySite = new TreeMap<>();
   private final Map<Integer, EncodedRows> splitRecordsByPartition = new TreeMap<>();
+
+  private final List<EventChunk> eventChunks = new ArrayList<>();
 
   BatchRecorder(SinkSpec spec, Sink sink, AuditStore store, long batch, long pageBytes) {
     this.spec = spec;
@@ -103,6 +109,7 @@ final class BatchRecorder {
           logged ? winners.getLong(1, winnerIndex) : details.getAttempt(),
           details.getRowCount());
       totals.add(details.getTotals());
+      eventChunks.addAll(details.getEventsList());
       splitRecordsByPartition.put(partition, details.getSplitRecords());
       if (details.getFinalRowCount() > 0) {
         finalRowPartitions.add(partition);
@@ -140,8 +147,12 @@ final class BatchRecorder {
     countsBySite.forEach(
         (siteId, counts) ->
             appendValues(siteCounts, siteId, counts[0], counts[1], counts[2], counts[3]));
+    BatchSummary.Builder summary = BatchSummary.newBuilder();
+    if (manifest.getHeader().hasConsumedEventBatch()) {
+      summary.setConsumedEventBatch(manifest.getHeader().getConsumedEventBatch());
+    }
     return Optional.of(
-        BatchSummary.newBuilder()
+        summary
             .setMark(TimelineMarks.createMark(manifest.getHeader()))
             .setCutTimeMillis(manifest.getHeader().getCutTimeMillis())
             .setRecordCount(manifest.getRecordCount())
@@ -153,6 +164,20 @@ final class BatchRecorder {
             .addAllDismissals(RejectFilters.listDismissals(manifest.getHeader()))
             .setUnverifiedCount(manifest.getUnverifiedCount())
             .build());
+  }
+
+  /** Appends the events that {@link #recordBatch} has read. They follow the carried rejects. */
+  void recordEvents() throws IOException {
+    eventChunks.sort(Comparator.comparingInt(EventChunk::getPartition));
+    for (Iterator<EventChunk> chunks = eventChunks.iterator(); chunks.hasNext(); ) {
+      EventChunkList.Builder item = EventChunkList.newBuilder();
+      for (long byteCount = 0; chunks.hasNext() && byteCount < pageBytes; ) {
+        EventChunk chunk = chunks.next();
+        item.addChunks(chunk);
+        byteCount += chunk.getSerializedSize();
+      }
+      store.appendItem(batch, AuditItem.Kind.EVENTS_VALUE, item.build().toByteString());
+    }
   }
 
   /** Counts a site's settled split records, and returns the change to the control totals. */

@@ -4,6 +4,7 @@ import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.EventOutput;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
@@ -17,12 +18,17 @@ import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.SplitRecords;
+import io.tallystream.protocol.events.EventChunks;
 import io.tallystream.protocol.proto.CommitDetails;
 import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.protocol.proto.EventChunk;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.StateChanges;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** Turns a worker's output into a {@link Commit}, or throws {@link MalformedDataException}. */
 final class RowValidator {
@@ -82,6 +88,8 @@ final class RowValidator {
       checkValues(parts);
       details.setSplitRecords(output.getSplitRecords());
     }
+    checkEvents(output);
+    details.addAllEvents(output.getEventsList());
     PartitionHead head =
         new PartitionHead(output.getPartition(), output.getBatch(), output.getOutputHash());
     return new Commit(
@@ -114,6 +122,23 @@ final class RowValidator {
       }
     }
     return input.getRemaining() == 0;
+  }
+
+  private void checkEvents(PartitionOutput output) {
+    Map<String, Integer> countsByName = new HashMap<>();
+    for (EventChunk chunk : output.getEventsList()) {
+      String name = chunk.getOutputName();
+      Optional<EventOutput> declared = schemas.findEventOutput(name);
+      if (declared.isEmpty()
+          || chunk.getPartition() != output.getPartition()
+          || chunk.getFirstIndex() != countsByName.getOrDefault(name, 0)) {
+        throw new MalformedDataException(
+            "the events with output_name=%s, partition=%d and first_index=%d do not continue an output of this commit"
+                .formatted(name, chunk.getPartition(), chunk.getFirstIndex()));
+      }
+      checkValues(EventChunks.decodeRows(chunk, declared.get()));
+      countsByName.merge(name, chunk.getRowCount(), Integer::sum);
+    }
   }
 
   private static void checkValues(Columns table) {

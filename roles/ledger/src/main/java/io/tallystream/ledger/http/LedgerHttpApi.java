@@ -61,6 +61,8 @@ public final class LedgerHttpApi {
     LedgerHttpApi api = new LedgerHttpApi(routes, environment, reader);
     routes.addRoute("GET", "/v1/status", Access.MONITOR, api::handleStatus);
     api.addRoute("/v1/totals", api::prepareTotals);
+    api.addRoute(
+        "/v1/events", new EventRoute(reader, api.reports, api::encodeAndSend)::prepareRead);
     AuditReader audit = new AuditReader(reader);
     api.addAuditRoute(
         "/v1/audit/totals", api.reports::submitReport, parameters -> audit::readTotals);
@@ -289,10 +291,11 @@ public final class LedgerHttpApi {
     return failure -> responder.sendResponse(createFailureResponse(failure));
   }
 
-  private static HttpResponse createFailureResponse(ReadFailure failure) {
+  static HttpResponse createFailureResponse(ReadFailure failure) {
     return switch (failure.kind()) {
       case UNAVAILABLE -> HttpResponse.createUnavailable(failure.message());
       case NOT_VISIBLE -> HttpResponse.createError(404, failure.message());
+      case OTHER_TIMELINE -> HttpResponse.createError(409, failure.message());
       case GONE -> HttpResponse.createError(410, failure.message());
     };
   }

@@ -28,6 +28,12 @@ public final class BinaryRows {
   /** The response header with the rows' fields, as {@link #formatSchema} writes them. */
   public static final String SCHEMA_HEADER = "Tally-Schema";
 
+  /** The response header with the position after a page of events. */
+  public static final String CURSOR_HEADER = "Tally-Cursor";
+
+  /** The response header with the last batch whose events are no longer retained, or 0. */
+  public static final String EXPIRED_BATCH_HEADER = "Tally-Expired-Batch";
+
   private static final int HEADER_BYTES = 12;
 
   private BinaryRows() {}

@@ -12,7 +12,9 @@ public record ReadFailure(Kind kind, String message) {
     /** No visible batch has this number or holds this record. */
     NOT_VISIBLE,
     /** The data is past its retention, or was lost with a disk. */
-    GONE
+    GONE,
+    /** The cursor names a batch that is not in this timeline. */
+    OTHER_TIMELINE
   }
 
   static ReadFailure createForShard(int shardIndex, long batch, ShardResult result) {

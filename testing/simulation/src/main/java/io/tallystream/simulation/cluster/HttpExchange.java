@@ -1,5 +1,6 @@
 package io.tallystream.simulation.cluster;
 
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.http.HttpRequest;
@@ -55,17 +56,18 @@ public final class HttpExchange implements HttpResponder {
       String csvBody,
       Consumer<HttpResponse> onResponse) {
     if (node.getHost().isRunning()) {
+      QueryStringDecoder target = new QueryStringDecoder(path);
       HttpRoutes.Match route =
-          node.getRoutes().findMatches(path).stream()
+          node.getRoutes().findMatches(target.path()).stream()
               .filter(match -> match.method().equals(method))
               .findFirst()
               .orElseThrow();
       HttpRequest request =
           new HttpRequest(
               method,
-              path,
+              target.path(),
               route.pathParameters(),
-              Map.of(),
+              target.parameters(),
               Map.of("content-type", "text/csv"),
               ByteSlice.wrap(csvBody.getBytes(StandardCharsets.UTF_8)),
               Principal.LOCAL);

@@ -13,6 +13,7 @@ public final class ExpectedOutput {
   private final Map<List<Object>, List<Object>> totalsByKey;
   private final Map<List<Object>, List<Object>> changedRowsByKey = new HashMap<>();
   private final List<List<Object>> rejects = new ArrayList<>();
+  private final List<List<Object>> events = new ArrayList<>();
   private boolean hasUnfinishedSweep;
 
   ExpectedOutput(@Nullable ExpectedOutput previous) {
@@ -31,6 +32,11 @@ public final class ExpectedOutput {
   /** Returns the rejected records as id, usage fields and reason. */
   public List<List<Object>> getRejects() {
     return rejects;
+  }
+
+  /** Returns the batch's events without their ids. */
+  public List<List<Object>> getEvents() {
+    return events;
   }
 
   /** Returns whether some partition leaves a part of its sweep for final keys to the next batch. */

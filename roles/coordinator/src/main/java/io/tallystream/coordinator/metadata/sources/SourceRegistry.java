@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.events.EventConsumers;
 import io.tallystream.protocol.proto.SourceEntry;
 import io.tallystream.protocol.proto.SourcePage;
 import io.tallystream.protocol.proto.SourceQuery;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
@@ -79,6 +81,13 @@ public final class SourceRegistry {
         .filter(entry -> !entry.getValue().isEmpty())
         .forEach(entry -> values.put(entry.getKey(), entry.getValue()));
     return values;
+  }
+
+  /** Returns the least cursor of the event consumers, if there are any. */
+  public OptionalLong findConsumedEventBatch() {
+    return listValues(EventConsumers.KEY_PREFIX).values().stream()
+        .mapToLong(EventConsumers::decodeBatch)
+        .min();
   }
 
   public boolean hasFingerprint(long fingerprint) {
