@@ -4,6 +4,7 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cli.audit.AuditCommand;
 import io.tallystream.cli.audit.LedgerCommand;
 import io.tallystream.cli.common.ExitCode;
+import io.tallystream.cli.kafka.DeliverCommand;
 import io.tallystream.cli.kafka.KafkaCommand;
 import io.tallystream.cli.send.SendCommand;
 import io.tallystream.cluster.admin.ClusterException;
@@ -53,6 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       FilesCommand.class,
       SpoolCommand.class,
       KafkaCommand.class,
+      DeliverCommand.class,
       LedgerCommand.class,
       AuditCommand.class,
       ArchiveCommand.class,

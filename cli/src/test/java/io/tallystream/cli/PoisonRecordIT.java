@@ -166,20 +166,25 @@ class PoisonRecordIT {
   private ClusterFixture startCluster() throws IOException {
     ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"));
     cluster.createCluster(
-        "--job-jar", buildJar(), "--job", "DefectiveJob", "--set", "function_timeout_millis=3000");
+        "--job-jar",
+        buildJar(directory, "DefectiveJob", SOURCE),
+        "--job",
+        "DefectiveJob",
+        "--set",
+        "function_timeout_millis=3000");
     return cluster;
   }
 
-  private Path buildJar() throws IOException {
-    Path source = Files.writeString(directory.resolve("DefectiveJob.java"), SOURCE);
+  static Path buildJar(Path directory, String className, String sourceText) throws IOException {
+    Path source = Files.writeString(directory.resolve(className + ".java"), sourceText);
     assertThat(
             ToolProvider.getSystemJavaCompiler()
                 .run(null, null, null, "-proc:none", "--release", "17", source.toString()))
         .isZero();
     Path jar = directory.resolve("job.jar");
     try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
-      output.putNextEntry(new JarEntry("DefectiveJob.class"));
-      Files.copy(directory.resolve("DefectiveJob.class"), output);
+      output.putNextEntry(new JarEntry(className + ".class"));
+      Files.copy(directory.resolve(className + ".class"), output);
     }
     return jar;
   }

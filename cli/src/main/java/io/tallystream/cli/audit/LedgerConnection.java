@@ -12,7 +12,10 @@ import io.tallystream.cluster.process.Json;
 import io.tallystream.ledger.read.BinaryRows;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.events.EventCursor;
+import io.tallystream.protocol.events.EventFeed;
 import io.tallystream.runtime.Principal;
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -94,16 +97,36 @@ final class LedgerConnection {
 
   /** Reads a whole response, again from its start if it is cut off. */
   Table readTable(String path) throws InterruptedException {
+    return sendRequest(Role.LEDGER, selectBinaryFormat(path), LedgerConnection::parseTable);
+  }
+
+  EventFeed.Page readEvents(String path) throws InterruptedException {
     return sendRequest(
         Role.LEDGER,
         selectBinaryFormat(path),
         response -> {
-          try (RowSource source = createSource(response)) {
-            Columns rows = new Columns(source.schema(), 0);
-            while (source.readPage(rows)) {}
-            return new Table(source.batch(), rows);
-          }
+          Table table = parseTable(response);
+          return new EventFeed.Page(
+              table.rows(),
+              EventCursor.parseText(response.getHeaderField(BinaryRows.CURSOR_HEADER)),
+              table.batch(),
+              Long.parseLong(response.getHeaderField(BinaryRows.EXPIRED_BATCH_HEADER)));
         });
+  }
+
+  /** {@link HttpURLConnection} does not report a body that is shorter than its Content-Length. */
+  private static Table parseTable(HttpURLConnection response) throws IOException {
+    try (RowSource source = createSource(response)) {
+      byte[] body = source.body().readAllBytes();
+      if (body.length < response.getContentLengthLong()) {
+        throw new IOException("the ledger's response ended early");
+      }
+      RowSource content =
+          new RowSource(source.batch(), source.schema(), new ByteArrayInputStream(body));
+      Columns rows = new Columns(source.schema(), 0);
+      while (content.readPage(rows)) {}
+      return new Table(source.batch(), rows);
+    }
   }
 
   /** As {@link #readTable}, into an unlinked temporary file instead of the heap. */

@@ -1,12 +1,15 @@
 package io.tallystream.cli.audit;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.EventOutput;
 import io.tallystream.api.data.Field;
 import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.job.JobLoader;
+import io.tallystream.protocol.events.EventFeed;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,6 +28,7 @@ final class LedgerExportCommand extends ReadCommand {
   private static final String ADJUSTMENT_FIELD = "adjustment_batch";
 
   @Mixin private OutputOption outputOption;
+  @Mixin private OutputNameOption outputName;
 
   @Option(
       names = "--period",
@@ -45,6 +49,10 @@ final class LedgerExportCommand extends ReadCommand {
 
   @Override
   int runCommand(LedgerConnection ledger) throws IOException, InterruptedException {
+    Optional<EventOutput> events = outputName.findEventOutput(ledger);
+    if (events.isPresent()) {
+      return exportEvents(new LedgerEvents(ledger, events.get()));
+    }
     checkOptions(ledger);
     outputOption.writeOutput(
         output -> {
@@ -69,6 +77,28 @@ final class LedgerExportCommand extends ReadCommand {
           }
           printer.finishOutput();
           printNote("Exported %d rows as of batch %d.".formatted(printer.getRowCount(), batch));
+        });
+    return ExitCode.SUCCESS;
+  }
+
+  private int exportEvents(LedgerEvents events) throws IOException, InterruptedException {
+    if (period != null || invoicedBatch != null) {
+      throw createUsageError("--period and --adjustments-after-batch select totals, not events");
+    }
+    outputOption.writeOutput(
+        output -> {
+          EventFeed.Page first = events.readPage(Optional.empty());
+          RowPrinter printer =
+              new RowPrinter(getFormat(), first.rows().getSchema(), first.lastBatch(), output);
+          events.visitPages(first, page -> printer.printRows(page.rows()));
+          printer.finishOutput();
+          printNote(
+              "Exported %d events as of batch %d."
+                  .formatted(printer.getRowCount(), first.lastBatch()));
+          if (first.expiredBatch() > 0) {
+            printNote(
+                "Events up to batch %d are no longer retained.".formatted(first.expiredBatch()));
+          }
         });
     return ExitCode.SUCCESS;
   }

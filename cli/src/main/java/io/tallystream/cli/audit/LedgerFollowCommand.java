@@ -1,6 +1,7 @@
 package io.tallystream.cli.audit;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.EventOutput;
 import io.tallystream.cli.common.ExitCode;
 import java.io.ByteArrayOutputStream;
 import java.io.FileDescriptor;
@@ -11,8 +12,10 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tally ledger follow}. */
@@ -48,6 +51,8 @@ final class LedgerFollowCommand extends ReadCommand {
           "Save the next batch, once standard output, which must be a file, is synced. If FILE exists, it replaces --from-batch.")
   private @Nullable Path cursorFile;
 
+  @Mixin private OutputNameOption outputName;
+
   private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
   private @Nullable RowPrinter printer;
 
@@ -65,6 +70,7 @@ final class LedgerFollowCommand extends ReadCommand {
           "--cursor needs a file as standard output, because it cannot tell which rows another program has stored; append the output to a file with >>, or resume with --from-batch and the highest stored "
               + BATCH_FIELD);
     }
+    Optional<EventOutput> events = outputName.findEventOutput(ledger);
     long visibleBatch = ledger.waitForBatch(0);
     FeedCursor cursor =
         new FeedCursor(ledger, cursorFile, fromBatch == null ? visibleBatch + 1 : fromBatch);
@@ -84,7 +90,14 @@ final class LedgerFollowCommand extends ReadCommand {
         visibleBatch = ledger.waitForBatch(batch);
         cursor.checkHistory(visibleBatch);
       }
-      printBatch(ledger, batch, output);
+      if (events.isPresent()) {
+        LedgerEvents feed = new LedgerEvents(ledger, events.get());
+        feed.visitPages(
+            feed.readFirstPage(batch - 1, batch),
+            page -> printPage(page.rows(), page.lastBatch(), page.isLast(), output));
+      } else {
+        printBatch(ledger, batch, output);
+      }
       if (cursorFile != null) {
         FileDescriptor.out.sync();
       }
@@ -97,14 +110,11 @@ final class LedgerFollowCommand extends ReadCommand {
 
   private void printBatch(LedgerConnection ledger, long batch, OutputStream output)
       throws IOException, InterruptedException {
-    boolean objectPerBatch = getFormat() == RowPrinter.Format.JSON;
+
     try (LedgerConnection.RowSource source =
         ledger.downloadRows("/v1/batches/" + batch + "/rows")) {
       Columns page = new Columns(source.schema(), 0);
-      if (printer == null || objectPerBatch) {
-        printer =
-            new RowPrinter(getFormat(), appendFields(page, BATCH_FIELD).getSchema(), batch, lines);
-      }
+
       boolean hasMorePages = true;
       while (hasMorePages) {
         page.clear();
@@ -113,16 +123,25 @@ final class LedgerFollowCommand extends ReadCommand {
             && page.getStringByteCount() < PAGE_STRING_BYTES) {
           hasMorePages = source.readPage(page);
         }
-        Columns rows = appendFields(page, BATCH_FIELD);
-        Arrays.fill(rows.getColumn(rows.getSchema().getFieldCount() - 1), batch);
-        printer.printRows(rows);
-        if (objectPerBatch && !hasMorePages) {
-          printer.finishOutput();
-        }
-        lines.writeTo(output);
-        lines.reset();
+        printPage(page, batch, !hasMorePages, output);
       }
     }
+  }
+
+  private void printPage(Columns page, long batch, boolean endsBatch, OutputStream output)
+      throws IOException {
+    Columns rows = appendFields(page, BATCH_FIELD);
+    Arrays.fill(rows.getColumn(rows.getSchema().getFieldCount() - 1), batch);
+    if (printer == null) {
+      printer = new RowPrinter(getFormat(), rows.getSchema(), batch, lines);
+    }
+    printer.printRows(rows);
+    if (endsBatch && getFormat() == RowPrinter.Format.JSON) {
+      printer.finishOutput();
+      printer = null;
+    }
+    lines.writeTo(output);
+    lines.reset();
   }
 
   /** A crash or a full disk can leave a partial line, which must not absorb the next row. */

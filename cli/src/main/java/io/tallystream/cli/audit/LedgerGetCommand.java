@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code tally ledger get}. */
@@ -27,12 +28,18 @@ final class LedgerGetCommand extends ReadCommand {
       description = "The values of the job's key fields, in order.")
   private List<String> values = List.of();
 
+  @Mixin private OutputNameOption outputName;
+
   LedgerGetCommand() {
     super(RowPrinter.Format.TABLE);
   }
 
   @Override
   int runCommand(LedgerConnection ledger) throws IOException, InterruptedException {
+    if (outputName.findEventOutput(ledger).isPresent()) {
+      throw createUsageError(
+          "events have no key; read them with 'tally ledger export' or 'tally ledger follow'");
+    }
     List<String> names =
         JobLoader.loadJob(ledger.getConfig().job()).getSchemas().getKeySchema().fields().stream()
             .map(Field::name)

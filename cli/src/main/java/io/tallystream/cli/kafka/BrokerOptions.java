@@ -37,6 +37,18 @@ final class BrokerOptions {
       description = "A properties file for the Kafka client, for example with TLS or SASL.")
   private @Nullable Path propertiesFile;
 
+  static Map<String, String> readProperties(@Nullable Path file) throws IOException {
+    Map<String, String> values = new HashMap<>();
+    if (file != null) {
+      Properties properties = new Properties();
+      try (Reader reader = Files.newBufferedReader(file)) {
+        properties.load(reader);
+      }
+      properties.forEach((name, value) -> values.put((String) name, (String) value));
+    }
+    return values;
+  }
+
   KafkaOptions createKafkaOptions(
       ClusterConfig config,
       List<String> topics,
@@ -45,14 +57,7 @@ final class BrokerOptions {
       boolean compactionAllowed,
       Path stateDirectory)
       throws IOException {
-    Map<String, String> values = new HashMap<>();
-    if (propertiesFile != null) {
-      Properties properties = new Properties();
-      try (Reader reader = Files.newBufferedReader(propertiesFile)) {
-        properties.load(reader);
-      }
-      properties.forEach((name, value) -> values.put((String) name, (String) value));
-    }
+    Map<String, String> values = readProperties(propertiesFile);
     String defaultGroup =
         values.getOrDefault("group.id", "tallystream-" + config.spec().clusterId());
     try {

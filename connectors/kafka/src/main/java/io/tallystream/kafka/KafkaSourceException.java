@@ -12,7 +12,7 @@ public final class KafkaSourceException extends IOException {
   }
 
   /** The Kafka client often wraps the informative message in a generic one. */
-  static String describeCauses(Throwable failure) {
+  public static String describeCauses(Throwable failure) {
     String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
     Throwable cause = failure.getCause();
     return cause == null || message.contains(String.valueOf(cause.getMessage()))
