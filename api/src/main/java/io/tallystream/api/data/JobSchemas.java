@@ -105,6 +105,11 @@ public record JobSchemas(
         .findFirst();
   }
 
+  /** Returns the names of the table outputs other than the default one. */
+  public List<String> listTableNames() {
+    return stages.stream().map(StageOutput::name).filter(name -> !name.isEmpty()).toList();
+  }
+
   /** Returns the first partition of the selected stage. */
   public int getFirstPartition(int partitionCount) {
     return stageIndex * partitionCount / getStageCount();

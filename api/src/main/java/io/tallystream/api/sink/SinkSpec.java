@@ -2,6 +2,8 @@ package io.tallystream.api.sink;
 
 import io.tallystream.api.data.JobSchemas;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -18,6 +20,21 @@ public record SinkSpec(
 
   public boolean ownsPartition(int partition) {
     return partition >= 0 && partition < partitionCount && partition % shardCount == shardIndex;
+  }
+
+  /** Returns the schemas with the output that {@code partition} stores. */
+  public JobSchemas getSchemas(int partition) {
+    return schemas.selectPartition(partition, partitionCount);
+  }
+
+  /** Creates one value for each stage's schemas, and returns a lookup by partition. */
+  public <T> IntFunction<T> mapStages(Function<JobSchemas, T> createValue) {
+    List<T> values =
+        IntStream.range(0, schemas.getStageCount())
+            .mapToObj(schemas::selectStage)
+            .map(createValue)
+            .toList();
+    return partition -> values.get(getSchemas(partition).stageIndex());
   }
 
   /** Returns the index of {@code partition} in {@link #listPartitions}. */

@@ -18,9 +18,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class FeedCursor {
   /** The content of the file. */
-  record Position(String clusterId, long nextBatch, long anchorBatch, String anchorTime) {}
+  record Position(
+      String clusterId, long nextBatch, long anchorBatch, String anchorTime, String outputName) {}
 
   private final LedgerConnection ledger;
+  private final String outputName;
   private final @Nullable Path file;
   private long nextBatch;
   private long anchorBatch;
@@ -29,8 +31,10 @@ final class FeedCursor {
   private String anchorTime = "";
 
   /** Starts at the position in {@code file} if that exists, and otherwise at {@code firstBatch}. */
-  FeedCursor(LedgerConnection ledger, @Nullable Path file, long firstBatch) throws IOException {
+  FeedCursor(LedgerConnection ledger, String outputName, @Nullable Path file, long firstBatch)
+      throws IOException {
     this.ledger = ledger;
+    this.outputName = outputName;
     this.file = file;
     nextBatch = firstBatch;
     if (file != null && Files.exists(file)) {
@@ -67,7 +71,9 @@ final class FeedCursor {
     if (file != null) {
       OwnerOnlyFiles.writeText(
           file,
-          Json.formatJson(new Position(getClusterId(), nextBatch, anchorBatch, anchorTime)) + "\n");
+          Json.formatJson(
+                  new Position(getClusterId(), nextBatch, anchorBatch, anchorTime, outputName))
+              + "\n");
     }
   }
 
@@ -88,6 +94,12 @@ final class FeedCursor {
       nextBatch = position.path("next_batch").asLong();
       if (!position.path("cluster_id").asText().equals(getClusterId()) || nextBatch < 1) {
         throw new MalformedDataException(problem);
+      }
+      String storedName = position.path("output_name").asText();
+      if (!storedName.equals(outputName)) {
+        throw new MalformedDataException(
+            "%s is a cursor of output_name=\"%s\", not of \"%s\""
+                .formatted(path, storedName, outputName));
       }
       anchorBatch = position.path("anchor_batch").asLong(nextBatch - 1);
       anchorTime = position.path("anchor_time").asText();

@@ -2,9 +2,7 @@ package io.tallystream.cli.audit;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.EventOutput;
-import io.tallystream.api.data.Field;
 import io.tallystream.cli.common.ExitCode;
-import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.protocol.events.EventFeed;
 import java.io.IOException;
 import java.time.LocalDate;
@@ -59,7 +57,7 @@ final class LedgerExportCommand extends ReadCommand {
           RowPrinter printer;
           long batch;
           try (LedgerConnection.RowSource source =
-              outputOption.openRows(ledger, formatFirstPath())) {
+              outputOption.openRows(ledger, outputName.addParameter(formatFirstPath()))) {
             batch = source.batch();
             if (invoicedBatch != null && invoicedBatch > batch) {
               throw createUsageError(
@@ -71,7 +69,8 @@ final class LedgerExportCommand extends ReadCommand {
           }
           if (period != null && invoicedBatch != null) {
             try (LedgerConnection.RowSource source =
-                outputOption.openRows(ledger, formatAdjustmentsPath(invoicedBatch))) {
+                outputOption.openRows(
+                    ledger, outputName.addParameter(formatAdjustmentsPath(invoicedBatch)))) {
               printRows(source, batch, printer);
             }
           }
@@ -111,10 +110,7 @@ final class LedgerExportCommand extends ReadCommand {
       throw createUsageError(
           "--adjustments-after-batch=%d must be 0 or a visible batch".formatted(invoicedBatch));
     }
-    List<String> names =
-        JobLoader.loadJob(ledger.getConfig().job()).getSchemas().getKeySchema().fields().stream()
-            .map(Field::name)
-            .toList();
+    List<String> names = outputName.listKeyNames(ledger);
     if ((period != null && !names.contains(PERIOD_FIELD))
         || (invoicedBatch != null && !names.contains(ADJUSTMENT_FIELD))) {
       throw createUsageError(

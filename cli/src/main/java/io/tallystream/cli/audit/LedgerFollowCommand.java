@@ -73,7 +73,11 @@ final class LedgerFollowCommand extends ReadCommand {
     Optional<EventOutput> events = outputName.findEventOutput(ledger);
     long visibleBatch = ledger.waitForBatch(0);
     FeedCursor cursor =
-        new FeedCursor(ledger, cursorFile, fromBatch == null ? visibleBatch + 1 : fromBatch);
+        new FeedCursor(
+            ledger,
+            outputName.getName(),
+            cursorFile,
+            fromBatch == null ? visibleBatch + 1 : fromBatch);
     long batch = cursor.getNextBatch();
     if (batch < 1) {
       throw createUsageError("--from-batch=%d must be at least 1".formatted(batch));
@@ -112,7 +116,7 @@ final class LedgerFollowCommand extends ReadCommand {
       throws IOException, InterruptedException {
 
     try (LedgerConnection.RowSource source =
-        ledger.downloadRows("/v1/batches/" + batch + "/rows")) {
+        ledger.downloadRows(outputName.addParameter("/v1/batches/" + batch + "/rows"))) {
       Columns page = new Columns(source.schema(), 0);
 
       boolean hasMorePages = true;

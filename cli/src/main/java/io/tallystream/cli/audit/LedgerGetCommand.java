@@ -1,8 +1,6 @@
 package io.tallystream.cli.audit;
 
-import io.tallystream.api.data.Field;
 import io.tallystream.cli.common.ExitCode;
-import io.tallystream.cluster.job.JobLoader;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -40,10 +38,7 @@ final class LedgerGetCommand extends ReadCommand {
       throw createUsageError(
           "events have no key; read them with 'tally ledger export' or 'tally ledger follow'");
     }
-    List<String> names =
-        JobLoader.loadJob(ledger.getConfig().job()).getSchemas().getKeySchema().fields().stream()
-            .map(Field::name)
-            .toList();
+    List<String> names = outputName.listKeyNames(ledger);
     if (values.size() > names.size()) {
       throw createUsageError(
           "got %d values, but the key fields are %s".formatted(values.size(), names));
@@ -56,7 +51,8 @@ final class LedgerGetCommand extends ReadCommand {
               + "="
               + URLEncoder.encode(values.get(index), StandardCharsets.UTF_8));
     }
-    LedgerConnection.Table totals = ledger.readTable("/v1/totals?" + String.join("&", conditions));
+    LedgerConnection.Table totals =
+        ledger.readTable(outputName.addParameter("/v1/totals?" + String.join("&", conditions)));
     printTable(totals.batch(), totals.rows());
     if (totals.rows().getRowCount() == 0) {
       printNote("No such key as of batch " + totals.batch() + ".");

@@ -51,6 +51,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,7 +77,7 @@ public final class ContractEnforcer {
 
   private final ContractMetrics metrics;
   private final long startNonce;
-  private final RowValidator validator;
+  private final IntFunction<RowValidator> validators;
   private final BootstrapAssembler bootstraps = new BootstrapAssembler();
   private final List<StateCommit> bufferedCommits = new ArrayList<>();
   private List<PartitionChain> chains = List.of();
@@ -123,7 +124,7 @@ public final class ContractEnforcer {
         new AdvisoryFile<>(disk, "seed-view-" + spec.shardIndex(), ShardPrimary.parser());
     this.metrics = metrics;
     this.startNonce = startNonce;
-    validator = new RowValidator(spec.schemas());
+    validators = spec.mapStages(RowValidator::new);
     loadState();
   }
 
@@ -438,7 +439,10 @@ public final class ContractEnforcer {
         metrics.retries().increment();
         return COMMIT_STATUS_RETRY;
       }
-      StateCommit commit = validator.createStateCommit(token.epoch(), request);
+      StateCommit commit =
+          validators
+              .apply(request.getOutput().getPartition())
+              .createStateCommit(token.epoch(), request);
       if (commit.rowsOmitted()) {
         checkStoresState();
       }
@@ -473,7 +477,9 @@ public final class ContractEnforcer {
       if (request.getStateChunksCount() > 0) {
         checkStoresState();
       }
-      chunks = bootstraps.addChunk(request, validator.checkRows(request.getRows()));
+      chunks =
+          bootstraps.addChunk(
+              request, validators.apply(request.getPartition()).checkRows(request.getRows()));
     } catch (MalformedDataException invalid) {
       return Optional.of(
           reportConflict(

@@ -11,6 +11,7 @@ import io.tallystream.runtime.Metrics;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,10 +48,10 @@ final class Compactor {
   private record Merge(
       long batch, PartitionIndex.Version version, StoredSnapshot snapshot, boolean ofState) {}
 
-  private final VersionReader reader;
+  private final IntFunction<VersionReader> readers;
   private final FileCleaner cleaner;
   private final ImageReceiver images;
-  private final KeyedRowCompactor keyedRows;
+
   private final StoreContext context;
   private final FileSink.Options options;
   private final SinkFiles files;
@@ -65,10 +66,8 @@ final class Compactor {
       StoreContext context,
       FileSink.Options options,
       SinkFiles files,
-      VersionReader reader) {
-    this.reader = reader;
-    keyedRows =
-        new KeyedRowCompactor(reader, new RunWriter(reader.getSchemas(), files.snapshotLog));
+      IntFunction<VersionReader> readers) {
+    this.readers = readers;
     images = new ImageReceiver(spec, files, context.metrics());
     cleaner = new FileCleaner(files, context.fileBytes(), images::getFirstFileId);
     this.context = context;
@@ -185,10 +184,13 @@ final class Compactor {
     return files.writeStateImage(
         version.partition(),
         merge.batch(),
-        onRecord -> reader.writeImage(version.state(), onRecord));
+        onRecord -> readers.apply(version.partition()).writeImage(version.state(), onRecord));
   }
 
   private StoredSnapshot mergeKeyedRows(Merge merge) throws IOException {
+    VersionReader reader = readers.apply(merge.version().partition());
+    KeyedRowCompactor keyedRows =
+        new KeyedRowCompactor(reader, new RunWriter(reader.getSchemas(), files.snapshotLog));
     return merge.snapshot().getChunksCount() > 0
         ? keyedRows.sortChunks(merge.snapshot())
         : keyedRows

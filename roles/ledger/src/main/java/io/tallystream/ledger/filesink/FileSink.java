@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +83,7 @@ public final class FileSink implements StateSink {
   private final SinkIndex index;
   private final DataLog commitLog;
   private final Compactor compactor;
-  private final VersionReader reader;
+  private final IntFunction<VersionReader> readers;
   private final LookupCache lookups;
   private final OmittedRowReader omittedRows;
   private final int minOmittedRowCount;
@@ -98,18 +99,21 @@ public final class FileSink implements StateSink {
     files = new SinkFiles(spec, context, options.filePrefix(), resources);
     index = files.index;
     commitLog = files.commitLog;
-    reader = new VersionReader(spec.schemas(), files, context.metrics(), options.maxMergeBytes());
+    readers =
+        spec.mapStages(
+            schemas ->
+                new VersionReader(schemas, files, context.metrics(), options.maxMergeBytes()));
     lookups =
         new LookupCache(
             spec,
             files,
-            reader,
+            readers,
             context.metrics(),
             (long) (LOOKUP_CACHE_RATIO * (double) options.maxMergeBytes()));
-    omittedRows = new OmittedRowReader(spec, index, reader);
+    omittedRows = new OmittedRowReader(spec, index, readers);
     minOmittedRowCount =
         (int) Math.max(1, options.compactionMinBytes() / MIN_COMPACTION_BYTES_PER_OMITTED_ROW);
-    compactor = new Compactor(spec, context, options, files, reader);
+    compactor = new Compactor(spec, context, options, files, readers);
   }
 
   public static FileSink openSink(SinkSpec spec, StoreContext context, Options options)
@@ -293,7 +297,9 @@ public final class FileSink implements StateSink {
   public Optional<List<PackedRows>> readTotals(long batch, int partition, KeyFilter filter)
       throws IOException {
     return readPartition(
-        batch, partition, version -> reader.readTotals(version, filter, KeyRange.ALL));
+        batch,
+        partition,
+        version -> readers.apply(partition).readTotals(version, filter, KeyRange.ALL));
   }
 
   @Override
@@ -305,7 +311,9 @@ public final class FileSink implements StateSink {
       return Optional.of(new TotalsPage(cached.get(), 0));
     }
     return readPartition(
-        batch, partition, version -> reader.readTotalsPage(version, filter, minimum, keyPosition));
+        batch,
+        partition,
+        version -> readers.apply(partition).readTotalsPage(version, filter, minimum, keyPosition));
   }
 
   @Override
@@ -341,11 +349,12 @@ public final class FileSink implements StateSink {
         batch,
         partition,
         version -> {
-          TotalsPage keyed = new BootstrapPager(reader, version).readPage(position);
+          TotalsPage keyed =
+              new BootstrapPager(readers.apply(partition), version).readPage(position);
           boolean isFirst = position == 0 && keyed.nextKeyPosition() != RETRY_POSITION;
           return new ImagePage(
               keyed.rows(),
-              isFirst ? reader.mergeState(version.state()) : List.of(),
+              isFirst ? readers.apply(partition).mergeState(version.state()) : List.of(),
               keyed.nextKeyPosition());
         });
   }
@@ -359,7 +368,9 @@ public final class FileSink implements StateSink {
     }
     long outputHash = hashes.outputHashes().get(spec.getLocalIndex(partition));
     return readPartition(
-            batch, partition, version -> reader.readState(version.state(), outputHash, position))
+            batch,
+            partition,
+            version -> readers.apply(partition).readState(version.state(), outputHash, position))
         // A rebuild during the read may have replaced the batch.
         .filter(state -> !state.chunks().isEmpty() && hashes.equals(findRecentHashes(batch)));
   }

@@ -16,6 +16,7 @@ import io.tallystream.runtime.log.CorruptDataException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ final class LookupCache {
 
   private final SinkSpec spec;
   private final SinkFiles files;
-  private final VersionReader reader;
+  private final IntFunction<VersionReader> readers;
   private final long maxBytes;
   private final List<CachedPartition> partitions;
 
@@ -48,10 +49,14 @@ final class LookupCache {
   private final Metrics.Metric usedBytes;
 
   LookupCache(
-      SinkSpec spec, SinkFiles files, VersionReader reader, Metrics metrics, long maxBytes) {
+      SinkSpec spec,
+      SinkFiles files,
+      IntFunction<VersionReader> readers,
+      Metrics metrics,
+      long maxBytes) {
     this.spec = spec;
     this.files = files;
-    this.reader = reader;
+    this.readers = readers;
     this.maxBytes = maxBytes;
     usedBytes =
         metrics.getMetric("ledger_lookup_cache_bytes", "Heap of the states that serve lookups.");
@@ -61,7 +66,7 @@ final class LookupCache {
   /** Returns the totals that pass {@code filter}, or empty if the caller must read the files. */
   Optional<List<PackedRows>> findTotals(long batch, int partition, KeyFilter filter)
       throws IOException {
-    if (!filter.bindsPrefix(spec.schemas().partitionFieldCount())) {
+    if (!filter.bindsPrefix(spec.getSchemas(partition).partitionFieldCount())) {
       return Optional.empty();
     }
     CachedPartition cached = partitions.get(spec.getLocalIndex(partition));
@@ -69,7 +74,8 @@ final class LookupCache {
       Lookup lookup = cached.startLookup(batch, filter);
       return lookup == null
           ? Optional.empty()
-          : Optional.of(reader.mergeLookup(lookup.stateRows(), lookup.keyed(), filter));
+          : Optional.of(
+              readers.apply(partition).mergeLookup(lookup.stateRows(), lookup.keyed(), filter));
     } catch (CorruptDataException | MalformedDataException compactedOrDamaged) {
       return Optional.empty(); // The read of the whole version tells which.
     }
@@ -164,7 +170,7 @@ final class LookupCache {
       for (Layer delta : deltas.subList(settledCount, deltas.size())) {
         tracker.applyLayer(delta, files.commitLog);
       }
-      Columns rows = new Columns(spec.schemas().outputSchema(), 0);
+      Columns rows = new Columns(spec.getSchemas(partition).outputSchema(), 0);
       tracker.exportRows(rows);
       return new Lookup(rows, missing.keyed());
     }
@@ -179,7 +185,8 @@ final class LookupCache {
               .mapToLong(StateStep::getRowCount)
               .max()
               .orElse(0);
-      long byteCount = rowCount * Long.BYTES * spec.schemas().outputSchema().getFieldCount();
+      long byteCount =
+          rowCount * Long.BYTES * spec.getSchemas(partition).outputSchema().getFieldCount();
       return byteCount > Math.min(maxBytes / MIN_STATE_COUNT, maxBytes - usedBytes.value().get());
     }
 
@@ -193,7 +200,8 @@ final class LookupCache {
       for (Layer layer : layers) {
         for (StateStep step : readSteps(layer, log)) {
           if (step.hasReset()) {
-            state = new IndexedState(step.getReset(), spec.schemas().partitionFieldCount());
+            state =
+                new IndexedState(step.getReset(), spec.getSchemas(partition).partitionFieldCount());
           }
           if (state == null) {
             throw new MalformedDataException("the changelog does not start with a reset");

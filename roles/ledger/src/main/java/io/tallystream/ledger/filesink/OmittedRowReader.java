@@ -6,6 +6,7 @@ import io.tallystream.runtime.log.CorruptDataException;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 
 /**
  * Derives the changed rows that commits omitted. That replays a partition's changelog, so the rows
@@ -18,13 +19,13 @@ final class OmittedRowReader {
   private record Window(long generation, Map<Long, PackedRows> rowsByBatch) {}
 
   private final SinkIndex index;
-  private final VersionReader reader;
+  private final IntFunction<VersionReader> readers;
   private final long windowBytes;
   private final Map<Integer, Window> windowsByPartition = new ConcurrentHashMap<>();
 
-  OmittedRowReader(SinkSpec spec, SinkIndex index, VersionReader reader) {
+  OmittedRowReader(SinkSpec spec, SinkIndex index, IntFunction<VersionReader> readers) {
     this.index = index;
-    this.reader = reader;
+    this.readers = readers;
     windowBytes = READ_AHEAD_BYTES / spec.partitionCount();
   }
 
@@ -44,7 +45,8 @@ final class OmittedRowReader {
       }
       layers = index.getPartition(partition).findStateLayers(batch);
     }
-    Map<Long, PackedRows> rowsByBatch = reader.deriveChangedRows(layers, batch, windowBytes);
+    Map<Long, PackedRows> rowsByBatch =
+        readers.apply(partition).deriveChangedRows(layers, batch, windowBytes);
     PackedRows rows = rowsByBatch.remove(batch);
     if (rows == null) {
       throw new CorruptDataException(

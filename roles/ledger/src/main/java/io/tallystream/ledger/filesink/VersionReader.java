@@ -76,7 +76,9 @@ final class VersionReader {
     this.files = files;
     partitionKeySchema =
         new Schema(schemas.outputSchema().fields().subList(0, schemas.partitionFieldCount()));
-    runs = new RunReader(files.snapshotLog, maxMergeBytes / INDEX_CACHE_DIVISOR);
+    runs =
+        new RunReader(
+            files.snapshotLog, maxMergeBytes / INDEX_CACHE_DIVISOR / schemas.getStageCount());
     everyKey = new KeyFilter(List.of(), new Columns(schemas.outputSchema(), 0));
   }
 

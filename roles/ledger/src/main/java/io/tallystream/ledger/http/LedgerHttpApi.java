@@ -99,7 +99,8 @@ public final class LedgerHttpApi {
         "/v1/batches/{batch}/rows",
         (parameters, responder) ->
             api.prepareScan(
-                RowQuery.selectChangedRows(parameters.getPathInteger("batch")),
+                RowQuery.selectChangedRows(parameters.getPathInteger("batch"))
+                    .withOutput(api.selectOutput(parameters.findText("output_name"))),
                 parameters,
                 responder));
     api.addRoute(
@@ -197,16 +198,39 @@ public final class LedgerHttpApi {
 
   private Runnable prepareTotals(QueryParameters parameters, HttpResponder responder) {
     SinkSpec spec = reader.getSpec();
-    KeyFilter filter = parseFilter(parameters, spec.schemas());
-    RowQuery query = applyBatch(selectTotals(parameters, spec.schemas()), parameters);
+    JobSchemas schemas = selectOutput(parameters.findOutputName(spec.schemas().getKeySchema()));
+    KeyFilter filter = parseFilter(parameters, schemas);
+    RowQuery query = applyBatch(selectTotals(parameters, schemas).withOutput(schemas), parameters);
     query =
         parameters
             .findInteger("partition", spec.partitionCount() - 1L)
             .map(Long::intValue)
             .map(query::withPartition)
             .orElse(query);
+    if (query.partition().isPresent()
+        && spec.getSchemas(query.partition().getAsInt()).stageIndex() != schemas.stageIndex()) {
+      throw new MalformedDataException(
+          "partition=%d must be between %d and %d for this output"
+              .formatted(
+                  query.partition().getAsInt(),
+                  schemas.getFirstPartition(spec.partitionCount()),
+                  schemas.getEndPartition(spec.partitionCount()) - 1));
+    }
     return prepareScan(
-        query.withFilter(filter, spec.schemas(), spec.partitionCount()), parameters, responder);
+        query.withFilter(filter, schemas, spec.partitionCount()), parameters, responder);
+  }
+
+  private JobSchemas selectOutput(Optional<String> name) {
+    JobSchemas schemas = reader.getSpec().schemas();
+    return name.isEmpty()
+        ? schemas
+        : schemas
+            .findTableOutput(name.get())
+            .orElseThrow(
+                () ->
+                    new MalformedDataException(
+                        "output_name=\"%s\" must be one of the job's named tables %s"
+                            .formatted(name.get(), schemas.listTableNames())));
   }
 
   private Runnable prepareStoredRejects(QueryParameters parameters, HttpResponder responder) {

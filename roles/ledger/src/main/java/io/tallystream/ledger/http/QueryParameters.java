@@ -59,6 +59,12 @@ final class QueryParameters {
     return claimParameter("read.", name);
   }
 
+  /** Call it before {@link #findKey}. A key field of the default output keeps the plain name. */
+  Optional<String> findOutputName(Schema defaultKeySchema) {
+    String name = "output_name";
+    return defaultKeySchema.findFieldIndex(name) < 0 ? findText(name) : findText("read." + name);
+  }
+
   Optional<Long> findInteger(String name, long maximum) {
     return findText(name).map(text -> parseInteger(name, text, maximum));
   }

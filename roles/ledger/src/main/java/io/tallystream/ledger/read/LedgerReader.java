@@ -1,6 +1,7 @@
 package io.tallystream.ledger.read;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.audit.AuditSchemas;
@@ -302,7 +303,10 @@ public final class LedgerReader {
   }
 
   private RowScan.Plan planScan(RowQuery query, long batch) {
-    ShardQuery shardQuery = query.template().toBuilder().setBatch(batch).build();
+    JobSchemas schemas =
+        spec.schemas().selectStage(query.stageIndex().orElse(spec.schemas().stageIndex()));
+    ShardQuery shardQuery =
+        query.template().toBuilder().setBatch(batch).setStageIndex(schemas.stageIndex()).build();
     SortedMap<Integer, Deque<Integer>> partitionsByShard = new TreeMap<>();
     ShardQuery.Kind kind = shardQuery.getKind();
     if (kind == ShardQuery.Kind.SEQUENCE_GAPS) { // Every shard has the same.
@@ -320,14 +324,17 @@ public final class LedgerReader {
               : RejectExport.createSchema(spec.schemas()),
           partitionsByShard);
     }
-    int lastPartition = query.partition().orElse(spec.partitionCount() - 1);
-    for (int partition = query.partition().orElse(0); partition <= lastPartition; partition++) {
+    int lastPartition =
+        query.partition().orElse(schemas.getEndPartition(spec.partitionCount()) - 1);
+    for (int partition = query.partition().orElse(schemas.getFirstPartition(spec.partitionCount()));
+        partition <= lastPartition;
+        partition++) {
       partitionsByShard
           .computeIfAbsent(
               ClusterSpec.getShardIndex(partition, spec.shardCount()), key -> new ArrayDeque<>())
           .add(partition);
     }
-    return new RowScan.Plan(shardQuery, spec.schemas().outputSchema(), partitionsByShard);
+    return new RowScan.Plan(shardQuery, schemas.outputSchema(), partitionsByShard);
   }
 
   private BatchDetails mergeDetails(long batch, List<ShardResult> results) {

@@ -1,6 +1,7 @@
 package io.tallystream.ledger.read;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PublishedBatch;
@@ -111,7 +112,7 @@ public final class QueryExecutor {
   }
 
   private void submitTotalsQuery(ShardQuery query, Consumer<ShardResult> onResult) {
-    int fieldCount = spec.schemas().partitionFieldCount();
+    int fieldCount = getSchemas(query).partitionFieldCount();
     boolean isLookup =
         query.getFilterFieldsCount() >= fieldCount
             && query.getFilterFields(fieldCount - 1) == fieldCount - 1;
@@ -125,6 +126,10 @@ public final class QueryExecutor {
     } else if (queuedLookups.size() == LOOKUPS_PER_TASK) {
       submitLookups();
     }
+  }
+
+  private JobSchemas getSchemas(ShardQuery query) {
+    return spec.schemas().selectStage(query.getStageIndex());
   }
 
   private void submitLookups() {
@@ -228,7 +233,7 @@ public final class QueryExecutor {
 
   private ShardResult readTotals(ShardQuery query) throws IOException {
     Columns values =
-        EncodedRowsCodec.decodeRows(query.getFilterRow(), spec.schemas().outputSchema());
+        EncodedRowsCodec.decodeRows(query.getFilterRow(), getSchemas(query).outputSchema());
     KeyFilter filter = new KeyFilter(query.getFilterFieldsList(), values);
     KeyMinimum minimum =
         query.hasMinimumValue()
@@ -280,7 +285,8 @@ public final class QueryExecutor {
     for (int index = 0; index < query.getPartitionsCount(); index++) {
       addRows(
           result,
-          RowMerger.overlayRows(spec.schemas(), rows.get().get(index), finalRows.get().get(index)));
+          RowMerger.overlayRows(
+              getSchemas(query), rows.get().get(index), finalRows.get().get(index)));
     }
     return result.build();
   }

@@ -13,8 +13,10 @@ import java.util.OptionalLong;
  *
  * @param batch empty for the visible batch
  * @param partition empty for all partitions
+ * @param stageIndex empty for the default output
  */
-public record RowQuery(ShardQuery template, OptionalLong batch, OptionalInt partition) {
+public record RowQuery(
+    ShardQuery template, OptionalLong batch, OptionalInt partition, OptionalInt stageIndex) {
   /** Selects all totals as of the visible batch. */
   public static RowQuery selectTotals() {
     return selectRows(ShardQuery.Kind.TOTALS);
@@ -44,22 +46,28 @@ public record RowQuery(ShardQuery template, OptionalLong batch, OptionalInt part
             .setCorrectReusedIds(correctReusedIds)
             .build(),
         OptionalLong.empty(),
+        OptionalInt.empty(),
         OptionalInt.empty());
   }
 
+  public RowQuery withOutput(JobSchemas schemas) {
+    return new RowQuery(template, batch, partition, OptionalInt.of(schemas.stageIndex()));
+  }
+
   public RowQuery withBatch(long newBatch) {
-    return new RowQuery(template, OptionalLong.of(newBatch), partition);
+    return new RowQuery(template, OptionalLong.of(newBatch), partition, stageIndex);
   }
 
   public RowQuery withPartition(int newPartition) {
-    return new RowQuery(template, batch, OptionalInt.of(newPartition));
+    return new RowQuery(template, batch, OptionalInt.of(newPartition), stageIndex);
   }
 
   public RowQuery withMinimum(int fieldIndex, long value) {
     return new RowQuery(
         template.toBuilder().setMinimumField(fieldIndex).setMinimumValue(value).build(),
         batch,
-        partition);
+        partition,
+        stageIndex);
   }
 
   /** Restricts totals to {@code filter}, and to one partition if the filter determines it. */
@@ -69,7 +77,7 @@ public record RowQuery(ShardQuery template, OptionalLong batch, OptionalInt part
             .addAllFilterFields(filter.fieldIndexes())
             .setFilterRow(RowCodec.encodeRows(filter.values()))
             .build();
-    RowQuery query = new RowQuery(filtered, batch, partition);
+    RowQuery query = new RowQuery(filtered, batch, partition, stageIndex);
     return filter.bindsPrefix(schemas.partitionFieldCount()) && partition.isEmpty()
         ? query.withPartition(schemas.getPartition(filter.values(), 0, partitionCount))
         : query;
@@ -77,6 +85,9 @@ public record RowQuery(ShardQuery template, OptionalLong batch, OptionalInt part
 
   private static RowQuery selectRows(ShardQuery.Kind kind) {
     return new RowQuery(
-        ShardQuery.newBuilder().setKind(kind).build(), OptionalLong.empty(), OptionalInt.empty());
+        ShardQuery.newBuilder().setKind(kind).build(),
+        OptionalLong.empty(),
+        OptionalInt.empty(),
+        OptionalInt.empty());
   }
 }
