@@ -117,6 +117,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [Half the settings, and one scale of times](settings-and-timeouts.md) | Limits that only tests need are fixed for other clusters, and the roles share nine times. |
 | [The commit is the state's changelog](state-changelog.md) | Lost partitions are read from the ledger and kept warm, and checkpoints are rare; the byte targets are still missed. |
 | [The comparison with 0.1 on 32 cores](comparison-with-0.1.md) | The reference workload takes 0.92 times the CPU and 53% of the disk bytes; hundreds of workers and a restart got worse. |
+| [Emitted events are items of the audit trail](emitted-events.md) | They reuse its replicas and backups; a delivery's cursor is in Kafka, and a logged copy bounds expiry. |
 | [One logged feature level](feature-level.md) | A new release behaves like the old one until the operator finalizes; support is read from open connections. |
 | [Ledger nodes and coordinator addresses change in a running cluster](ledger-membership.md) | The states of ledger nodes only advance, so lists from different timelines merge; a coordinator's move is logged before it restarts. |
 | [The archive on the publication path](archive-publication.md) | Ledger nodes upload blocks, and a conditional manifest precedes publication; it costs about 11% more CPU, and misses its latency target. |
