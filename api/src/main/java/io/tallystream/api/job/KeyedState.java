@@ -37,5 +37,7 @@ public interface KeyedState extends MutableRow {
    * Appends an event to an output that {@link Pipeline#emitTo} declares, and returns a view of it,
    * which is valid until the next call. If the record is rejected, its events are discarded.
    */
-  MutableRow emitEvent(EventOutput output);
+  default MutableRow emitEvent(EventOutput output) {
+    throw new UnsupportedOperationException(getClass().getName() + " does not implement emitEvent");
+  }
 }
