@@ -149,6 +149,14 @@ public final class SiteClient {
     return fields.fields().stream().map(field -> field.name() + " " + field.type()).toList();
   }
 
+  /** Returns whether {@code fields} are those of {@code jobSchema}, or lack only added ones. */
+  private static boolean isVersionOf(Schema fields, Schema jobSchema) {
+    int fieldCount = fields.getFieldCount();
+    return fieldCount >= jobSchema.getInitialFields().getFieldCount()
+        && fieldCount <= jobSchema.getFieldCount()
+        && describeLayout(fields).equals(describeLayout(jobSchema).subList(0, fieldCount));
+  }
+
   private void stopClient(SendException failure) {
     if (terminalFailure == null) {
       terminalFailure = failure;
@@ -161,8 +169,9 @@ public final class SiteClient {
     @Override
     public void handleSchema(Schema jobSchema) {
       if (schema == null) {
-        schema = jobSchema;
-      } else if (!describeLayout(schema).equals(describeLayout(jobSchema))) {
+        schema =
+            new Schema(jobSchema.fields().stream().map(field -> field.withAdded(false)).toList());
+      } else if (!isVersionOf(schema, jobSchema)) {
         stopClient(
             new SendException(
                 "the job's fields=%s differ from the client's fields=%s"

@@ -14,7 +14,9 @@ import io.tallystream.runtime.Checksums;
 import io.tallystream.runtime.Endpoint;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +41,20 @@ final class SpoolCodec {
 
   private final int layoutChecksum;
 
+  /** Also has the layouts without the last optional fields, which an upgrade may have added. */
+  private final Set<Integer> readableChecksums = new HashSet<>();
+
   SpoolCodec(Schema schema) {
-    String layout = String.join(",", SiteClient.describeLayout(schema));
-    layoutChecksum = Checksums.computeCrc32c(ByteSlice.wrap(layout.getBytes(UTF_8)));
+    List<String> layout = SiteClient.describeLayout(schema);
+    layoutChecksum = computeChecksum(layout);
+    readableChecksums.add(layoutChecksum);
+    for (int index = layout.size() - 1; index > 0 && schema.getField(index).optional(); index--) {
+      readableChecksums.add(computeChecksum(layout.subList(0, index)));
+    }
+  }
+
+  private static int computeChecksum(List<String> layout) {
+    return Checksums.computeCrc32c(ByteSlice.wrap(String.join(",", layout).getBytes(UTF_8)));
   }
 
   ByteSlice encodeEntry(SpoolEntry entry) {
@@ -73,7 +86,7 @@ final class SpoolCodec {
   SpoolEntry decodeEntry(ByteSlice payload) throws IOException {
     ByteReader input = new ByteReader(payload);
     int version = readVersion(input);
-    if (input.readInt() != layoutChecksum) {
+    if (!readableChecksums.contains(input.readInt())) {
       throw new IOException("the spool holds records with other fields than the client's schema");
     }
     if (version == 1) {

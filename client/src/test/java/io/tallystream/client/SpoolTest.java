@@ -1,5 +1,7 @@
 package io.tallystream.client;
 
+import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.data.Columns;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -502,6 +504,24 @@ class SpoolTest {
 
     boolean reported = drainSpool().isCompletedExceptionally();
     assertThat(listReceivedSequences().size()).isBetween(reported ? 39 : 40, 40);
+  }
+
+  @Test
+  void readsFrameFromBeforeAnOptionalFieldWasAppended() throws IOException {
+    Columns records = new Columns(FakeReceiver.SCHEMA, 1);
+    records.addRows(1);
+    Frame earlier = new Frame(1, 1, 0, 1, PackedRows.encodeRows(records).bytes());
+    ByteSlice payload =
+        new SpoolCodec(FakeReceiver.SCHEMA)
+            .encodeEntry(new SpoolEntry(List.of(earlier), SpoolEntry.Cursor.NONE, 1, ""));
+    Schema evolved = FakeReceiver.SCHEMA.appendFields(List.of(Field.ofString("apn").asOptional()));
+    Frame frame = new SpoolCodec(evolved).decodeEntry(payload).frames().get(0);
+    assertThat(frame.body().toByteArray()).isEqualTo(earlier.body().toByteArray());
+    assertThat(
+            new RefusedFrame(frame, "")
+                .decodeRecords(evolved)
+                .getString(evolved.getFieldIndex("apn"), 0))
+        .isEmpty();
   }
 
   @Test

@@ -15,7 +15,7 @@ import java.util.List;
 public record BlockRecords(Columns rows, List<Integer> recordIndexes) {
 
   public static BlockRecords decodeRecords(ByteSlice block, JobSchemas schemas) {
-    RangeReader reader = new RangeReader();
+    RangeReader reader = new RangeReader(schemas.inputSchema());
     reader.openRange(List.of(block));
     Columns chunk = new Columns(schemas.inputSchema(), 0);
     Columns records = new Columns(schemas.getRejectSchema(), 0);

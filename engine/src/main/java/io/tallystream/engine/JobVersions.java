@@ -43,12 +43,12 @@ public final class JobVersions {
    * @throws IllegalArgumentException naming the first difference that prevents it
    */
   public static void checkCompatible(Pipeline current, Pipeline next) {
-    checkSameFields("input", current.source().getInputSchema(), next.source().getInputSchema());
-    checkSameFields("key", new Schema(current.keyFields()), new Schema(next.keyFields()));
+    checkInputFields(current.source().getInputSchema(), next.source().getInputSchema());
+    checkCoveredFields("key", new Schema(current.keyFields()), new Schema(next.keyFields()));
     checkEqual("partition field count", current.partitionFieldCount(), next.partitionFieldCount());
-    checkSameFields(
+    checkCoveredFields(
         "output", current.getSchemas().outputSchema(), next.getSchemas().outputSchema());
-    checkSameFields("state", current.getStateSchema(), next.getStateSchema());
+    checkCoveredFields("state", current.getStateSchema(), next.getStateSchema());
     checkEqual("event outputs", current.eventOutputs(), next.eventOutputs());
     checkEqual("aggregates", describeAggregates(current), describeAggregates(next));
     checkEqual(
@@ -97,7 +97,7 @@ public final class JobVersions {
 
   private static void checkBoundKept(KeyBound current, Optional<KeyBound> next) {
     if (next.isEmpty()
-        || !next.get().keyField().equals(current.keyField())
+        || !next.get().keyField().coversField(current.keyField())
         || next.get().lastClosedValue() < current.lastClosedValue()) {
       throw new IllegalArgumentException(
           "incompatible upgrade: the job must keep closeBy on field=%s with %s=%s or later, because the closed keys are evicted"
@@ -122,6 +122,33 @@ public final class JobVersions {
                         window.sizeMillis(),
                         window.slideMillis(),
                         window.latenessMillis()));
+  }
+
+  private static void checkInputFields(Schema current, Schema next) {
+    int keptCount = Math.min(current.getFieldCount(), next.getFieldCount());
+    checkCoveredFields("input", current, new Schema(next.fields().subList(0, keptCount)));
+    for (int index = keptCount; index < next.getFieldCount(); index++) {
+      Field field = next.getField(index);
+      if (!field.optional() || index == next.findEventTimeIndex()) {
+        throw new IllegalArgumentException(
+            "incompatible upgrade: the input fields would change from %s to %s, but the appended field %s %s"
+                .formatted(
+                    describeFields(current),
+                    describeFields(next),
+                    field.name(),
+                    field.optional() ? "would become the event time" : "is not optional"));
+      }
+    }
+  }
+
+  /** Allows only wider ranges. */
+  private static void checkCoveredFields(String part, Schema current, Schema next) {
+    checkEqual(part + " fields", describeFields(current), describeFields(next));
+    for (int index = 0; index < current.getFieldCount(); index++) {
+      if (!next.getField(index).coversField(current.getField(index))) {
+        checkEqual(part + " field", current.getField(index), next.getField(index));
+      }
+    }
   }
 
   private static void checkSameFields(String part, Schema current, Schema next) {

@@ -40,7 +40,7 @@ final class MapTask implements OperatorContext {
   private final BatchContexts contexts;
   private final OperatorChain chain;
   private final RowBatch input;
-  private final RangeReader reader = new RangeReader();
+  private final RangeReader reader;
   private final Rejections rejections = new Rejections();
   private final ShuffleBlockWriter shuffleBlockWriter;
   private final int eventTimeField;
@@ -75,6 +75,7 @@ final class MapTask implements OperatorContext {
     contexts = new BatchContexts(program.pipeline.window());
     chain = program.createMapChain();
     input = chain.getInput();
+    reader = new RangeReader(program.storedSchemas.inputSchema());
     original = new RowBatch(program.schemas.inputSchema());
     unsliced = new RowBatch(program.schemas.inputSchema());
     shuffleBlockWriter = new ShuffleBlockWriter(program, chain.getOutput());

@@ -22,6 +22,10 @@ final class Program {
   final long versionNumber;
   final int partitionCount;
   final JobSchemas schemas;
+
+  /** As {@link #schemas}, with the input fields marked that version 0 lacks. */
+  final JobSchemas storedSchemas;
+
   final Schema rejectSchema;
   final StateLayout layout;
   final List<LookupTable> lookupTables;
@@ -48,10 +52,19 @@ final class Program {
   private final boolean reducesWithFunctions;
 
   Program(Pipeline pipeline, long versionNumber, int partitionCount) {
-    this(pipeline, versionNumber, partitionCount, Integer.MAX_VALUE);
+    this(pipeline, pipeline.getSchemas(), versionNumber, partitionCount);
   }
 
-  private Program(Pipeline pipeline, long versionNumber, int partitionCount, int maxMapStepCount) {
+  Program(Pipeline pipeline, JobSchemas storedSchemas, long versionNumber, int partitionCount) {
+    this(pipeline, storedSchemas, versionNumber, partitionCount, Integer.MAX_VALUE);
+  }
+
+  private Program(
+      Pipeline pipeline,
+      JobSchemas storedSchemas,
+      long versionNumber,
+      int partitionCount,
+      int maxMapStepCount) {
     if (partitionCount < 1) {
       throw new IllegalArgumentException(
           "partitionCount=%d must be at least 1".formatted(partitionCount));
@@ -60,7 +73,8 @@ final class Program {
     this.versionNumber = versionNumber;
     this.partitionCount = partitionCount;
     schemas = pipeline.getSchemas();
-    rejectSchema = schemas.getRejectSchema();
+    this.storedSchemas = storedSchemas;
+    rejectSchema = storedSchemas.getRejectSchema();
     layout = new StateLayout(pipeline);
     lookupTables = pipeline.getLookupTables();
     partitionFields = pipeline.keyFields().subList(0, pipeline.partitionFieldCount());
@@ -108,7 +122,7 @@ final class Program {
     }
     return mapStepCount == mapTransforms.size()
         ? this
-        : new Program(pipeline, versionNumber, partitionCount, mapStepCount);
+        : new Program(pipeline, storedSchemas, versionNumber, partitionCount, mapStepCount);
   }
 
   /** Binds every step to its fields, which otherwise happens in the first batch. */

@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.data.AddedColumns;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
@@ -8,6 +9,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
 import io.tallystream.api.data.Utf8;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.Block;
@@ -40,6 +42,18 @@ final class RangeReader {
   private int nextRun;
   private int firstRunOfChunk;
 
+  private final Schema storedSchema;
+  private List<Field> skippedFields = List.of();
+
+  RangeReader(Schema storedSchema) {
+    this.storedSchema = storedSchema;
+  }
+
+  /** Returns the fields beyond {@code storedSchema} that any frame so far has had. */
+  List<Field> getSkippedFields() {
+    return skippedFields;
+  }
+
   void openRange(List<ByteSlice> blocks) {
     this.blocks = blocks;
     frameBodies = new ByteReader(ByteSlice.EMPTY);
@@ -60,7 +74,10 @@ final class RangeReader {
         int count = getRunLength(nextRun);
         Placeholder placeholder = Placeholder.readIfPresent(frameBodies);
         if (placeholder == null) {
-          records.readRows(frameBodies, count);
+          records.readRows(frameBodies, count, storedSchema);
+          List<Field> skipped =
+              AddedColumns.skipColumns(frameBodies, count, storedSchema.getFieldCount());
+          skippedFields = skipped.size() > skippedFields.size() ? skipped : skippedFields;
         } else {
           addPlaceholderRows(records, count, placeholder.reason());
         }

@@ -3,7 +3,9 @@ package io.tallystream.engine;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.engine.operator.RowBatch;
 import java.util.ArrayList;
@@ -17,6 +19,8 @@ import java.util.List;
  */
 final class RecordExtractor {
   private final Program program;
+  private final Schema inputSchema;
+  private final RangeReader reader;
   private final Columns records;
 
   /** The requested records: by their index, and for each partition by their rank. */
@@ -30,9 +34,12 @@ final class RecordExtractor {
   /** By partition and then rank, the row of {@link #records}. */
   private final int[][] rowsByRank;
 
-  private RecordExtractor(Program program) {
+  private RecordExtractor(Program program, Schema inputSchema) {
     this.program = program;
-    records = new Columns(getRecordSchema(program.rejectSchema), 0);
+    this.inputSchema = inputSchema;
+    reader = new RangeReader(inputSchema);
+    records =
+        new Columns(new Schema(JobSchemas.RECORD_ID_FIELDS).appendFields(inputSchema.fields()), 0);
     rowsByRank = new int[program.partitionCount][0];
     ranksByPartition = new BitSet[program.partitionCount];
     Arrays.setAll(ranksByPartition, partition -> new BitSet(0));
@@ -44,7 +51,13 @@ final class RecordExtractor {
 
   static List<ByteSlice> extractGroups(
       Program program, List<ByteSlice> blocks, List<int[]> groups) {
-    RecordExtractor extractor = new RecordExtractor(program);
+    return extractGroups(
+        new RecordExtractor(program, program.storedSchemas.inputSchema()), blocks, groups);
+  }
+
+  private static List<ByteSlice> extractGroups(
+      RecordExtractor extractor, List<ByteSlice> blocks, List<int[]> groups) {
+    Program program = extractor.program;
     for (int[] group : groups) {
       for (int index : group) {
         if (RecordRanks.isReference(index)) {
@@ -56,6 +69,12 @@ final class RecordExtractor {
       }
     }
     extractor.readRecords(blocks);
+    List<Field> addedFields = extractor.reader.getSkippedFields();
+    if (!addedFields.isEmpty()) {
+      // A holder of the blocks may lack the job version that added these fields.
+      Schema schema = extractor.inputSchema.appendFields(addedFields);
+      return extractGroups(new RecordExtractor(extractor.program, schema), blocks, groups);
+    }
     List<ByteSlice> encodedGroups = new ArrayList<>();
     Columns selected = new Columns(extractor.records.getSchema(), 0);
     for (int[] group : groups) {
@@ -71,8 +90,7 @@ final class RecordExtractor {
     int missingCount = recordIndexes.cardinality() + referenceCount;
     records.addRows(missingCount); // Reserves the space.
     records.clear();
-    Columns chunk = new Columns(program.schemas.inputSchema(), 0);
-    RangeReader reader = new RangeReader();
+    Columns chunk = new Columns(inputSchema, 0);
     reader.openRange(blocks);
     while (missingCount > 0) {
       if (!reader.readRecords(chunk)) {

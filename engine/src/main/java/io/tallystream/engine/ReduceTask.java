@@ -135,6 +135,7 @@ final class ReduceTask {
         PartitionOutput.newBuilder()
             .setBatch(header.getBatch())
             .setPartition(state.partition)
+            .setSchemaNumber(header.getJobVersion().getSchemaNumber())
             .setPreviousHash(state.outputHash)
             .setOutputHash(hash);
     int changedRowCount = changes.getChangedOutput().getRowCount();

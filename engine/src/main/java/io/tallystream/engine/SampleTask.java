@@ -6,7 +6,6 @@ import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.MalformedDataException;
-import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.BatchContext;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.engine.operator.OperatorChain;
@@ -43,9 +42,9 @@ final class SampleTask implements OperatorContext {
   }
 
   /** Returns the first records of {@code blocks}. */
-  static EncodedRows selectRecords(Schema inputSchema, List<ByteSlice> blocks) {
-    RangeReader reader = new RangeReader();
-    RowBatch records = new RowBatch(inputSchema);
+  static EncodedRows selectRecords(Program program, List<ByteSlice> blocks) {
+    RangeReader reader = new RangeReader(program.storedSchemas.inputSchema());
+    RowBatch records = new RowBatch(program.schemas.inputSchema());
     reader.openRange(blocks);
     reader.readRecords(records.getColumns());
     records.retainRows(

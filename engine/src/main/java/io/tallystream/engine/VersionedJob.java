@@ -1,6 +1,7 @@
 package io.tallystream.engine;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
@@ -11,6 +12,7 @@ import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.changelog.StateImage;
 import io.tallystream.protocol.changelog.StateReplica;
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.ImageHeader;
 import io.tallystream.protocol.proto.JobSample;
 import io.tallystream.protocol.proto.JobVersion;
@@ -96,7 +98,9 @@ final class VersionedJob implements CompiledJob {
     JobSample sample =
         JobSample.newBuilder()
             .setHeader(header.toBuilder().clearCommands())
-            .setRecords(SampleTask.selectRecords(getInputSchema(), blocks))
+            .setRecords(
+                this.<EncodedRows>callWithProgram(
+                    header, program -> SampleTask.selectRecords(program, blocks)))
             .build();
     return sample.toBuilder().setDigest(computeSampleDigest(sample)).build();
   }
@@ -155,7 +159,7 @@ final class VersionedJob implements CompiledJob {
     return initial.pipeline.window().map(Window::getMaxWindowsPerRow).orElse(0);
   }
 
-  /** Returns version 0, whose schemas and state layout every later version shares. */
+  /** Returns version 0, whose state layout every later version shares. */
   Program getInitialProgram() {
     return initial;
   }
@@ -240,9 +244,12 @@ final class VersionedJob implements CompiledJob {
   }
 
   private Program createProgram(Pipeline pipeline, JobVersion version) {
-    Program program = new Program(pipeline, version.getNumber(), initial.partitionCount);
-    if (!program.layout.tableSchema.equals(initial.layout.tableSchema)
-        || !program.schemas.equals(initial.schemas)) {
+    JobSchemas schemas = pipeline.getSchemas();
+    JobSchemas stored =
+        initial.schemas.evolveSchemas(schemas.inputSchema(), schemas.outputSchema());
+    Program program = new Program(pipeline, stored, version.getNumber(), initial.partitionCount);
+    if (!program.layout.getShape().equals(initial.layout.getShape())
+        || schemas.inputSchema().getFieldCount() < getInputSchema().getFieldCount()) {
       throw new IllegalStateException(
           "job version=%d has other schemas than version 0".formatted(version.getNumber()));
     }

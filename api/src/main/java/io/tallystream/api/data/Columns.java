@@ -166,7 +166,9 @@ public final class Columns {
   /** Returns whether {@code count} encoded rows have no compact column. */
   public static boolean isPlainLayout(Schema schema, ByteReader input, int count) {
     for (Field field : schema.fields()) {
-      if (input.peekByte() == LengthClasses.MARKER
+      if (field.added()
+          || AddedColumns.hasMarker(input)
+          || input.peekByte() == LengthClasses.MARKER
           || input.peekByte() == REPEATED_STRINGS_MARKER
           || input.peekByte() == StringDictionary.MARKER) {
         return false;
@@ -184,8 +186,17 @@ public final class Columns {
 
   /** Decodes and appends {@code count} rows. The caller bounds {@code count}. */
   public void readRows(ByteReader input, int count) {
+    readRows(input, count, schema);
+  }
+
+  /** As {@link #readRows(ByteReader, int)}, with the added fields of {@code storedSchema}. */
+  public void readRows(ByteReader input, int count, Schema storedSchema) {
     int firstRow = addRows(count);
     for (int fieldIndex = 0; fieldIndex < values.length; fieldIndex++) {
+      if (!AddedColumns.seekColumn(storedSchema.getField(fieldIndex), input, count)) {
+        Arrays.fill(values[fieldIndex], firstRow, rowCount, 0);
+        continue;
+      }
       if (stringFields[fieldIndex] && input.peekByte() == REPEATED_STRINGS_MARKER) {
         readRepeatedStrings(fieldIndex, firstRow, input);
         continue;
@@ -214,6 +225,10 @@ public final class Columns {
   public void readSelectedRows(ByteReader input, int count, int[] rowIndexes, int selectedCount) {
     int firstRow = addRows(selectedCount);
     for (int fieldIndex = 0; fieldIndex < values.length; fieldIndex++) {
+      if (!AddedColumns.seekColumn(schema.getField(fieldIndex), input, count)) {
+        Arrays.fill(values[fieldIndex], firstRow, rowCount, 0);
+        continue;
+      }
       if (!stringFields[fieldIndex]) {
         BitPacking.readSelectedValues(
             input, count, rowIndexes, selectedCount, values[fieldIndex], firstRow);
@@ -239,6 +254,9 @@ public final class Columns {
 
   private void writeField(
       int fieldIndex, int firstRow, int count, boolean compact, ByteWriter output) {
+    if (schema.getField(fieldIndex).added()) {
+      AddedColumns.writeMarker(schema.getField(fieldIndex), output);
+    }
     if (stringFields[fieldIndex]) {
       writeStrings(fieldIndex, firstRow, count, output);
     } else {

@@ -6,8 +6,11 @@ package io.tallystream.api.data;
  * @param minimum the least stored value; for a string, 0
  * @param maximum the greatest stored value; for a string, the greatest length in UTF-8 bytes
  * @param optional whether text input may omit the field, which then is 0 or the empty string
+ * @param added whether a job upgrade has appended the field; see {@link AddedColumns}. The cluster
+ *     sets it in the schemas of stored rows, and a job never does.
  */
-public record Field(String name, FieldType type, long minimum, long maximum, boolean optional) {
+public record Field(
+    String name, FieldType type, long minimum, long maximum, boolean optional, boolean added) {
   private static final long MIN_EPOCH_DAY = -719_528; // 0000-01-01
   private static final long MAX_EPOCH_DAY = 2_932_896; // 9999-12-31
   private static final long MILLIS_PER_DAY = 86_400_000;
@@ -19,6 +22,10 @@ public record Field(String name, FieldType type, long minimum, long maximum, boo
           "field name=\"%s\" must be 1 to 63 lower-case letters, digits and underscores, starting with a letter"
               .formatted(name));
     }
+  }
+
+  public Field(String name, FieldType type, long minimum, long maximum, boolean optional) {
+    this(name, type, minimum, maximum, optional, false);
   }
 
   public static Field ofInteger(String name) {
@@ -51,7 +58,20 @@ public record Field(String name, FieldType type, long minimum, long maximum, boo
   }
 
   public Field asOptional() {
-    return new Field(name, type, minimum, maximum, true);
+    return new Field(name, type, minimum, maximum, true, added);
+  }
+
+  public Field withAdded(boolean isAdded) {
+    return new Field(name, type, minimum, maximum, optional, isAdded);
+  }
+
+  /** Returns whether this has the name and type of {@code other}, and accepts all its values. */
+  public boolean coversField(Field other) {
+    return name.equals(other.name)
+        && type == other.type
+        && optional == other.optional
+        && minimum <= other.minimum
+        && maximum >= other.maximum;
   }
 
   /** Returns whether {@code value}, a stored long or a string's UTF-8 length, fits this field. */

@@ -132,6 +132,18 @@ public record JobSchemas(
     return new Schema(fields);
   }
 
+  /** Returns the stored schemas of a later version of this job, which has the given fields. */
+  public JobSchemas evolveSchemas(Schema laterInput, Schema laterOutput) {
+    return new JobSchemas(
+        inputSchema.evolveSchema(laterInput),
+        laterOutput,
+        keyFieldCount,
+        partitionFieldCount,
+        eventOutputs,
+        stages,
+        stageIndex);
+  }
+
   public Schema getKeySchema() {
     return new Schema(outputSchema.fields().subList(0, keyFieldCount));
   }

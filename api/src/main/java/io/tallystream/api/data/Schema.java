@@ -1,6 +1,7 @@
 package io.tallystream.api.data;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -48,6 +49,19 @@ public record Schema(List<Field> fields) {
   /** Returns a schema of these fields followed by {@code addedFields}. */
   public Schema appendFields(List<Field> addedFields) {
     return new Schema(Stream.concat(fields.stream(), addedFields.stream()).toList());
+  }
+
+  /** Returns {@code later}, with each field beyond those of this schema {@link Field#added}. */
+  public Schema evolveSchema(Schema later) {
+    return new Schema(
+        IntStream.range(0, later.getFieldCount())
+            .mapToObj(index -> later.getField(index).withAdded(index >= fields.size()))
+            .toList());
+  }
+
+  /** Returns the fields that are not {@link Field#added}. */
+  public Schema getInitialFields() {
+    return new Schema(fields.stream().filter(field -> !field.added()).toList());
   }
 
   /** Returns the index of the first timestamp field, or -1. */

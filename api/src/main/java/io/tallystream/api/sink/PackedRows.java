@@ -1,5 +1,6 @@
 package io.tallystream.api.sink;
 
+import io.tallystream.api.data.AddedColumns;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
@@ -49,6 +50,7 @@ public record PackedRows(int rowCount, ByteSlice bytes) {
     }
     ByteReader input = new ByteReader(bytes);
     target.readRows(input, rowCount);
+    AddedColumns.skipColumns(input, rowCount, 0);
     if (input.getRemaining() != 0) {
       throw new MalformedDataException(
           "%d bytes follow rowCount=%d rows".formatted(input.getRemaining(), rowCount));

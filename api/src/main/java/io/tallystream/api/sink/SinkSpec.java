@@ -18,6 +18,10 @@ public record SinkSpec(
     return IntStream.range(0, partitionCount).filter(this::ownsPartition).boxed().toList();
   }
 
+  public SinkSpec withSchemas(JobSchemas newSchemas) {
+    return new SinkSpec(clusterId, shardIndex, shardCount, partitionCount, newSchemas);
+  }
+
   public boolean ownsPartition(int partition) {
     return partition >= 0 && partition < partitionCount && partition % shardCount == shardIndex;
   }

@@ -1,6 +1,9 @@
 package io.tallystream.cli.common;
 
+import io.tallystream.api.data.Schema;
 import io.tallystream.client.ClientOptions;
+import io.tallystream.client.TallyClient;
+import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.protocol.config.NodeSpec;
@@ -9,6 +12,9 @@ import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Credential;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -20,15 +26,57 @@ public final class SenderOptions {
       description = "With TLS, a site's or gateway's PEM file. Default: the default gateway's.")
   private @Nullable Path credentialFile;
 
+  private @Nullable Schema inputSchema;
+  private boolean schemaConfirmed;
+
   /** Returns options with the cluster's workers and its job's input schema. */
   public ClientOptions createClientOptions(ClusterConfig config) throws IOException {
     return ClientOptions.forReceivers(
             config.spec().getNodes(Role.WORKER).stream().map(NodeSpec::getSiteEndpoint).toList())
         .withClusterId(config.spec().clusterId())
-        .withSchema(JobLoader.loadJob(config.job()).getSchemas().inputSchema())
-        .withCredential(
-            credentialFile == null
-                ? config.readClientCredential(Principal.Kind.GATEWAY)
-                : Credential.readFile(credentialFile));
+        .withSchema(readInputSchema(config))
+        .withCredential(readCredential(config));
+  }
+
+  /** Returns the current input schema, or that of the configured job if no node answers. */
+  public Schema readInputSchema(ClusterConfig config) throws IOException {
+    if (inputSchema == null) {
+      Optional<Schema> current = new InputSchemas(config, readCredential(config)).findSchema();
+      schemaConfirmed = current.isPresent();
+      inputSchema =
+          current.orElseGet(() -> JobLoader.loadJob(config.job()).getSchemas().inputSchema());
+    }
+    return inputSchema;
+  }
+
+  /**
+   * Makes {@link #readInputSchema} return the current schema, since a sender with another one would
+   * drop added fields. If no node answers over HTTP, it waits for the welcome of a worker.
+   */
+  public void waitForInputSchema(ClusterConfig config, Duration timeout)
+      throws IOException, InterruptedException {
+    ClientOptions options = createClientOptions(config);
+    if (schemaConfirmed) {
+      return;
+    }
+    try (TallyClient client =
+        TallyClient.connect(
+            ClientOptions.forReceivers(options.receivers())
+                .withClusterId(config.spec().clusterId())
+                .withCredential(options.credential()))) {
+      inputSchema = readInputSchema(config).evolveSchema(client.getSchema(timeout));
+      schemaConfirmed = true;
+    } catch (TimeoutException unanswered) {
+      throw new ClusterException(
+          "no worker answered within %d s: %s (nothing was sent)"
+              .formatted(timeout.toSeconds(), unanswered.getMessage()),
+          unanswered);
+    }
+  }
+
+  private @Nullable Credential readCredential(ClusterConfig config) throws IOException {
+    return credentialFile == null
+        ? config.readClientCredential(Principal.Kind.GATEWAY)
+        : Credential.readFile(credentialFile);
   }
 }

@@ -114,6 +114,7 @@ public final class KafkaCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = directoryOption.openCluster().getConfig();
+    senderOptions.waitForInputSchema(config, Duration.ofDays(1));
     ClientOptions clientOptions = senderOptions.createClientOptions(config);
     NodeHttpClient httpClient =
         new NodeHttpClient(config, Principal.Kind.GATEWAY, clientOptions.credential());

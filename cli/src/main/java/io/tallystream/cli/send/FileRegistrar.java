@@ -129,7 +129,10 @@ final class FileRegistrar {
                     other.getVersionsList().stream()
                         .anyMatch(
                             each ->
-                                each.getRowCount() > registeredCount && prefixes.contains(each)))
+                                each.getRowCount() > registeredCount
+                                    && prefixes.stream()
+                                        .anyMatch(
+                                            prefix -> prefix.getSha256().equals(each.getSha256()))))
             .findFirst();
     if (original.isPresent() && billedRowCount == null) {
       throw FileRefusals.createRenamedFile(original.get());

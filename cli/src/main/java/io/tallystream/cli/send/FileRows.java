@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Digits;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.Schema;
 import io.tallystream.cli.send.ChunkSpool.AssignedIds;
@@ -100,19 +101,26 @@ final class FileRows implements Closeable {
   void visitPrefixes(boolean includesIds, LongPredicate filter, Consumer<FileVersion> visitor)
       throws IOException {
     RowDigest digest = new RowDigest();
-    digestRows(
+    long[] addedHash = {0};
+    visitRows(
         0,
         getRowCount(),
-        includesIds,
-        digest,
-        rowCount -> {
+        (rowIndex, values, valueIndex, ids, idIndex) -> {
+          digest.addRow(values, valueIndex);
+          if (includesIds) {
+            digest.addRow(ids, idIndex);
+          }
+          addedHash[0] += hashAddedValues(rowIndex, values, valueIndex);
+          long rowCount = rowIndex + 1;
           if (filter.test(rowCount)) {
             visitor.accept(
                 FileVersion.newBuilder()
                     .setRowCount(rowCount)
                     .setSha256(ByteString.copyFrom(digest.computeHash()))
+                    .setAddedValuesHash(addedHash[0])
                     .build());
           }
+          return true;
         });
   }
 
@@ -133,7 +141,7 @@ final class FileRows implements Closeable {
    * string counts as its hash, and digits count without the leading zeros that a spreadsheet drops.
    */
   void visitCells(long startIndex, Predicate<long[]> visitor) throws IOException {
-    int fieldCount = records.getSchema().getFieldCount();
+    int fieldCount = records.getSchema().getInitialFields().getFieldCount();
     long[] cells = new long[fieldCount + ID_SCHEMA.getFieldCount()];
     visitRows(
         startIndex,
@@ -169,6 +177,24 @@ final class FileRows implements Closeable {
   @Override
   public void close() throws IOException {
     partialIds.close();
+  }
+
+  private static long hashAddedValues(long rowIndex, Columns values, int valueIndex) {
+    Schema schema = values.getSchema();
+    long sum = 0;
+    for (int field = schema.getFieldCount() - 1; schema.getField(field).added(); field--) {
+      boolean isString = schema.getField(field).type() == FieldType.STRING;
+      long value =
+          isString ? values.getUtf8(field, valueIndex).length() : values.getLong(field, valueIndex);
+      long seed = KeyHash.combineHash(KeyHash.combineHash(KeyHash.PARTITION_SEED, rowIndex), field);
+      if (value != 0) {
+        sum +=
+            isString
+                ? KeyHash.combineBytes(seed, values.getUtf8(field, valueIndex))
+                : KeyHash.combineHash(seed, value);
+      }
+    }
+    return sum;
   }
 
   private static long normalizeCell(Columns values, int field, int rowIndex) {

@@ -130,7 +130,10 @@ public final class SendCommand implements Callable<Integer> {
         (checkOnly ? directoryOption.openCluster() : directoryOption.openRunningCluster())
             .getConfig();
     LoadedJob job = JobLoader.loadJob(config.job());
-    Schema schema = job.getSchemas().inputSchema();
+    if (!checkOnly) {
+      senderOptions.waitForInputSchema(config, timeout);
+    }
+    Schema schema = senderOptions.readInputSchema(config);
     try (ChunkSpool spool = new ChunkSpool(schema);
         FileRows fileRows = new FileRows(spool);
         RecordPrefixes prefixes = new RecordPrefixes()) {
@@ -209,7 +212,7 @@ public final class SendCommand implements Callable<Integer> {
     AcceptedIds acceptedIds = new AcceptedIds(config, options.credential());
     checkFile(
         path,
-        job.getSchemas().inputSchema(),
+        spool.getSchema(),
         spool,
         fileRows,
         job.pipeline().window().isPresent() ? prefixes : null,

@@ -111,7 +111,8 @@ final class FieldNames {
     for (int fieldIndex = 0;
         unknownName != null && fieldIndex < firstOmissibleField;
         fieldIndex++) {
-      if (!presentFields[fieldIndex]) {
+      // Input that was valid before an upgrade added a field stays valid.
+      if (!presentFields[fieldIndex] && !schema.getField(fieldIndex).added()) {
         throw new MalformedDataException(
             "unknown field %s may be a misspelling of the absent %s; rename or remove it, or add %2$s"
                 .formatted(FieldValues.quoteText(unknownName), schema.getField(fieldIndex).name()));

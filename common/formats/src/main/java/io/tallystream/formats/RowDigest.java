@@ -16,9 +16,13 @@ public final class RowDigest {
   private final ByteWriter rowBytes = new ByteWriter(256);
   private final MessageDigest digest = createDigest();
 
+  /** Leaves out the fields that a job upgrade has added, so that no upgrade changes a hash. */
   public void addRow(Columns rows, int rowIndex) {
     rowBytes.clear();
     for (int fieldIndex = 0; fieldIndex < rows.getSchema().getFieldCount(); fieldIndex++) {
+      if (rows.getSchema().getField(fieldIndex).added()) {
+        continue;
+      }
       if (rows.getSchema().getField(fieldIndex).type() == FieldType.STRING) {
         ByteSlice text = rows.getUtf8(fieldIndex, rowIndex);
         rowBytes.writeLong(text.length());

@@ -1,8 +1,11 @@
 package io.tallystream.protocol;
 
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.KeyHash;
+import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.proto.QuarantinedRecord;
 import java.util.List;
 
@@ -86,7 +89,23 @@ public final class CorrectionIds {
   public static CorrectionId deriveConflictId(Columns rejects, int row) {
     // Several different records may have reused the id, so their content tells them apart.
     long[] hash = new long[1];
-    KeyHash.hashRows(rejects, rejects.getSchema().getFieldCount() - 1, row, 1, TAG, hash);
+    Schema schema = rejects.getSchema();
+    int reasonField = schema.getFieldCount() - 1;
+    int firstAddedField = reasonField;
+    while (schema.getField(firstAddedField - 1).added()) {
+      firstAddedField--;
+    }
+    KeyHash.hashRows(rejects, firstAddedField, row, 1, TAG, hash);
+    // An added field without a value is left out, so that no upgrade changes a reject's id.
+    for (int field = firstAddedField; field < reasonField; field++) {
+      long seed = KeyHash.combineHash(hash[0], field);
+      if (schema.getField(field).type() == FieldType.STRING) {
+        ByteSlice text = rejects.getUtf8(field, row);
+        hash[0] = text.length() == 0 ? hash[0] : KeyHash.combineBytes(seed, text);
+      } else if (rejects.getLong(field, row) != 0) {
+        hash[0] = KeyHash.combineHash(seed, rejects.getLong(field, row));
+      }
+    }
     return new CorrectionId(
         toStreamId(hashStream(rejects.getLong(STREAM_FIELD, row), REUSED_ID_KIND)), hash[0] >>> 1);
   }

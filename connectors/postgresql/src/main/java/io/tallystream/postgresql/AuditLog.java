@@ -48,7 +48,8 @@ final class AuditLog {
         .addInt(partition)
         .addArrays(rejects, fieldCount)
         .addNull()
-        .addNull();
+        .addNull()
+        .addArraysOfAddedFields(rejects);
     return ArrayCodec.estimateStoredBytes(rejects);
   }
 

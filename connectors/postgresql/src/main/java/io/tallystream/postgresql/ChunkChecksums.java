@@ -1,6 +1,7 @@
 package io.tallystream.postgresql;
 
 import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.Schema;
 
 /**
  * The SQL that computes and verifies the checksums of a table of chunks. The server does both, so
@@ -9,20 +10,21 @@ import io.tallystream.api.data.JobSchemas;
  * @param orderColumn the {@code bigint} column that orders a partition's chunks
  * @param otherColumns the remaining columns that queries need
  */
-record ChunkChecksums(String table, String orderColumn, String otherColumns, int fieldCount) {
+record ChunkChecksums(String table, String orderColumn, String otherColumns, Schema schema) {
   static ChunkChecksums forTotals(JobSchemas schemas) {
-    return new ChunkChecksums(
-        "total_chunks", "precedence", "row_count", schemas.outputSchema().getFieldCount());
+    return new ChunkChecksums("total_chunks", "precedence", "row_count", schemas.outputSchema());
   }
 
   static ChunkChecksums forRejects(JobSchemas schemas) {
     return new ChunkChecksums(
-        "reject_chunks", "batch", "shard", schemas.getRejectSchema().getFieldCount());
+        "reject_chunks", "batch", "shard", RejectColumns.getStoredSchema(schemas));
   }
 
   /** Returns the expression of the column {@code checksums} for the row named {@code alias}. */
   String formatChecksums(String alias) {
-    return "ARRAY[" + SqlFields.joinFields(fieldCount, index -> formatHash(alias, index)) + "]";
+    return "ARRAY["
+        + SqlFields.joinFields(schema.getFieldCount(), index -> formatHash(alias, index))
+        + "]";
   }
 
   /**
@@ -34,10 +36,17 @@ record ChunkChecksums(String table, String orderColumn, String otherColumns, int
             orderColumn,
             otherColumns,
             SqlFields.joinFields(
-                fieldCount,
+                schema.getFieldCount(),
                 index ->
-                    "CASE WHEN %s = checksums[%s] THEN f%s WHEN raise_damage(partition) THEN NULL END AS f%s"
-                        .formatted(formatHash("stored", index), index + 1, index, index)),
+                    "CASE WHEN %s %s checksums[%s] THEN f%s WHEN raise_damage(partition) THEN NULL END AS f%s"
+                        .formatted(
+                            formatHash("stored", index),
+                            // A chunk from before an upgrade has neither the array nor its
+                            // checksum.
+                            schema.getField(index).added() ? "IS NOT DISTINCT FROM" : "=",
+                            index + 1,
+                            index,
+                            index)),
             table);
   }
 

@@ -61,11 +61,26 @@ public final class CopyBuffer {
   /** Adds one array for each of the first {@code fieldCount} fields. */
   public CopyBuffer addArrays(Columns rows, int fieldCount) {
     for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
-      int byteCount = ArrayCodec.getEncodedBytes(rows, fieldIndex);
-      ArrayCodec.writeArray(
-          rows, fieldIndex, reserveBytes(Integer.BYTES + byteCount).putInt(byteCount));
+      if (!rows.getSchema().getField(fieldIndex).added()) {
+        addArray(rows, fieldIndex);
+      }
     }
     return this;
+  }
+
+  /** Appends the arrays that {@link #addArrays} leaves out; see {@link RejectColumns}. */
+  void addArraysOfAddedFields(Columns rows) {
+    for (int fieldIndex = 0; fieldIndex < rows.getSchema().getFieldCount(); fieldIndex++) {
+      if (rows.getSchema().getField(fieldIndex).added()) {
+        addArray(rows, fieldIndex);
+      }
+    }
+  }
+
+  private void addArray(Columns rows, int fieldIndex) {
+    int byteCount = ArrayCodec.getEncodedBytes(rows, fieldIndex);
+    ArrayCodec.writeArray(
+        rows, fieldIndex, reserveBytes(Integer.BYTES + byteCount).putInt(byteCount));
   }
 
   /** Appends the trailer and returns the whole stream. */

@@ -79,9 +79,23 @@ final class LedgerSchema {
     }
     if (storedVersion < FORMAT_VERSION) {
       lockForUpgrade(session, storedVersion == 1 ? FORMAT_1_TABLES : TABLES);
+      JobSchemas schemas = spec.schemas();
+      LedgerSchema initial =
+          new LedgerSchema(
+              url,
+              spec.withSchemas(
+                  schemas.evolveSchemas(
+                      schemas.inputSchema().getInitialFields(), schemas.outputSchema())));
       for (int version = storedVersion + 1; version <= FORMAT_VERSION; version++) {
-        session.executeScript(formatScript("format-" + version + ".sql"));
+        session.executeScript(initial.formatScript("format-" + version + ".sql"));
       }
+      session.executeScript(initial.formatScript("views.sql"));
+    }
+    String additions = RejectColumns.formatMissingColumns(session, spec.schemas());
+    if (!additions.isEmpty()) {
+      lockForUpgrade(session, TABLES);
+      session.executeScript(additions);
+      session.executeScript(formatScript("added-fields.sql"));
       session.executeScript(formatScript("views.sql"));
     }
     long instanceId = session.findLong("SELECT get_instance_id()").orElseThrow();
@@ -198,7 +212,8 @@ final class LedgerSchema {
     JobSchemas schemas = spec.schemas();
     Map<String, String> values = new TreeMap<>();
     SqlFields.putPlaceholders(values, "output", schemas.outputSchema());
-    SqlFields.putPlaceholders(values, "reject", schemas.getRejectSchema());
+    SqlFields.putPlaceholders(values, "reject", schemas.getRejectSchema().getInitialFields());
+    RejectColumns.putPlaceholders(values, schemas);
     SqlFields.putLookupPlaceholders(values, schemas);
     Map.of(
             "output",
@@ -237,7 +252,7 @@ final class LedgerSchema {
                     spec.clusterId(), shardIndex, spec.shardCount(), spec.partitionCount(), schemas)
                 .getIdentity(),
             schemas.partitionFieldCount(),
-            schemas.inputSchema().fields().stream()
+            schemas.inputSchema().getInitialFields().fields().stream()
                 .map(field -> field.name() + ":" + field.type())
                 .toList());
   }

@@ -28,7 +28,7 @@ final class Scrubber {
           "SELECT %1$s, num_nonnulls(%2$s) FROM %3$s c WHERE %4$s AND (%1$s) > (?, ?) ORDER BY %1$s LIMIT %5$s"
               .formatted(
                   keyColumns,
-                  SqlFields.joinFields(checksums.fieldCount(), index -> "f" + index),
+                  SqlFields.joinFields(checksums.schema().getFieldCount(), index -> "f" + index),
                   checksums.formatCheckedTable(),
                   shardCondition,
                   CHUNKS_PER_STEP);

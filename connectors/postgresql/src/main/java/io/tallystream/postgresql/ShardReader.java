@@ -145,8 +145,11 @@ final class ShardReader {
     return ArrayCodec.queryChunk(
         session,
         schema,
-        ChunkChecksums.forRejects(spec.schemas()).formatCheckedTable()
-            + " chunks WHERE shard = ? AND batch = ? AND partition = ?",
+        "(SELECT %s FROM %s stored WHERE shard = ? AND batch = ? AND partition = ?) chunks (%s)"
+            .formatted(
+                RejectColumns.formatArrays(spec.schemas()),
+                ChunkChecksums.forRejects(spec.schemas()).formatCheckedTable(),
+                SqlFields.joinFields(schema.getFieldCount(), index -> "f" + index)),
         shard,
         batch,
         partition);

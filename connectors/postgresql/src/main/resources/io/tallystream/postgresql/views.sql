@@ -228,8 +228,8 @@ FROM (
 WHERE (SELECT verify_manifests());
 
 CREATE OR REPLACE VIEW rejects AS
-SELECT ${reject.decoded}, batch AS _batch, partition AS _partition
-FROM (SELECT batch, partition, ${reject.unnested} FROM ${reject.checked} c WHERE batch <= (SELECT get_audited_batch())) rejected
+SELECT ${reject.decoded}, batch AS _batch, partition AS _partition${added.decoded}
+FROM (SELECT batch, partition, ${reject.unnested}${added.unnested} FROM ${reject.checked} c WHERE batch <= (SELECT get_audited_batch())) rejected
 WHERE (SELECT bool_and(CASE WHEN get_audited_batch() >= 0 THEN verify_rejects(shard) END) FROM generate_series(0, ${shardCount} - 1) shard);
 
 -- The driver splits no statement after BEGIN ATOMIC, so this one is last.

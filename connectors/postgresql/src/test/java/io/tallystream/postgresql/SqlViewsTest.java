@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.Commit;
+import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.Retention;
+import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.conformance.SinkDriver;
 import io.tallystream.conformance.TestRows;
@@ -83,6 +86,61 @@ class SqlViewsTest {
     assertTotals(4);
     shards.get(1).publishBatches(1);
     assertTotals(5);
+  }
+
+  @Test
+  void showsAddedInputFieldsAndKeepsEarlierRejects() throws Exception {
+    publishEverywhere(3);
+    List<List<Object>> earlierCount = queryRows("SELECT count(*) FROM rejects");
+    assertThat(earlierCount).doesNotContain(List.of(0L));
+    JobSchemas evolved =
+        SCHEMAS.evolveSchemas(
+            SCHEMAS
+                .inputSchema()
+                .appendFields(
+                    List.of(
+                        Field.ofString("apn").asOptional(),
+                        Field.ofInteger("rat_type").asOptional())),
+            SCHEMAS.outputSchema());
+    Schema schema = evolved.getRejectSchema();
+    Columns rejects = new Columns(schema, 1);
+    rejects.setString(schema.getFieldIndex("apn"), rejects.addRows(1), "ims");
+    rejects.setLong(schema.getFieldIndex("rat_type"), 0, 6);
+    rejects.setString(schema.getFieldIndex("reason"), 0, "barred");
+    PackedRows packed = PackedRows.encodeRows(rejects);
+
+    for (SinkDriver shard : shards) {
+      SinkSpec spec = shard.getSpec().withSchemas(evolved);
+      try (Sink sink = ServerExtension.createEagerFactory(database, NO_LIMIT).openSink(spec)) {
+        sink.loadState();
+        for (int partition : spec.listPartitions()) {
+          sink.commitPartitions(
+              shard.getToken(),
+              List.of(
+                  new Commit(
+                      shard.createCommit(partition, 4).summary(),
+                      PackedRows.EMPTY,
+                      PackedRows.EMPTY,
+                      packed)));
+        }
+        sink.publishBatch(shard.getToken(), 4, 4, SinkDriver.createManifest(4));
+        assertThat(sink.readOutput(4, spec.listPartitions(), Sink.Output.REJECTS).orElseThrow())
+            .extracting(rows -> rows.bytes().asByteBuffer())
+            .containsOnly(packed.bytes().asByteBuffer());
+        for (int partition : spec.listPartitions()) {
+          assertThat(sink.readOutput(3, List.of(partition), Sink.Output.REJECTS).orElseThrow())
+              .extracting(PackedRows::rowCount)
+              .containsExactly(shard.getCommit(partition, 3).rejects().rowCount());
+        }
+      }
+    }
+
+    queryRows("SELECT set_config('tallystream.allow_unconfirmed', 'on', false)");
+    assertThat(queryRows("SELECT count(*) FROM rejects WHERE apn = '' AND rat_type = 0"))
+        .isEqualTo(earlierCount);
+    assertThat(queryRows("SELECT reason, apn, rat_type FROM rejects WHERE _batch = 4"))
+        .hasSize(5)
+        .containsOnly(List.of("barred", "ims", 6L));
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.LookupChunks;
 import io.tallystream.engine.PartitionState;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.config.EventTimeLimits;
@@ -65,9 +66,9 @@ public final class JobTester {
   private static final int PARTITION_COUNT = 3;
   private static final int FRAME_RECORD_COUNT = 50;
 
-  private final JobSchemas schemas;
+  private JobSchemas schemas;
   private final LocalRunner runner;
-  private final Columns pendingRecords;
+  private Columns pendingRecords;
   private final List<Pipeline> versions = new ArrayList<>();
   private final Map<List<Object>, List<Object>> rowsByKey = new LinkedHashMap<>();
   private final BatchHeader.Builder nextHeader =
@@ -154,6 +155,11 @@ public final class JobTester {
       JobVersions.checkResetsAreNamed(pipeline);
     }
     parameters = nextParameters;
+    JobSchemas next = pipeline.getSchemas();
+    schemas = versions.get(0).getSchemas().evolveSchemas(next.inputSchema(), next.outputSchema());
+    EncodedRows earlierRecords = RowCodec.encodeRows(pendingRecords);
+    pendingRecords = new Columns(schemas.inputSchema(), 0);
+    RowCodec.appendRows(earlierRecords, pendingRecords);
     nextHeader.setJobVersion(JobVersion.newBuilder().setNumber(versions.size()));
     versions.add(pipeline);
     return this;

@@ -11,7 +11,7 @@ public final class UsageRecord {
   public static final Field SUBSCRIBER_ID = Field.ofDigits("subscriber_id");
   public static final Field EVENT_TIME = Field.ofTimestamp("event_time");
   public static final Field RATING_GROUP =
-      Field.ofInteger("rating_group", 0, Integer.MAX_VALUE).asOptional();
+      Field.ofInteger("rating_group", 0, 0xFFFF_FFFFL).asOptional();
   public static final Field UPLINK_BYTES = Field.ofInteger("uplink_bytes", 0, Long.MAX_VALUE);
   public static final Field DOWNLINK_BYTES = Field.ofInteger("downlink_bytes", 0, Long.MAX_VALUE);
 

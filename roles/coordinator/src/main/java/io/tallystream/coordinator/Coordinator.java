@@ -27,6 +27,7 @@ import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.membership.MembershipTracker;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.transport.LinkMonitor;
 import io.tallystream.protocol.transport.Messenger;
@@ -170,6 +171,17 @@ public final class Coordinator implements MetadataLog.StateMachine {
   /** Returns the applied metadata, which the caller must not modify. */
   public Metadata getMetadata() {
     return state.getMetadata();
+  }
+
+  /** Returns nothing unless this coordinator leads. */
+  public Optional<SchemaVersion> findSchemaVersion() {
+    return leader == null
+        ? Optional.empty()
+        : Optional.of(
+            getMetadata()
+                .getJobRegistry()
+                .findSchemas()
+                .orElseGet(SchemaVersion::getDefaultInstance));
   }
 
   /** Passes whether a quorum confirms this node as the leader. A deposed one may lack changes. */

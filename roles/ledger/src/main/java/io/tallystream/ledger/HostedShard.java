@@ -1,5 +1,6 @@
 package io.tallystream.ledger;
 
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.config.LedgerSettings;
@@ -35,7 +36,7 @@ final class HostedShard {
   private final NodeContext node;
   private final OutageTracker outages;
   private final NodeEnvironment environment;
-  private final SinkSpec spec;
+  private SinkSpec spec;
   private final LongConsumer onPublished;
 
   /** Whether other nodes may open the same sink, so that only the primary may use it. */
@@ -84,6 +85,21 @@ final class HostedShard {
   /** Returns the session unless its storage is closed or has failed. Any thread may call this. */
   Optional<ShardSession> findSession() {
     return Optional.ofNullable(session).filter(current -> !current.hasEnded());
+  }
+
+  /** Opens the storage again with {@code schemas}, as after a restart. */
+  void replaceSchemas(JobSchemas schemas) {
+    spec = spec.withSchemas(schemas);
+    if (context != null) {
+      context =
+          new ShardSession.Context(
+              node,
+              spec,
+              context.writeExecutor(),
+              context.auditExecutor(),
+              context.compactionExecutor());
+    }
+    findSession().ifPresent(ShardSession::endSession);
   }
 
   boolean isHosted() {
@@ -147,11 +163,12 @@ final class HostedShard {
       return;
     }
     active = true;
+    SinkSpec openedSpec = spec;
     StoreContext store = LedgerSettings.createStoreContext(environment, node.cluster());
     getContext()
         .writeExecutor()
         .submitTask(
-            () -> ShardStorage.openStorage(node, spec, store, createSinkFactory(store)),
+            () -> ShardStorage.openStorage(node, openedSpec, store, createSinkFactory(store)),
             storage -> {
               LOGGER.info(
                   "Opened shard {} of the ledger at batch {}",
@@ -164,6 +181,9 @@ final class HostedShard {
                       storage,
                       onPublished,
                       failure -> closeStorage(storage, failure));
+              if (!openedSpec.equals(spec)) {
+                findSession().ifPresent(ShardSession::endSession);
+              }
             },
             this::scheduleReopen);
   }

@@ -4,6 +4,7 @@ import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.archive.BlockUploader;
+import io.tallystream.ledger.contract.WriteQueue;
 import io.tallystream.ledger.logcopy.LogCopy;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.QueryExecutor;
@@ -14,11 +15,14 @@ import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ImageChunk;
 import io.tallystream.protocol.proto.LedgerMessage;
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.SiteLookup;
 import io.tallystream.protocol.proto.StateRequest;
 import io.tallystream.protocol.proto.StoredMarks;
+import io.tallystream.protocol.schema.SchemaTracker;
+import io.tallystream.protocol.schema.SchemaVersions;
 import io.tallystream.protocol.transport.BusyNotifier;
 import io.tallystream.protocol.transport.LinkMonitor;
 import io.tallystream.protocol.transport.Messenger;
@@ -37,10 +41,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LedgerNode {
   private final List<HostedShard> shards = new ArrayList<>();
+  private final Messenger messenger;
   private final Requests requests;
   private final QueryRouter router;
   private final LedgerReader reader;
   private final LogCopy logCopy;
+  private final JobSchemas initialSchemas;
+  private final SchemaTracker schemaTracker;
   private final boolean sharesSink;
   private boolean fenceReceived;
 
@@ -49,8 +56,11 @@ public final class LedgerNode {
       ClusterSpec cluster,
       String nodeName,
       Messenger messenger,
-      JobSchemas schemas,
+      JobSchemas initialSchemas,
       Sink.@Nullable Factory externalSinks) {
+    this.initialSchemas = initialSchemas;
+    schemaTracker = new SchemaTracker(environment.getDisk());
+    JobSchemas schemas = SchemaVersions.applyVersion(initialSchemas, schemaTracker.getVersion());
 
     List<SinkSpec> specs = new ArrayList<>();
     for (int index = 0; index < cluster.getShardCount(); index++) {
@@ -62,6 +72,7 @@ public final class LedgerNode {
               cluster.partitionCount(),
               schemas));
     }
+    this.messenger = messenger;
     requests = messenger.getRequests();
     router = new QueryRouter(environment, cluster, nodeName, messenger, this::executeQuery);
     reader =
@@ -94,6 +105,7 @@ public final class LedgerNode {
         Envelope.BodyCase.PUBLISH,
         (sender, envelope) ->
             logCopy.runWhenCopied(envelope.getPublish(), () -> handleWrite(sender, envelope)));
+    router.exchangeSchemas(schemaTracker::getVersion, this::adoptSchemas);
     router.startProbing(
         LinkMonitor.start(environment.getEventLoop(), cluster, Role.LEDGER, messenger));
     BusyNotifier.start(environment, cluster, nodeName, messenger, Timeouts.POLL_MILLIS * 4 / 5);
@@ -189,8 +201,13 @@ public final class LedgerNode {
       if (sharesSink && logCopy.isStalled()) {
         return;
       }
+      adoptSchemas(envelope.getFence().getSchemas());
       fenceReceived = true;
       router.handleFence(envelope.getFence());
+    }
+    if (getRequiredSchemaNumber(envelope) > schemaTracker.getVersion().getNumber()) {
+      WriteQueue.refuseRequest(messenger, sender, envelope);
+      return;
     }
     int shardIndex =
         switch (envelope.getBodyCase()) {
@@ -205,6 +222,20 @@ public final class LedgerNode {
                       envelope.getCommitRequest().getCommits(0).getOutput().getPartition());
         };
     findShard(shardIndex).ifPresent(shard -> shard.handleWrite(sender, envelope));
+  }
+
+  private static long getRequiredSchemaNumber(Envelope write) {
+    return write.getCommitRequest().getCommitsList().stream()
+        .mapToLong(commit -> commit.getOutput().getSchemaNumber())
+        .reduce(write.getFence().getSchemas().getNumber(), Math::max);
+  }
+
+  private void adoptSchemas(SchemaVersion version) {
+    if (schemaTracker.adoptVersion(version)) {
+      JobSchemas schemas = SchemaVersions.applyVersion(initialSchemas, version);
+      reader.replaceSchemas(schemas);
+      shards.forEach(shard -> shard.replaceSchemas(schemas));
+    }
   }
 
   private void handleStateRequest(StateRequest request, Requests.Responder responder) {

@@ -4,6 +4,7 @@ import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobSandbox;
 import io.tallystream.http.HttpRoutes;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.runtime.NodeEnvironment;
@@ -67,6 +68,10 @@ public final class Worker {
     PollDispatcher polls = PollDispatcher.start(context, job, sandbox, storage, redirector, health);
     return new Worker(
         storage, receiver, new TextIngest(context, receiver, job.getInputSchema()), polls);
+  }
+
+  public SchemaVersion getSchemaVersion() {
+    return polls.getSchemaVersion();
   }
 
   public WorkerStorage getStorage() {

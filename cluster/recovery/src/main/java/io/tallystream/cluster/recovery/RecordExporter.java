@@ -24,8 +24,10 @@ import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.membership.MembershipFile;
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.proto.TimelineUpdate;
 import io.tallystream.protocol.proto.WorkerMember;
+import io.tallystream.protocol.schema.SchemaVersions;
 import io.tallystream.runtime.process.OverlayDisk;
 import io.tallystream.runtime.security.OwnerOnlyFiles;
 import io.tallystream.worker.context.TimelineStore;
@@ -87,9 +89,12 @@ public final class RecordExporter {
   public RecordExporter(ClusterConfig config, Optional<Long> afterBatch) throws IOException {
     this.config = config;
     this.afterBatch = afterBatch;
-    schemas = JobLoader.loadJob(config.job()).getSchemas();
     Metadata coordinatorLog = readCoordinatorLog(config);
     Metadata latestLog = readLatestLog(config, coordinatorLog);
+    schemas =
+        SchemaVersions.applyVersion(
+            JobLoader.loadJob(config.job()).getSchemas(),
+            latestLog.getJobRegistry().findSchemas().orElseGet(SchemaVersion::getDefaultInstance));
     coordinatorBatch = coordinatorLog.getIntentBatch();
     // Restored coordinators still have the plans that the latest log has released.
     metadata =

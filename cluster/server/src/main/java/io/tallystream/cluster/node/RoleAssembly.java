@@ -16,6 +16,7 @@ import io.tallystream.cluster.routes.DismissalRoute;
 import io.tallystream.cluster.routes.JobRoutes;
 import io.tallystream.cluster.routes.MembershipRoutes;
 import io.tallystream.cluster.routes.PendingRoute;
+import io.tallystream.cluster.routes.SchemaRoute;
 import io.tallystream.cluster.routes.SourceRoutes;
 import io.tallystream.cluster.routes.TimeRoutes;
 import io.tallystream.cluster.routes.TimelineRoutes;
@@ -74,6 +75,7 @@ final class RoleAssembly {
     DiskRoutes.addRoutes(context, coordinator);
     ArchiveRoutes.addRoutes(context, coordinator);
     BackupRoute.addRoute(context, coordinator, tls);
+    SchemaRoute.addRoute(context, coordinator::findSchemaVersion);
     JobRoutes.addRoutes(context, coordinator);
     TimelineRoutes.addRoutes(context, coordinator);
     TimeRoutes.addRoutes(context, coordinator);
@@ -105,6 +107,7 @@ final class RoleAssembly {
                 job,
                 context.config().job(),
                 spec.getSetting(ExecutionSettings.FUNCTION_TIMEOUT_MILLIS)));
+    SchemaRoute.addRoute(context, () -> Optional.of(worker.getSchemaVersion()));
     worker.addRoutes(context.routes());
     return worker::findInputRefusalReason;
   }

@@ -31,6 +31,9 @@ import java.util.List;
  * both (4 bytes). The transport adds the length prefix.
  */
 public final class SiteCodec {
+  /** The {@code optional} byte of a field that a job upgrade has appended. */
+  private static final int ADDED_FIELD = 2;
+
   /** The bytes of an encoded {@link DataFrame} other than its body. */
   public static final int DATA_FRAME_OVERHEAD_BYTES = 1 + 4 * Long.BYTES + 2 * Integer.BYTES;
 
@@ -285,7 +288,7 @@ public final class SiteCodec {
     for (Field field : schema.fields()) {
       writeText(field.name(), output);
       output.writeByte(FIELD_TYPES.indexOf(field.type()) + 1);
-      output.writeByte(field.optional() ? 1 : 0);
+      output.writeByte(field.added() ? ADDED_FIELD : field.optional() ? 1 : 0);
       output.writeLong(field.minimum());
       output.writeLong(field.maximum());
     }
@@ -302,10 +305,15 @@ public final class SiteCodec {
         if (type < 1 || type > FIELD_TYPES.size()) {
           throw new MalformedDataException("unknown field type=%d".formatted(type));
         }
-        boolean optional = input.readByte() != 0;
+        int optional = input.readByte();
         fields.add(
             new Field(
-                name, FIELD_TYPES.get(type - 1), input.readLong(), input.readLong(), optional));
+                name,
+                FIELD_TYPES.get(type - 1),
+                input.readLong(),
+                input.readLong(),
+                optional != 0,
+                optional == ADDED_FIELD));
       }
       return new Schema(fields);
     } catch (IllegalArgumentException exception) {

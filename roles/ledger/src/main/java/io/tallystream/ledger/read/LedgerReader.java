@@ -53,7 +53,7 @@ public final class LedgerReader {
   private record StatusRead(Consumer<LedgerStatus> onSuccess, Consumer<ReadFailure> onFailure) {}
 
   private final NodeEnvironment environment;
-  private final SinkSpec spec;
+  private volatile SinkSpec spec;
   private final QueryRouter router;
   private final BatchWaiters waiters;
   private List<StatusRead> confirmedReads = new ArrayList<>();
@@ -81,6 +81,11 @@ public final class LedgerReader {
   }
 
   /** Any thread may call this. */
+  public void replaceSchemas(JobSchemas schemas) {
+    SinkSpec replaced = spec.withSchemas(schemas);
+    spec = replaced;
+  }
+
   public SinkSpec getSpec() {
     return spec;
   }

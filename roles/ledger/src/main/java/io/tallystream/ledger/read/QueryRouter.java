@@ -8,6 +8,7 @@ import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.LedgerMessage;
 import io.tallystream.protocol.proto.LedgerView;
 import io.tallystream.protocol.proto.QueryRequest;
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.ShardStatus;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Sends queries to the primary of any shard, and serves those of the other ledger nodes. */
@@ -74,6 +76,8 @@ public final class QueryRouter {
   /** By shard, the last query for the data of a standby, if it got no response. */
   private final Map<Integer, CopyFailure> copyFailuresByShard = new TreeMap<>();
 
+  private Supplier<SchemaVersion> schemas = SchemaVersion::getDefaultInstance;
+  private Consumer<SchemaVersion> schemaListener = version -> {};
   private int servedQueryCount;
 
   public QueryRouter(
@@ -117,9 +121,21 @@ public final class QueryRouter {
         query,
         result -> {
           servedQueryCount--;
-          responder.sendResponse(
-              Envelope.newBuilder().setLedger(LedgerMessage.newBuilder().setQueryResponse(result)));
+          LedgerMessage.Builder response = LedgerMessage.newBuilder().setQueryResponse(result);
+          if (schemas.get().getNumber() > 0) {
+            response.setSchemas(schemas.get());
+          }
+          responder.sendResponse(Envelope.newBuilder().setLedger(response));
         });
+  }
+
+  /**
+   * Adds {@code current} to responses. A response with a later version goes to {@code listener},
+   * and its query fails, so that no standby stores fields that it does not know.
+   */
+  public void exchangeSchemas(Supplier<SchemaVersion> current, Consumer<SchemaVersion> listener) {
+    schemas = current;
+    schemaListener = listener;
   }
 
   /** Starts to test the connections on which queries reach the other ledger nodes. */
@@ -256,7 +272,13 @@ public final class QueryRouter {
                   if (fetchesCopyData(query)) {
                     copyFailuresByShard.remove(query.getShardIndex());
                   }
-                  finishQuery(outgoing, response.getLedger().getQueryResponse());
+                  SchemaVersion version = response.getLedger().getSchemas();
+                  if (version.getNumber() > schemas.get().getNumber()) {
+                    schemaListener.accept(version);
+                    finishQuery(outgoing, QueryExecutor.UNAVAILABLE);
+                  } else {
+                    finishQuery(outgoing, response.getLedger().getQueryResponse());
+                  }
                 },
                 () -> {
                   if (fetchesCopyData(query)) {

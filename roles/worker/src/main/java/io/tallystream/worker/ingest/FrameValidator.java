@@ -1,8 +1,10 @@
 package io.tallystream.worker.ingest;
 
+import io.tallystream.api.data.AddedColumns;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.MalformedDataException;
@@ -48,9 +50,23 @@ final class FrameValidator {
     }
     long minEventTime = 0;
     long maxEventTime = 0;
+    // A site may omit the last added columns and their markers. A block has the markers.
+    ByteWriter markedBody = null;
+    int copiedBytes = 0;
     for (int fieldIndex = 0; fieldIndex < fields.length; fieldIndex++) {
       Field field = fields[fieldIndex];
+      if (field.added() && input.getRemaining() == 0) {
+        break;
+      }
+      boolean lacksMarker = field.added() && !AddedColumns.readMarker(field, input);
       int columnOffset = body.length() - input.getRemaining();
+      if (lacksMarker) {
+        markedBody =
+            markedBody == null ? new ByteWriter(body.length() + fields.length) : markedBody;
+        markedBody.writeBytes(body.slice(copiedBytes, columnOffset - copiedBytes));
+        AddedColumns.writeMarker(field, markedBody);
+        copiedBytes = columnOffset;
+      }
       BitPacking.Bounds bounds = skipColumn(field, input, recordCount);
       if (fieldIndex != eventTimeIndex
           && field.type() != FieldType.STRING
@@ -71,8 +87,12 @@ final class FrameValidator {
       throw new MalformedDataException(
           "body has %d bytes after its %d fields".formatted(input.getRemaining(), fields.length));
     }
+    if (markedBody != null) {
+      markedBody.writeBytes(body.slice(copiedBytes, body.length() - copiedBytes));
+    }
+    ByteSlice storedBody = markedBody == null ? body : markedBody.asSlice();
     return new ValidFrame(
-        siteId, streamId, firstSequence, recordCount, minEventTime, maxEventTime, body);
+        siteId, streamId, firstSequence, recordCount, minEventTime, maxEventTime, storedBody);
   }
 
   private static void checkPlaceholder(

@@ -15,6 +15,7 @@ public final class IngestHandler {
   }
 
   public void handlePoll(WorkerPoll poll) {
+    worker.schemas().adoptVersion(poll.getSchemas());
     worker.inputReporter().handlePoll(poll);
     worker.admission().handlePoll(poll);
     worker.inputLatency().handlePoll(poll, worker.getMonotonicMillis());

@@ -4,6 +4,8 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.SchemaVersion;
+import io.tallystream.protocol.schema.SchemaVersions;
 import io.tallystream.protocol.site.IdRange;
 import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
@@ -58,8 +60,9 @@ public final class SiteServer {
   private final WorkerContext context;
   private final Receiver receiver;
   private final SiteRedirector redirector;
-  private final FrameValidator validator;
-  private final Schema schema;
+  private final Schema initialSchema;
+  private FrameValidator validator;
+  private SchemaVersion validatorVersion = SchemaVersion.getDefaultInstance();
   private final Set<Session> version2Sessions = new LinkedHashSet<>();
   private final long maxConnectionCount;
   private final Metric connectionGauge;
@@ -80,7 +83,7 @@ public final class SiteServer {
     this.receiver = receiver;
     this.redirector = redirector;
     validator = new FrameValidator(schema);
-    this.schema = schema;
+    initialSchema = schema;
     readWindow =
         new ReadWindow(
             receiver.getReadWindowBytes(),
@@ -124,6 +127,21 @@ public final class SiteServer {
       session.startHelloTimer();
     }
     return session;
+  }
+
+  private FrameValidator getValidator() {
+    SchemaVersion version = context.schemas().getVersion();
+    if (!version.equals(validatorVersion)) {
+      validatorVersion = version;
+      validator = new FrameValidator(SchemaVersions.applyInputFields(initialSchema, version));
+    }
+    return validator;
+  }
+
+  /** A client before protocol version 4 stops if the welcome has a field that it lacks. */
+  private Schema describeFields(int protocolVersion) {
+    Schema schema = SchemaVersions.applyInputFields(initialSchema, context.schemas().getVersion());
+    return protocolVersion > SiteMessage.CLUSTER_ID_VERSION ? schema : schema.getInitialFields();
   }
 
   private ByteSlice encodeWorkerList() {
@@ -261,7 +279,7 @@ public final class SiteServer {
               SiteMessage.MAX_FRAME_RECORDS,
               Audience.SITES.getMaxMessageBytes(),
               (int) receiver.getCommitTimer().getMaxIntervalMillis(),
-              schema,
+              describeFields(version),
               context.cluster().clusterId()));
       if (version > SiteMessage.VERSION) {
         version2Sessions.add(this);
@@ -285,12 +303,13 @@ public final class SiteServer {
       ValidFrame validFrame;
       try {
         validFrame =
-            validator.validateFrame(
-                frame.siteId(),
-                frame.streamId(),
-                frame.firstSequence(),
-                frame.recordCount(),
-                frame.body());
+            getValidator()
+                .validateFrame(
+                    frame.siteId(),
+                    frame.streamId(),
+                    frame.firstSequence(),
+                    frame.recordCount(),
+                    frame.body());
       } catch (MalformedDataException exception) {
         refuseRequest(requestId, RefusalCode.INVALID_FRAME, String.valueOf(exception.getMessage()));
         return;

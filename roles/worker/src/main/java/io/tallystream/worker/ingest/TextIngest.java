@@ -5,6 +5,7 @@ import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.TextFormat;
+import io.tallystream.protocol.schema.SchemaVersions;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.Principal;
 import io.tallystream.worker.context.WorkerContext;
@@ -29,7 +30,7 @@ public final class TextIngest {
 
   private final WorkerContext context;
   private final Receiver receiver;
-  private final Schema schema;
+  private final Schema initialSchema;
   private final Metric refusalCount;
   private final Metric deferralCount;
   private final ParserPool parsers;
@@ -38,7 +39,7 @@ public final class TextIngest {
   public TextIngest(WorkerContext context, Receiver receiver, Schema schema) {
     this.context = context;
     this.receiver = receiver;
-    this.schema = schema;
+    initialSchema = schema;
     parsers = new ParserPool(context.environment());
     refusalCount = context.getMetric("ingest_request_refusals_total", "Refused HTTP requests.");
     deferralCount = context.getMetric("ingest_request_deferrals_total", "Deferred HTTP requests.");
@@ -74,6 +75,7 @@ public final class TextIngest {
 
   private List<ValidFrame> parseFrames(TextFormat format, ByteSlice text) throws IOException {
     InputStream input = new ByteArrayInputStream(text.array(), text.offset(), text.length());
+    Schema schema = SchemaVersions.applyInputFields(initialSchema, context.schemas().getVersion());
     RecordReader reader = new RecordReader(format, input, schema);
     FrameValidator validator = new FrameValidator(schema);
     List<ValidFrame> frames = new ArrayList<>();

@@ -5,6 +5,7 @@ import io.tallystream.engine.JobSandbox;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Envelope.BodyCase;
 import io.tallystream.protocol.proto.RecordLookup;
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
@@ -76,6 +77,10 @@ public final class PollDispatcher {
             BodyCase.WORKER_POLL,
             (sender, envelope) -> dispatcher.handlePoll(sender, envelope.getWorkerPoll()));
     return dispatcher;
+  }
+
+  public SchemaVersion getSchemaVersion() {
+    return worker.schemas().getVersion();
   }
 
   /** Returns the current executor. The resolution of a fork replaces it. */

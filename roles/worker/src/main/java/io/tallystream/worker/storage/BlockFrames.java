@@ -1,9 +1,11 @@
 package io.tallystream.worker.storage;
 
+import io.tallystream.api.data.AddedColumns;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.Block;
@@ -12,6 +14,7 @@ import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.site.Placeholder;
 import io.tallystream.protocol.site.SiteMessage;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Reads single frames of one block, without decoding the others. Thread-safe. */
@@ -80,17 +83,26 @@ final class BlockFrames {
     }
     int firstRow = records.recordIndex() - recordIndexes[run];
     int[] rowIndexes = IntStream.range(firstRow, firstRow + records.count()).toArray();
-    rows.clear();
-    rows.readSelectedRows(new ByteReader(body), frameCount, rowIndexes, rowIndexes.length);
+    List<Field> addedFields = skipFrame(new ByteReader(body), frameCount);
+    Columns selected =
+        addedFields.isEmpty() ? rows : new Columns(rows.getSchema().appendFields(addedFields), 0);
+    selected.clear();
+    selected.readSelectedRows(new ByteReader(body), frameCount, rowIndexes, rowIndexes.length);
     ByteWriter output = new ByteWriter(64);
-    rows.writeRows(0, rowIndexes.length, output);
+    selected.writeRows(0, rowIndexes.length, output);
     return output.asSlice();
+  }
+
+  /** Returns the fields that the frame has beyond those of the configured job. */
+  private List<Field> skipFrame(ByteReader frame, int recordCount) {
+    rows.readSelectedRows(frame, recordCount, NO_ROWS, 0);
+    return AddedColumns.skipColumns(frame, recordCount, rows.getSchema().getFieldCount());
   }
 
   private void scanFrames(int frameCount) {
     for (; scannedCount < frameCount; scannedCount++) {
       if (Placeholder.readIfPresent(input) == null) {
-        rows.readSelectedRows(input, (int) runs.getCount(scannedCount), NO_ROWS, 0);
+        skipFrame(input, (int) runs.getCount(scannedCount));
       }
       offsets[scannedCount + 1] = bodies.length() - input.getRemaining();
     }

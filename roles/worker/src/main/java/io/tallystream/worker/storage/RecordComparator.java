@@ -1,9 +1,11 @@
 package io.tallystream.worker.storage;
 
+import io.tallystream.api.data.AddedColumns;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.ByteStrings;
@@ -18,10 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides the outcome of excluded records from their values. Not thread-safe. */
 final class RecordComparator {
-  private final Columns resentRows;
-  private final Columns acceptedRows;
+  private final Schema initialSchema;
+  private Columns resentRows;
+  private Columns acceptedRows;
 
   RecordComparator(Schema schema) {
+    initialSchema = schema;
     resentRows = new Columns(schema, 0);
     acceptedRows = new Columns(schema, 0);
   }
@@ -35,16 +39,14 @@ final class RecordComparator {
     if (acceptedBody != null && resentBody.asByteBuffer().equals(acceptedBody.asByteBuffer())) {
       return List.of(createComparisonResult(records, Outcome.DUPLICATE).build());
     }
-    ByteReader resentInput = new ByteReader(resentBody);
-    Placeholder resent = Placeholder.readIfPresent(resentInput);
+    Placeholder resent = Placeholder.readIfPresent(new ByteReader(resentBody));
     if (resent != null && resent.reason().isEmpty()) {
       return List.of(createComparisonResult(records, Outcome.NO_RECORD).build());
     }
     if (acceptedBody == null) {
       return List.of(createComparisonResult(records, Outcome.UNVERIFIED_DUPLICATE).build());
     }
-    ByteReader acceptedInput = new ByteReader(acceptedBody);
-    Placeholder accepted = Placeholder.readIfPresent(acceptedInput);
+    Placeholder accepted = Placeholder.readIfPresent(new ByteReader(acceptedBody));
     if (accepted != null) {
       // The source failed to read this id both times, and may have worded the reason differently.
       boolean rejectedBefore = resent != null && !accepted.reason().isEmpty();
@@ -53,13 +55,11 @@ final class RecordComparator {
                   records, rejectedBefore ? Outcome.DUPLICATE : Outcome.SEQUENCE_CONFLICT)
               .build());
     }
-    acceptedRows.clear();
-    acceptedRows.readRows(acceptedInput, records.count());
+    acceptedRows = decodeBody(acceptedBody, records.count());
     if (resent != null) {
       return List.of(createConflict(records, 0, records.count()));
     }
-    resentRows.clear();
-    resentRows.readRows(resentInput, records.count());
+    resentRows = decodeBody(resentBody, records.count());
     return compareRows(records);
   }
 
@@ -82,9 +82,24 @@ final class RecordComparator {
     return comparisonResults;
   }
 
+  private Columns decodeBody(ByteSlice body, int recordCount) {
+    ByteReader input = new ByteReader(body);
+    Columns rows = new Columns(initialSchema, recordCount);
+    rows.readRows(input, recordCount);
+    List<Field> addedFields =
+        AddedColumns.skipColumns(input, recordCount, initialSchema.getFieldCount());
+    if (!addedFields.isEmpty()) {
+      rows = new Columns(initialSchema.appendFields(addedFields), recordCount);
+      rows.readRows(new ByteReader(body), recordCount);
+    }
+    return rows;
+  }
+
+  /** Compares the fields that both have: before its upgrade, a receiver drops an added field. */
   private boolean isRowEqual(int rowIndex) {
     Schema schema = resentRows.getSchema();
-    for (int field = 0; field < schema.getFieldCount(); field++) {
+    int fieldCount = Math.min(schema.getFieldCount(), acceptedRows.getSchema().getFieldCount());
+    for (int field = 0; field < fieldCount; field++) {
       boolean equal =
           schema.getField(field).type() == FieldType.STRING
               ? isTextEqual(

@@ -1,5 +1,6 @@
 package io.tallystream.simulation.model;
 
+import io.tallystream.api.data.AddedColumns;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
@@ -100,6 +101,7 @@ public final class BlockContents {
     Columns rows = new Columns(UsageRecord.SCHEMA, count);
     if (placeholder == null) {
       rows.readRows(bodies, count);
+      AddedColumns.skipColumns(bodies, count, 0);
     }
     for (int row = 0; row < count; row++) {
       SentRecord.Id id =

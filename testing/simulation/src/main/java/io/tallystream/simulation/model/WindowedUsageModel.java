@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
@@ -25,6 +26,7 @@ import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
+import io.tallystream.protocol.schema.SchemaVersions;
 import io.tallystream.simulation.workload.SentRecord;
 import java.time.Duration;
 import java.util.List;
@@ -51,12 +53,12 @@ public final class WindowedUsageModel implements JobModel {
 
   @Override
   public Job getJob() {
-    return parameters -> definePipeline(getFilteredGroup(0));
+    return parameters -> definePipeline(getFilteredGroup(0), 0);
   }
 
   @Override
   public Pipeline resolvePipeline(JobVersion version, ByteSlice jar) {
-    return definePipeline(jar.toByteArray()[0]);
+    return definePipeline(jar.toByteArray()[0], version.getNumber());
   }
 
   @Override
@@ -105,7 +107,14 @@ public final class WindowedUsageModel implements JobModel {
             .setVersion(JobVersions.createVersion(number, "windows", jarHash, JobParameters.EMPTY))
             .setJar(jar)
             .build();
-    return JobCommands.createUpgrade("upgrade-" + random.nextLong(), upgrade);
+    return JobCommands.createUpgrade(
+        "upgrade-" + random.nextLong(),
+        SchemaVersions.attachSchemas(
+                upgrade,
+                registry.getVersion(),
+                definePipeline(0, number - 1).getSchemas(),
+                definePipeline(0, number).getSchemas())
+            .build());
   }
 
   private static long getFilteredGroup(long versionNumber) {
@@ -116,8 +125,17 @@ public final class WindowedUsageModel implements JobModel {
     return watermarkMillis >= startMillis + WINDOW_MILLIS + LATENESS_MILLIS;
   }
 
-  private static Pipeline definePipeline(long filteredGroup) {
-    return Pipeline.readFrom(UsageRecord.SCHEMA)
+  /** Version 1 appends a number, 2 a string, and 3 widens the number's range. */
+  private static Schema createInputSchema(long versionNumber) {
+    List<Field> addedFields =
+        List.of(
+            Field.ofInteger("rat_type", 0, versionNumber < 3 ? 9 : 255).asOptional(),
+            Field.ofString("apn").asOptional());
+    return UsageRecord.SCHEMA.appendFields(addedFields.stream().limit(versionNumber).toList());
+  }
+
+  private static Pipeline definePipeline(long filteredGroup, long versionNumber) {
+    return Pipeline.readFrom(createInputSchema(versionNumber))
         .filter(row -> row.getLong(RATING_GROUP) != filteredGroup)
         .rejectIf(
             row ->

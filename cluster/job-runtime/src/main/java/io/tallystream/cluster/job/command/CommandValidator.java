@@ -18,6 +18,7 @@ import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.LookupTableState;
+import io.tallystream.protocol.schema.SchemaVersions;
 import java.util.List;
 
 /** Checks a command before it is planned, because a planned batch must run on every worker. */
@@ -71,7 +72,7 @@ public final class CommandValidator {
     if (command.getType().equals(JobCommands.UPGRADE)) {
       JobUpgrade upgrade = JobCommands.parseUpgrade(command);
       return command.toBuilder()
-          .setPayload(validateUpgrade(upgrade, current, jar, loadedTables).toByteString())
+          .setPayload(validateUpgrade(upgrade, version, current, jar, loadedTables).toByteString())
           .build();
     }
     if (command.getType().equals(SealedKeys.COMMAND_TYPE)) {
@@ -109,6 +110,7 @@ public final class CommandValidator {
 
   private JobUpgrade validateUpgrade(
       JobUpgrade upgrade,
+      JobVersion currentVersion,
       LoadedJob current,
       ByteSlice currentJar,
       List<LookupTableState> loadedTables) {
@@ -146,7 +148,8 @@ public final class CommandValidator {
           "an upgrade cannot change %s; only 'tally period close' closes periods"
               .formatted(PeriodTotalsJob.CLOSED_THROUGH));
     }
-    return upgrade.toBuilder()
+    return SchemaVersions.attachSchemas(
+            upgrade, currentVersion, current.getSchemas(), next.getSchemas())
         .clearPreviousTables()
         .addAllPreviousTables(
             current.pipeline().getLookupTables().stream()

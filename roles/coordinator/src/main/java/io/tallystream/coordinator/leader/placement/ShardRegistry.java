@@ -297,6 +297,7 @@ public final class ShardRegistry {
             .setLoggedProcess(getLoggedProcess(shard.name))
             .setLoggedBatch(context.metadata.getIntentBatch())
             .setRequestNumber(shards.takeRequestNumber());
+    context.metadata.getJobRegistry().findSchemas().ifPresent(fence::setSchemas);
     shardAlarms.findConflict(shard.index).ifPresent(fence::setPublishedConflict);
     TimelineComparison comparison = forks.getComparison();
     // Without the nonce, a fence only asks for a status.

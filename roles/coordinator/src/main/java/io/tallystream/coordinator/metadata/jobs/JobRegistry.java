@@ -10,6 +10,7 @@ import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.LookupTableState;
+import io.tallystream.protocol.proto.SchemaVersion;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -26,12 +27,18 @@ public final class JobRegistry {
   private final SortedMap<String, ByteString> jarsByHash = new TreeMap<>();
   private final NavigableMap<String, LookupTableState> tablesByName = new TreeMap<>();
   private JobVersion version = JobVersion.getDefaultInstance();
+  private SchemaVersion schemas = SchemaVersion.getDefaultInstance();
   private long firstBatch = 1;
   private long periodCloseBatch;
 
   /** Returns the latest planned version; number 0 stands for the configured job. */
   public JobVersion getVersion() {
     return version;
+  }
+
+  /** Returns the fields of {@link #getVersion}, unless they are those of the configured job. */
+  public Optional<SchemaVersion> findSchemas() {
+    return schemas.getNumber() == 0 ? Optional.empty() : Optional.of(schemas);
   }
 
   /** Returns the first batch that {@link #getVersion} processes. */
@@ -114,6 +121,7 @@ public final class JobRegistry {
     }
     tablesByName.replaceAll((name, table) -> table.toBuilder().clearNextChunkIndex().build());
     version = next;
+    schemas = upgrade.hasSchemas() ? upgrade.getSchemas() : schemas;
     firstBatch = batch;
     if (upgrade.getClosesPeriod()) {
       periodCloseBatch = batch;
@@ -133,6 +141,7 @@ public final class JobRegistry {
             .setFirstBatch(firstBatch)
             .setPeriodCloseBatch(periodCloseBatch)
             .addAllTables(tablesByName.values());
+    findSchemas().ifPresent(snapshot::setSchemas);
     jarsByHash.forEach(
         (hash, content) ->
             snapshot.addJars(JobJar.newBuilder().setJarHash(hash).setContent(content)));
@@ -141,6 +150,7 @@ public final class JobRegistry {
 
   public void readSnapshot(JobRegistrySnapshot snapshot) {
     version = snapshot.getVersion();
+    schemas = snapshot.getSchemas();
     firstBatch = snapshot.getFirstBatch();
     periodCloseBatch = snapshot.getPeriodCloseBatch();
     snapshot.getJarsList().forEach(jar -> jarsByHash.put(jar.getJarHash(), jar.getContent()));

@@ -1,0 +1,7 @@
+-- Runs after a job upgrade has added columns to reject_chunks.
+CREATE OR REPLACE FUNCTION set_reject_checksums() RETURNS trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  new.checksums := ${reject.checksums};
+  RETURN new;
+END $$;
