@@ -17,6 +17,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [The control plane by feature](control-plane-by-feature.md) | Each feature has one package per role, and the dispatchers list them. |
 | [Summaries that find every excerpt of a file](file-summaries.md) | Column bounds and a truncatable Bloom filter have no false negatives, take 18 MB for 10,000 files, and refused no new file of 100 rows or more. |
 | [Unknown files after an upgrade](unregistered-earlier-files.md) | An edit of an old file cannot be recognized, so unknown files stay refused while the id index has an unregistered one. |
+| [Appended input fields and wider ranges](schema-evolution.md) | A marker before each appended column makes the rows of every schema version readable without a rewrite. |
 | [A registry of files without ids](source-registry.md) | A file is compared with a logged hash and sent only after its entry is published, which costs one batch interval and refuses every edit. |
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | Nothing measurable in the reference workload, 3 to 14% more CPU with 300 workers, and a second without input after a restart of all nodes. |
 | [Finality, expiry and watermark holds](finality-and-expiry.md) | A logged bound evicts keys, expiry names its fields, and a logged hold keeps our own senders from making records late. |
