@@ -1,13 +1,13 @@
 package io.tallystream.client;
 
-import io.tallystream.api.sink.PackedRows;
-import io.tallystream.api.data.Columns;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.sink.PackedRows;
 import io.tallystream.protocol.site.IdRange;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.DataFrame;
