@@ -41,4 +41,17 @@ If accepted offsets follow that batch too, one damaged header cannot explain it,
 
 `KafkaFaultsIT` failed on the first version. While it waited for the registry, the source moved past an aborted transaction of the new epoch but kept the old epoch in its position, which Kafka reported as a truncation, endlessly. It now waits directly after the last message that it has read.
 
-A limit: the accepted offsets omit frames that a paused source has not sent yet. A second bill then needs that pause, the damage of exactly that batch and the rebuild to overlap.
+## A batch that a paused source has not sent
+
+The accepted offsets omit frames that a paused source still holds. If such a batch was damaged meanwhile, another source billed it under the new epoch, and the paused one under the old.
+
+| Option | Result |
+|---|---|
+| Log the last read offset before each send | One published batch, about 1 s, for every poll. Not built. |
+| Have the source read the bounds again before it sends | It can pause after that read. |
+| Exclude whichever id of an offset arrives second | After a truncation, that can be the new message. |
+| **Plans enforce the logged end of each epoch** | Chosen. The late id becomes an `offset_not_admitted` reject. |
+
+A second race needed no pause: the old id could be planned between the read of the accepted offsets and the new epoch's entry. That update is now conditional on those offsets.
+
+The cost: a message that Kafka has truncated, and that arrives only after the next epoch is logged, is a reject instead of a bill.

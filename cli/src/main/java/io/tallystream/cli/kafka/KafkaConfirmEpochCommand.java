@@ -3,6 +3,7 @@ package io.tallystream.cli.kafka;
 import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.kafka.registry.LoggedEpochs;
+import io.tallystream.protocol.sources.kafka.KafkaEpochs.EpochId;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -38,8 +39,7 @@ final class KafkaConfirmEpochCommand implements Callable<Integer> {
     String description =
         "leader_epoch=%s of site_id=%s partition=%s".formatted(epoch, siteId, partition);
     if (!LoggedEpochs.confirmEpoch(
-        registryOptions.openConnection().store(),
-        new LoggedEpochs.EpochId(siteId, partition, epoch))) {
+        registryOptions.openConnection().store(), new EpochId(siteId, partition, epoch))) {
       throw new ClusterException(
           "no source has read %s; copy the arguments from its alarm".formatted(description));
     }

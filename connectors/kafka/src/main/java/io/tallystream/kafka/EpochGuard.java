@@ -3,7 +3,7 @@ package io.tallystream.kafka;
 import io.tallystream.kafka.EpochLookupQueue.Lookup;
 import io.tallystream.kafka.EpochVerifier.ComparisonResult;
 import io.tallystream.kafka.registry.LoggedEpochs.BrokerEpoch;
-import io.tallystream.kafka.registry.LoggedEpochs.EpochId;
+import io.tallystream.protocol.sources.kafka.KafkaEpochs.EpochId;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package io.tallystream.kafka;
 
 import io.tallystream.kafka.registry.LoggedEpochs;
-import io.tallystream.kafka.registry.LoggedEpochs.Bounds;
 import io.tallystream.kafka.registry.LoggedEpochs.BrokerEpoch;
-import io.tallystream.kafka.registry.LoggedEpochs.EpochId;
 import io.tallystream.protocol.sources.SourceStore;
+import io.tallystream.protocol.sources.kafka.KafkaEpochs.Bounds;
+import io.tallystream.protocol.sources.kafka.KafkaEpochs.EpochId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

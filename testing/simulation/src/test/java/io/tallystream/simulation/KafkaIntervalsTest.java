@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.proto.KafkaEpoch;
 import io.tallystream.protocol.proto.KafkaTopic;
 import io.tallystream.protocol.proto.SourceQuery;
 import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.sources.SourceCommands;
 import io.tallystream.protocol.sources.kafka.KafkaEntries;
+import io.tallystream.protocol.sources.kafka.KafkaEpochs;
 import io.tallystream.protocol.sources.kafka.OffsetStreams;
+import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -27,20 +30,44 @@ class KafkaIntervalsTest extends ScenarioTestBase {
   void billsOnlyAdmittedOffsetsWhileIntervalsOpenAndCloseUnderFaults(long seed) {
     startCluster(seed);
     siteId = run.getWorkload().startStream(STREAM_ID);
-    scheduleUpdate();
+    scheduleUpdate(this::submitUpdate);
     run.runWithRandomFaults();
     assertThat(run.getHistory().listRejectReasons()).contains(CorrectionIds.NOT_ADMITTED_REASON);
   }
 
-  private void scheduleUpdate() {
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void billsNoOffsetOfALoggedHigherEpochUnderFaults(long seed) {
+    startCluster(seed);
+    siteId = run.getWorkload().startStream(STREAM_ID);
+    scheduleUpdate(this::submitHigherEpoch);
+    run.runWithRandomFaults();
+    assertThat(run.getHistory().listRejectReasons()).contains(CorrectionIds.NOT_ADMITTED_REASON);
+  }
+
+  /** Admits every offset, and logs that epoch 4 starts at offset 1. Only one attempt applies. */
+  private void submitHigherEpoch(Coordinator coordinator) {
+    KafkaTopic topic = KafkaTopic.newBuilder().setSiteId(siteId).build();
+    submitCommand(
+        coordinator,
+        SourceUpdate.newBuilder()
+            .addChanges(
+                SourceCommands.createChange(
+                    KafkaEntries.getKey(topic), ByteString.EMPTY, topic.toByteString()))
+            .addChanges(
+                SourceCommands.createChange(
+                    new KafkaEpochs.EpochId(siteId, 0, 4).getKey(),
+                    ByteString.EMPTY,
+                    KafkaEpoch.newBuilder().setStartOffset(1).build().toByteString())));
+  }
+
+  private void scheduleUpdate(Consumer<Coordinator> submitter) {
     simulator.schedule(
         simulator.drawLogUniform(200, 2_000),
         () -> {
-          cluster
-              .findLeader()
-              .ifPresent(leader -> leader.node().runOnCoordinator(this::submitUpdate));
+          cluster.findLeader().ifPresent(leader -> leader.node().runOnCoordinator(submitter));
           if (remainingUpdateCount > 0) {
-            scheduleUpdate();
+            scheduleUpdate(submitter);
           }
         });
   }
@@ -79,6 +106,10 @@ class KafkaIntervalsTest extends ScenarioTestBase {
     KafkaTopic topic = KafkaTopic.newBuilder().setSiteId(siteId).addPartitions(partition).build();
     update.addChanges(
         SourceCommands.createChange(KafkaEntries.getKey(topic), value, topic.toByteString()));
+    submitCommand(coordinator, update);
+  }
+
+  private void submitCommand(Coordinator coordinator, SourceUpdate.Builder update) {
     coordinator
         .getJobs()
         .submitCommand(

@@ -1,50 +1,35 @@
 package io.tallystream.kafka.registry;
 
 import com.google.protobuf.ByteString;
-import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.KafkaEpoch;
 import io.tallystream.protocol.proto.SourceUpdate;
+import io.tallystream.protocol.proto.SourceUpdate.UnusedIds;
 import io.tallystream.protocol.proto.StreamEnd;
 import io.tallystream.protocol.sources.SourceCommands;
 import io.tallystream.protocol.sources.SourceStore;
+import io.tallystream.protocol.sources.kafka.KafkaEpochs;
+import io.tallystream.protocol.sources.kafka.KafkaEpochs.Bounds;
+import io.tallystream.protocol.sources.kafka.KafkaEpochs.EpochId;
 import io.tallystream.protocol.sources.kafka.OffsetStreams;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /**
  * The registry's copy of the epoch boundaries. It gives each offset one leader epoch, and so one
- * id, even if a broker later rebuilds its boundaries from a damaged batch.
+ * id, even if a broker later rebuilds its boundaries from a damaged batch. Plans reject the ids
+ * that a source sends under outdated bounds.
  */
 public final class LoggedEpochs {
-  /** One leader epoch of a partition of the topic with {@code siteId}. */
-  public record EpochId(long siteId, int partition, int epoch) {
-    private String getKeyPrefix() {
-      return "kafka/epochs/" + siteId + "/" + partition + "/";
-    }
-
-    private String getKey() {
-      return getKeyPrefix() + epoch;
-    }
-  }
-
   /**
    * An epoch as a broker describes it.
    *
    * @param batchEndOffset the offset after the first of its batches that the source reads
    */
   public record BrokerEpoch(EpochId id, long startOffset, long batchEndOffset) {}
-
-  /** The offsets that may get an id from an epoch. The end is exclusive. */
-  public record Bounds(long startOffset, long endOffset) {
-    public boolean containsOffset(long offset) {
-      return offset >= startOffset && offset < endOffset;
-    }
-  }
 
   private LoggedEpochs() {}
 
@@ -54,14 +39,19 @@ public final class LoggedEpochs {
       Map<EpochId, Bounds> boundsById = new HashMap<>();
       Map<String, SourceUpdate.Change> changesByKey = new TreeMap<>();
       Map<Long, List<StreamEnd>> streamsBySite = new HashMap<>();
+      List<UnusedIds> conditions = new ArrayList<>();
       for (BrokerEpoch epoch : epochs) {
         EpochId id = epoch.id();
-        NavigableMap<Integer, KafkaEpoch> entries = readEntries(store, id.getKeyPrefix());
-        if (entries.containsKey(id.epoch())) {
-          boundsById.put(id, computeBounds(entries, id.epoch()));
+        KafkaEpochs loggedEpochs = new KafkaEpochs();
+        store.listValues(id.getKeyPrefix()).forEach(loggedEpochs::putEntry);
+        if (loggedEpochs.containsEpoch(id)) {
+          boundsById.put(id, loggedEpochs.computeBounds(id));
         } else {
-          KafkaEpoch entry =
-              createEntry(epoch, streamsBySite.computeIfAbsent(id.siteId(), store::listStreamEnds));
+          List<StreamEnd> lowerStreams =
+              listLowerStreams(
+                  id, streamsBySite.computeIfAbsent(id.siteId(), store::listStreamEnds));
+          KafkaEpoch entry = createEntry(epoch, lowerStreams);
+          conditions.addAll(createConditions(id, entry.getStartOffset(), lowerStreams));
           changesByKey.put(
               id.getKey(),
               SourceCommands.createChange(id.getKey(), ByteString.EMPTY, entry.toByteString()));
@@ -70,7 +60,11 @@ public final class LoggedEpochs {
       if (changesByKey.isEmpty()) {
         return boundsById;
       }
-      store.compareAndSet(SourceUpdate.newBuilder().addAllChanges(changesByKey.values()).build());
+      store.compareAndSet(
+          SourceUpdate.newBuilder()
+              .addAllChanges(changesByKey.values())
+              .addAllUnusedIds(conditions)
+              .build());
     }
   }
 
@@ -82,7 +76,7 @@ public final class LoggedEpochs {
         return false;
       }
       ByteString confirmed =
-          parseEntry(value).toBuilder().setConfirmed(true).build().toByteString();
+          KafkaEpochs.parseEntry(value).toBuilder().setConfirmed(true).build().toByteString();
       if (confirmed.equals(value) || store.compareAndSet(id.getKey(), value, confirmed)) {
         return true;
       }
@@ -93,41 +87,49 @@ public final class LoggedEpochs {
    * A batch that holds the last billed offset of a lower epoch may be that epoch's last batch, with
    * a damaged header. If billed offsets follow the batch too, Kafka has truncated them.
    */
-  private static KafkaEpoch createEntry(BrokerEpoch epoch, List<StreamEnd> streams) {
-    long firstStreamId = OffsetStreams.getStreamId(epoch.id().partition(), 0);
-    long streamId = OffsetStreams.getStreamId(epoch.id().partition(), epoch.id().epoch());
+  private static KafkaEpoch createEntry(BrokerEpoch epoch, List<StreamEnd> lowerStreams) {
     long startOffset =
-        streams.stream()
-            .filter(end -> end.getStreamId() >= firstStreamId && end.getStreamId() < streamId)
+        lowerStreams.stream()
             .mapToLong(end -> end.getLastSequence() + 1)
             .filter(endOffset -> endOffset <= epoch.batchEndOffset())
             .reduce(epoch.startOffset(), Math::max);
     return KafkaEpoch.newBuilder().setStartOffset(startOffset).build();
   }
 
-  private static Bounds computeBounds(NavigableMap<Integer, KafkaEpoch> entries, int epoch) {
-    KafkaEpoch entry = Objects.requireNonNull(entries.get(epoch));
-    if (entry.getConfirmed()) {
-      return new Bounds(0, Long.MAX_VALUE);
+  /**
+   * Returns conditions that fail if a lower epoch has reached {@code startOffset} since {@code
+   * lowerStreams} was read. They omit the streams that Kafka has truncated.
+   */
+  private static List<UnusedIds> createConditions(
+      EpochId id, long startOffset, List<StreamEnd> lowerStreams) {
+    List<Long> omittedStreamIds = new ArrayList<>();
+    lowerStreams.stream()
+        .filter(end -> end.getLastSequence() >= startOffset)
+        .forEach(end -> omittedStreamIds.add(end.getStreamId()));
+    omittedStreamIds.add(OffsetStreams.getStreamId(id.partition(), id.epoch()));
+    List<UnusedIds> conditions = new ArrayList<>();
+    long firstStreamId = OffsetStreams.getStreamId(id.partition(), 0);
+    for (long omittedStreamId : omittedStreamIds) {
+      if (firstStreamId < omittedStreamId) {
+        conditions.add(
+            UnusedIds.newBuilder()
+                .setSiteId(id.siteId())
+                .setStreamId(firstStreamId)
+                .setLastStreamId(omittedStreamId - 1)
+                .setFirstSequence(startOffset)
+                .build());
+      }
+      firstStreamId = omittedStreamId + 1;
     }
-    return new Bounds(
-        entry.getStartOffset(),
-        entries.tailMap(epoch, false).values().stream()
-            .mapToLong(KafkaEpoch::getStartOffset)
-            .reduce(Long.MAX_VALUE, Math::min));
+    return conditions;
   }
 
-  private static NavigableMap<Integer, KafkaEpoch> readEntries(SourceStore store, String prefix) {
-    NavigableMap<Integer, KafkaEpoch> entries = new TreeMap<>();
-    store
-        .listValues(prefix)
-        .forEach(
-            (key, value) ->
-                entries.put(Integer.parseInt(key.substring(prefix.length())), parseEntry(value)));
-    return entries;
-  }
-
-  private static KafkaEpoch parseEntry(ByteString value) {
-    return ByteStrings.parseMessage(KafkaEpoch.parser(), ByteStrings.toSlice(value));
+  /** Returns those {@code streams} that belong to lower epochs of the same partition. */
+  private static List<StreamEnd> listLowerStreams(EpochId id, List<StreamEnd> streams) {
+    long firstStreamId = OffsetStreams.getStreamId(id.partition(), 0);
+    long streamId = OffsetStreams.getStreamId(id.partition(), id.epoch());
+    return streams.stream()
+        .filter(end -> end.getStreamId() >= firstStreamId && end.getStreamId() < streamId)
+        .toList();
   }
 }

@@ -1,15 +1,17 @@
 package io.tallystream.kafka.registry;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import io.tallystream.kafka.registry.LoggedEpochs.Bounds;
 import io.tallystream.kafka.registry.LoggedEpochs.BrokerEpoch;
-import io.tallystream.kafka.registry.LoggedEpochs.EpochId;
+import io.tallystream.protocol.sources.kafka.KafkaEpochs;
+import io.tallystream.protocol.sources.kafka.KafkaEpochs.Bounds;
+import io.tallystream.protocol.sources.kafka.KafkaEpochs.EpochId;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every batch has one message, and offsets 0 to 4 are billed under epoch 0. */
 class LoggedEpochsTest {
@@ -52,16 +54,31 @@ class LoggedEpochsTest {
     assertThat(logEpoch(2, 4).containsOffset(4)).isTrue();
   }
 
-  /** Expected to fail. A paused source has read offset 5 under epoch 0, and has not sent it. */
+  /** A paused source has read offset 5 under epoch 0, and has not sent it. */
   @Test
   void givesAnUnsentOffsetOneEpoch() {
     Bounds pausedSourceBounds = logEpoch(0, 0);
     Bounds rebuiltBounds = logEpoch(2, 5);
 
-    assumeFalse(
-        pausedSourceBounds.containsOffset(5) && rebuiltBounds.containsOffset(5),
-        "failed as expected: offset=5 gets an id from epoch=0 and from epoch=2");
-    assertThat(pausedSourceBounds.containsOffset(5)).isNotEqualTo(rebuiltBounds.containsOffset(5));
+    assertThat(pausedSourceBounds.containsOffset(5)).isTrue();
+    assertThat(computePlannerBounds(0).containsOffset(5)).isFalse();
+    assertThat(rebuiltBounds.containsOffset(5)).isTrue();
+    assertThat(computePlannerBounds(2).containsOffset(5)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void excludesAnOffsetThatIsBilledWhileTheNextEpochIsLogged(int precedingCallCount) {
+    store.scheduleAction(precedingCallCount, () -> store.receiveOffset(TOPIC, 1, 0, 5));
+
+    assertThat(logEpoch(2, 5).containsOffset(5)).isFalse();
+    assertThat(computePlannerBounds(0).containsOffset(5)).isTrue();
+  }
+
+  private Bounds computePlannerBounds(int epoch) {
+    KafkaEpochs epochs = new KafkaEpochs();
+    store.listValues(KafkaEpochs.KEY_PREFIX).forEach(epochs::putEntry);
+    return epochs.computeBounds(new EpochId(TOPIC.siteId(), 1, epoch));
   }
 
   private Bounds logEpoch(int epoch, long startOffset) {

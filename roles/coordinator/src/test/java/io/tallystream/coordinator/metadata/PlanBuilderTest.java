@@ -18,6 +18,7 @@ import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.KafkaEpoch;
 import io.tallystream.protocol.proto.KafkaTopic;
 import io.tallystream.protocol.proto.LateRecords;
 import io.tallystream.protocol.proto.LateRuns;
@@ -26,6 +27,7 @@ import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.protocol.sources.SourceCommands;
 import io.tallystream.protocol.sources.kafka.KafkaEntries;
+import io.tallystream.protocol.sources.kafka.KafkaEpochs.EpochId;
 import io.tallystream.protocol.sources.kafka.OffsetStreams;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -67,6 +69,28 @@ class PlanBuilderTest {
 
     assertThat(planQuarantines(runs))
         .containsExactly("1=offset_not_admitted", "4=offset_not_admitted", "5=offset_not_admitted");
+  }
+
+  @Test
+  void quarantinesAnOffsetThatArrivesAfterTheEndOfItsEpochIsLogged() {
+    KafkaTopic topic = KafkaTopic.newBuilder().setSiteId(1).build();
+    KafkaEpoch epoch = KafkaEpoch.newBuilder().setStartOffset(5).build();
+    sources.applyUpdate(
+        SourceUpdate.newBuilder()
+            .addChanges(
+                SourceCommands.createChange(
+                    KafkaEntries.getKey(topic), ByteString.EMPTY, topic.toByteString()))
+            .addChanges(
+                SourceCommands.createChange(
+                    new EpochId(1, 1, 2).getKey(), ByteString.EMPTY, epoch.toByteString()))
+            .build(),
+        1);
+    RunList runs = new RunList();
+    runs.addRun(1, OffsetStreams.getStreamId(1, 2), 5, 1, 0);
+    runs.addRun(1, OffsetStreams.getStreamId(1, 0), 4, 2, 0);
+    runs.addRun(1, OffsetStreams.getStreamId(0, 0), 5, 1, 0);
+
+    assertThat(planQuarantines(runs)).containsExactly("2=offset_not_admitted");
   }
 
   @Test

@@ -19,9 +19,14 @@ public final class KafkaEntries {
     return TOPIC_PREFIX + topic.getSiteId();
   }
 
-  /** Throws if {@code key} is a topic's, and the planner could not apply {@code value} to it. */
+  /**
+   * Throws if {@code key} is a topic's or an epoch's, and the planner could not apply {@code value}
+   * to it.
+   */
   public static void checkEntry(String key, ByteString value) {
-    if (key.startsWith(TOPIC_PREFIX)
+    if (key.startsWith(KafkaEpochs.KEY_PREFIX)) {
+      new KafkaEpochs().putEntry(key, value);
+    } else if (key.startsWith(TOPIC_PREFIX)
         && (value.isEmpty() || !getKey(parseTopic(value)).equals(key))) {
       throw new MalformedDataException(
           "key=%s needs a Kafka topic with that site_id".formatted(key));

@@ -20,6 +20,11 @@ public final class OffsetStreams {
     return partition * STREAM_IDS_PER_PARTITION + leaderEpoch;
   }
 
+  /** Requires a {@code streamId} for which {@link #findPartition} returns a partition. */
+  public static int getLeaderEpoch(long streamId) {
+    return Math.toIntExact(streamId % STREAM_IDS_PER_PARTITION);
+  }
+
   /** Returns the stream of the reports of unread offsets, which no leader epoch can reach. */
   public static long getLossStreamId(int partition) {
     return (partition + 1L) * STREAM_IDS_PER_PARTITION - 1;
