@@ -45,12 +45,18 @@ class KafkaIntervalsTest extends ScenarioTestBase {
     assertThat(run.getHistory().listRejectReasons()).contains(CorrectionIds.NOT_ADMITTED_REASON);
   }
 
-  /** Admits every offset, and logs that epoch 4 starts at offset 1. Only one attempt applies. */
+  /** Admits every offset, and starts epoch 4 after the received ones. Only one attempt applies. */
   private void submitHigherEpoch(Coordinator coordinator) {
-    KafkaTopic topic = KafkaTopic.newBuilder().setSiteId(siteId).build();
+    KafkaTopic topic = KafkaTopic.newBuilder().setName("usage").setSiteId(siteId).build();
+    long startOffset = readReceivedEndOffset(coordinator);
     submitCommand(
         coordinator,
         SourceUpdate.newBuilder()
+            .addUnusedIds(
+                SourceUpdate.UnusedIds.newBuilder()
+                    .setSiteId(siteId)
+                    .setStreamId(STREAM_ID)
+                    .setFirstSequence(startOffset))
             .addChanges(
                 SourceCommands.createChange(
                     KafkaEntries.getKey(topic), ByteString.EMPTY, topic.toByteString()))
@@ -58,7 +64,19 @@ class KafkaIntervalsTest extends ScenarioTestBase {
                 SourceCommands.createChange(
                     new KafkaEpochs.EpochId(siteId, 0, 4).getKey(),
                     ByteString.EMPTY,
-                    KafkaEpoch.newBuilder().setStartOffset(1).build().toByteString())));
+                    KafkaEpoch.newBuilder().setStartOffset(startOffset).build().toByteString())));
+  }
+
+  private long readReceivedEndOffset(Coordinator coordinator) {
+    return coordinator
+        .getMetadata()
+        .getSourceRegistry()
+        .readPage(SourceQuery.newBuilder().setSiteId(siteId).build())
+        .getStreamEndsList()
+        .stream()
+        .filter(stream -> stream.getStreamId() == STREAM_ID)
+        .mapToLong(stream -> stream.getLastSequence() + 1)
+        .sum();
   }
 
   private void scheduleUpdate(Consumer<Coordinator> submitter) {
@@ -75,15 +93,8 @@ class KafkaIntervalsTest extends ScenarioTestBase {
   /** Closes the open interval or opens another, at an offset that plans may already have passed. */
   private void submitUpdate(Coordinator coordinator) {
     var registry = coordinator.getMetadata().getSourceRegistry();
-    long receivedEnd =
-        registry
-            .readPage(SourceQuery.newBuilder().setSiteId(siteId).build())
-            .getStreamEndsList()
-            .stream()
-            .filter(stream -> stream.getStreamId() == STREAM_ID)
-            .mapToLong(stream -> stream.getLastSequence() + 1)
-            .sum();
-    long offset = Math.max(0, receivedEnd + simulator.getRandom().nextInt(-5, 40));
+    long offset =
+        Math.max(0, readReceivedEndOffset(coordinator) + simulator.getRandom().nextInt(-5, 40));
     ByteString value = registry.getValue(KafkaEntries.TOPIC_PREFIX + siteId);
     KafkaTopic.Partition.Builder partition =
         value.isEmpty()
