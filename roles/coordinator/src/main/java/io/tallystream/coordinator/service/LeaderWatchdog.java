@@ -50,6 +50,12 @@ public final class LeaderWatchdog {
   /** Until then, the leader's busy event loop explains the reports. */
   private long leaderBusyUntilMillis = Long.MIN_VALUE;
 
+  private long firstLeaderlessReportMillis;
+  private long lastLeaderlessReportMillis = Long.MIN_VALUE / 2;
+
+  /** Until then, the nodes that were cut off together with this one may still be reconnecting. */
+  private long reconnectionEndMillis = Long.MIN_VALUE;
+
   public LeaderWatchdog(
       NodeEnvironment environment,
       ClusterSpec cluster,
@@ -68,10 +74,12 @@ public final class LeaderWatchdog {
 
   void handleReport(String sender, SilentCoordinator silent) {
     MetadataLog.Status logStatus = log.getStatus();
-    if (logStatus.leader().filter(silent.getName()::equals).isEmpty()) {
+    long nowMillis = environment.getEventLoop().getMonotonicMillis();
+    trackIsolation(logStatus.leader().isPresent(), nowMillis);
+    if (nowMillis < reconnectionEndMillis
+        || logStatus.leader().filter(silent.getName()::equals).isEmpty()) {
       return;
     }
-    long nowMillis = environment.getEventLoop().getMonotonicMillis();
     if (term != logStatus.term()) {
       term = logStatus.term();
       reportMillisByNode.clear();
@@ -102,6 +110,19 @@ public final class LeaderWatchdog {
         && log.getStatus().leader().filter(sender::equals).isPresent()) {
       leaderBusyUntilMillis =
           environment.getEventLoop().getMonotonicMillis() + 2 * maxReportGapMillis;
+    }
+  }
+
+  private void trackIsolation(boolean hasLeader, long nowMillis) {
+    if (hasLeader) {
+      return;
+    }
+    if (nowMillis - lastLeaderlessReportMillis > maxReportGapMillis) {
+      firstLeaderlessReportMillis = nowMillis;
+    }
+    lastLeaderlessReportMillis = nowMillis;
+    if (nowMillis - firstLeaderlessReportMillis >= Timeouts.SETTLE_MILLIS) {
+      reconnectionEndMillis = nowMillis + Timeouts.MAX_PAUSE_MILLIS;
     }
   }
 

@@ -7,6 +7,7 @@ import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.worker.storage.CheckpointImage;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt's requested checkpoint, from the request until it is stored. */
@@ -19,6 +20,8 @@ final class AttemptCheckpoints {
   /** An image that is stored once its batch is published with this attempt's output. */
   private @Nullable CheckpointImage image;
 
+  private BooleanSupplier replicating = () -> false;
+
   void requestCheckpoint(CheckpointCommand command) {
     replicas = command.getReplicasList();
     ledgerNodes = command.getLedgerNodesList();
@@ -26,6 +29,11 @@ final class AttemptCheckpoints {
 
   boolean isPending() {
     return !replicas.isEmpty();
+  }
+
+  /** Unlike {@link #isPending}, this includes the transfer to the replicas. */
+  boolean isInProgress() {
+    return isPending() || replicating.getAsBoolean();
   }
 
   boolean needsImage() {
@@ -69,6 +77,8 @@ final class AttemptCheckpoints {
 
   private void storeImage(ExecutorContext context, CheckpointImage written) {
     context.storage().storeCheckpoint(written, replicas);
+    CheckpointRef checkpoint = written.checkpoint();
+    replicating = () -> context.storage().isReplicating(checkpoint);
     context
         .getMetric(
             "checkpoints_taken_total", "Checkpoints that this worker sent to their replicas.")

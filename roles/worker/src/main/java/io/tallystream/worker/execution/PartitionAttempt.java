@@ -247,7 +247,7 @@ final class PartitionAttempt {
         .setSourceFailed(sourceFailed)
         .setInputBytes(inputBytes)
         .setStateBytes(stateBytes)
-        .setCheckpointing(checkpoints.isPending())
+        .setCheckpointing(checkpoints.isInProgress())
         .build();
   }
 }

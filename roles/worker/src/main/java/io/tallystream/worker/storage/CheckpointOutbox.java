@@ -1,5 +1,6 @@
 package io.tallystream.worker.storage;
 
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.CheckpointOffer;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.Envelope;
@@ -26,6 +27,7 @@ final class CheckpointOutbox {
   private final WorkerContext context;
   private final Map<CheckpointRef, Offer> offers = new TreeMap<>(CheckpointStore.CHECKPOINT_ORDER);
   private final Map<String, Long> fetchCountsByHolder = new HashMap<>();
+  private final Map<String, Long> fetchMillisByHolder = new HashMap<>();
   private final Metric dropCount;
   private long retainedBytes;
 
@@ -56,7 +58,18 @@ final class CheckpointOutbox {
       return null;
     }
     fetchCountsByHolder.merge(holder, 1L, Long::sum);
+    fetchMillisByHolder.put(holder, context.getMonotonicMillis());
     return offer.image;
+  }
+
+  /** Returns whether {@code checkpoint} awaits a holder that is fetching this worker's offers. */
+  boolean isReplicating(CheckpointRef checkpoint) {
+    Offer offer = offers.get(checkpoint);
+    long minFetchMillis = context.getMonotonicMillis() - Timeouts.SETTLE_MILLIS;
+    return offer != null
+        && offer.callsByHolder.keySet().stream()
+            .anyMatch(
+                holder -> fetchMillisByHolder.getOrDefault(holder, Long.MIN_VALUE) > minFetchMillis);
   }
 
   /** A holder that fetches other offers meanwhile has only not reached this one yet. */

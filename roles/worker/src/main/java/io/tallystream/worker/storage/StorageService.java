@@ -136,6 +136,11 @@ public final class StorageService implements WorkerStorage {
   }
 
   @Override
+  public boolean isReplicating(CheckpointRef checkpoint) {
+    return outbox.isReplicating(checkpoint);
+  }
+
+  @Override
   public StorageInventory applyCommands(StorageCommands commands) {
     if (commands.getRepairedStart().equals(ownSegment.toProto())) {
       blocks.getStore().markScanRepaired();

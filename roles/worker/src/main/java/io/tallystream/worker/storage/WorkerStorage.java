@@ -30,6 +30,9 @@ public interface WorkerStorage {
    */
   void storeCheckpoint(CheckpointImage image, List<String> holders);
 
+  /** Returns whether a responsive holder has yet to store a new {@code checkpoint}. */
+  boolean isReplicating(CheckpointRef checkpoint);
+
   /** Starts to carry out {@code commands} and returns the inventory with the requested runs. */
   StorageInventory applyCommands(StorageCommands commands);
 }

@@ -34,6 +34,9 @@ public record LoadSharePolicy(ClusterState state, Metadata metadata, long nowMil
 
   private static final double MIN_SHARE = 0.25;
 
+  /** A move copies its state, so the shares of larger states follow only lasting differences. */
+  private static final double MAX_FULL_GAIN_STATE_BYTES = 256 << 20;
+
   @Override
   public List<Command> planCommands() {
     Map<WorkerView, Double> utilizations = new TreeMap<>();
@@ -49,11 +52,13 @@ public record LoadSharePolicy(ClusterState state, Metadata metadata, long nowMil
 
   private List<Command> planShares(Map<WorkerView, Double> utilizations) {
     double meanUtilization = computeMean(utilizations.values());
+    double meanStateBytes = (double) state.stateSizes.getTotalBytes() / utilizations.size();
+    double gain = GAIN / Math.max(1, meanStateBytes / MAX_FULL_GAIN_STATE_BYTES);
     Map<WorkerView, Double> shares = new TreeMap<>();
     utilizations.forEach(
         (worker, utilization) -> {
           double error = meanUtilization - utilization;
-          double factor = Math.abs(error) < TOLERANCE ? 1 : 1 + GAIN * error;
+          double factor = Math.abs(error) < TOLERANCE ? 1 : 1 + gain * error;
           shares.put(worker, worker.getLoadShare() * factor);
         });
     double meanShare = computeMean(shares.values());

@@ -16,10 +16,16 @@ import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.DiskLevel;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Requests checkpoints at an even pace, oldest first. */
+/**
+ * Requests checkpoints at an even pace, oldest first, and no faster than the slowest worker
+ * replicates them; see journal/three-data-centres.md.
+ */
 public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMillis)
     implements Policy {
   /** At this log usage on any worker, checkpoints run {@link #PRESSURE_FACTOR} times as often. */
@@ -33,6 +39,9 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
   /** The part of all partitions that the unspent pace may add up to. */
   private static final double MAX_CREDIT_SHARE = 0.125;
 
+  /** The heap of the states whose checkpoints one worker has in progress. Images are smaller. */
+  private static final long MAX_PENDING_STATE_BYTES = 256 << 20;
+
   @Override
   public List<Command> planCommands() {
     int copyCount = state.workers.getCheckpointCopyCount();
@@ -42,16 +51,43 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
     List<Command> commands = new ArrayList<>();
     List<Integer> due = listDuePartitions(copyCount);
     double credit = due.isEmpty() ? Math.min(computeCredit(), 1) : computeCredit();
+    Map<WorkerView, Long> pendingBytesByWorker = new HashMap<>();
     for (int index = 0; index < due.size() && commands.size() + 1 <= credit; index++) {
-      state.attempts.getAttempts(due.get(index)).stream()
-          // Its last full report may predate the published batch.
-          .filter(attempt -> attempt.hasApplied(state.publication.getPublishedBatch() - 1))
-          .findFirst()
-          .filter(attempt -> !attempt.getProgress().getCheckpointing())
-          .ifPresent(attempt -> commands.add(planCheckpoint(state, attempt, List.of())));
+      Attempt attempt = findIdleAttempt(due.get(index)).orElse(null);
+      if (attempt == null) {
+        continue;
+      }
+      // Newer partitions' checkpoints would release nothing, and would delay this one.
+      if (pendingBytesByWorker.computeIfAbsent(attempt.worker, this::sumPendingBytes)
+          >= MAX_PENDING_STATE_BYTES) {
+        break;
+      }
+      pendingBytesByWorker.merge(
+          attempt.worker, state.stateSizes.getStateBytes(attempt.partition), Long::sum);
+      commands.add(planCheckpoint(state, attempt, List.of()));
     }
     commands.add(new SetCheckpointCredit(credit - commands.size()));
     return commands;
+  }
+
+  private Optional<Attempt> findIdleAttempt(int partition) {
+    return state.attempts.getAttempts(partition).stream()
+        // Its last full report may predate the published batch.
+        .filter(attempt -> attempt.hasApplied(state.publication.getPublishedBatch() - 1))
+        .findFirst()
+        .filter(attempt -> !attempt.getProgress().getCheckpointing());
+  }
+
+  /** Includes the requests that no report can show yet. */
+  private long sumPendingBytes(WorkerView worker) {
+    return worker.attempts.values().stream()
+        .filter(
+            attempt ->
+                attempt.getProgress().getCheckpointing()
+                    || nowMillis - state.checkpointProgress.getRequestMillis(attempt.partition)
+                        < Timeouts.REPORT_MILLIS)
+        .mapToLong(attempt -> state.stateSizes.getStateBytes(attempt.partition))
+        .sum();
   }
 
   /** Returns a checkpoint of {@code attempt} whose replicas include {@code requiredReplicas}. */

@@ -80,6 +80,9 @@ public final class ShardView {
    */
   double trailingFraction;
 
+  /** The consecutive rounds in which this primary has been behind most others. */
+  int trailingRounds;
+
   /** The batches that the standby lacked when its progress was last checked. */
   long checkedLagBatches = Long.MAX_VALUE;
 

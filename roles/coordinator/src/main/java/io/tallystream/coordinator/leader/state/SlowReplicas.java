@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.state;
 
+import io.tallystream.protocol.config.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,6 +12,10 @@ import java.util.List;
 final class SlowReplicas {
   /** A slow replica trails for this much more of the time than the fastest one in its role. */
   private static final double MAX_EXCESS_FRACTION = 0.2;
+
+  /** Under load, some primary is always the last. A move costs more than so short a delay. */
+  private static final long TOLERATED_TRAILING_ROUNDS =
+      Timeouts.RETRY_MILLIS / ShardReplicas.ROUND_MILLIS;
 
   private SlowReplicas() {}
 
@@ -26,8 +31,9 @@ final class SlowReplicas {
       if (!primary.sharesSink) {
         long aheadCount =
             primaries.stream().filter(other -> getProgress(other) > getProgress(primary)).count();
-        addSample(
-            primary, !replicas.wasPrimaryBusy() && 2 * aheadCount >= primaries.size(), primaries);
+        boolean trailing = !replicas.wasPrimaryBusy() && 2 * aheadCount >= primaries.size();
+        primary.trailingRounds = trailing ? primary.trailingRounds + 1 : 0;
+        addSample(primary, primary.trailingRounds > TOLERATED_TRAILING_ROUNDS, primaries);
         replicas.streamCopies().forEach(standby -> markCopy(standby, primary, currentStandbys));
       }
     }
