@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader.placement;
 
 import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.leader.state.BackgroundBudget;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.ShardReplicas;
 import io.tallystream.coordinator.leader.state.ShardTable;
@@ -45,6 +46,7 @@ public final class ShardRegistry {
   private final ForkDetector forks;
   private final WorkerRegistry workers;
   private final ShardTable shards;
+  private final BackgroundBudget budget;
   private final List<ShardReplicas> replicaSets;
 
   private final RefusedSiteUnion refusedSites;
@@ -64,6 +66,7 @@ public final class ShardRegistry {
     this.forks = forks;
     workers = state.workers;
     shards = state.shards;
+    budget = state.budget;
     replicaSets = shards.getReplicaSets();
 
     refusedSites = new RefusedSiteUnion(replicaSets.size());
@@ -99,6 +102,8 @@ public final class ShardRegistry {
   private void runRound() {
     boolean first = shards.getRequestNumber() == 0;
     shards.applyMembers(context.getLedgerMembers());
+    boolean loaded = !budget.hasCapacityFor(BackgroundBudget.Work.PROMPT_SHARD_MOVE);
+    replicaSets.forEach(replicas -> replicas.setLoaded(loaded));
     shards.startRound();
     markIsolatedNodes();
     for (ShardReplicas replicas : replicaSets) {

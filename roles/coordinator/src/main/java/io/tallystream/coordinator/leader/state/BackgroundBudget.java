@@ -11,6 +11,8 @@ import java.util.Map;
 public final class BackgroundBudget {
   /** The kinds of work, each with the load from which it is suspended. */
   public enum Work {
+    /** Moving a shard whose primary trails the others only briefly in each batch. */
+    PROMPT_SHARD_MOVE(0.5),
     /** A second attempt beside a late one. */
     SPECULATION(0.75),
     /** Under a higher load, rates show what the receivers manage and not what sites send. */

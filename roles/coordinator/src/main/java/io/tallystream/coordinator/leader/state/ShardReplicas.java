@@ -77,6 +77,7 @@ public final class ShardReplicas {
   private int missedStatusCount;
 
   private int missedHeartbeatCount;
+  private boolean loaded;
   private boolean primaryBusy;
   private boolean primaryBusyInLastRound;
   private int failoverCount;
@@ -269,6 +270,15 @@ public final class ShardReplicas {
     primaryBusy |=
         primary.name.equals(name)
             && primary.statusSilentRounds * ROUND_MILLIS < BusyNotifier.MAX_BUSY_MILLIS;
+  }
+
+  /** Sets whether the cluster is near its capacity. */
+  public void setLoaded(boolean newLoaded) {
+    loaded = newLoaded;
+  }
+
+  boolean isLoaded() {
+    return loaded;
   }
 
   boolean wasPrimaryBusy() {

@@ -36,6 +36,17 @@ class SlowReplicasTest {
   private int handoverCount;
 
   @Test
+  void toleratesOnlyShortDelaysUnderLoad() {
+    shards.forEach(replicas -> replicas.setLoaded(true));
+    runRounds(200, now -> 0, now -> 0);
+    runRounds(600, now -> 4, now -> 0);
+    assertThat(handoverCount).isZero();
+
+    runRounds(100, now -> 15, now -> 0);
+    assertThat(handoverCount).isOne();
+  }
+
+  @Test
   void movesShardFromSlowPrimaryAndReturnsItOnlyAfterThatHasRecovered() {
     runRounds(200, now -> 0, now -> 0);
     runRounds(100, now -> 4, now -> 0);
