@@ -69,7 +69,8 @@ final class CheckpointOutbox {
     return offer != null
         && offer.callsByHolder.keySet().stream()
             .anyMatch(
-                holder -> fetchMillisByHolder.getOrDefault(holder, Long.MIN_VALUE) > minFetchMillis);
+                holder ->
+                    fetchMillisByHolder.getOrDefault(holder, Long.MIN_VALUE) > minFetchMillis);
   }
 
   /** A holder that fetches other offers meanwhile has only not reached this one yet. */

@@ -33,7 +33,10 @@ final class SlowReplicas {
             primaries.stream().filter(other -> getProgress(other) > getProgress(primary)).count();
         boolean trailing = !replicas.wasPrimaryBusy() && 2 * aheadCount >= primaries.size();
         primary.trailingRounds = trailing ? primary.trailingRounds + 1 : 0;
-        addSample(primary, primary.trailingRounds > (replicas.isLoaded() ? TOLERATED_TRAILING_ROUNDS : 0), primaries);
+        addSample(
+            primary,
+            primary.trailingRounds > (replicas.isLoaded() ? TOLERATED_TRAILING_ROUNDS : 0),
+            primaries);
         replicas.streamCopies().forEach(standby -> markCopy(standby, primary, currentStandbys));
       }
     }

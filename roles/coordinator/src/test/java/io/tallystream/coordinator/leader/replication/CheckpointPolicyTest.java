@@ -23,6 +23,14 @@ class CheckpointPolicyTest {
             "checkpoint p0 on w0 to [w0, w1, w2]",
             "credit 0.00"),
         table.createRow(
+            "the oldest partition's worker still replicates a large state",
+            cluster ->
+                cluster
+                    .runAttempt(1, 0, 6)
+                    .reportProgress(0, progress -> progress.setStateBytes(1L << 30).setCheckpointing(progress.getPartition() == 1))
+                    .advanceTime(5_000),
+            "credit 1.00"),
+        table.createRow(
             "oldest first",
             cluster -> cluster.storeCheckpoint(0, 3, 0, 1, 2).advanceTime(5_000),
             "checkpoint p1 on w1 to [w0, w1, w2]",
