@@ -27,7 +27,12 @@ class CheckpointPolicyTest {
             cluster ->
                 cluster
                     .runAttempt(1, 0, 6)
-                    .reportProgress(0, progress -> progress.setStateBytes(1L << 30).setCheckpointing(progress.getPartition() == 1))
+                    .reportProgress(
+                        0,
+                        progress ->
+                            progress
+                                .setStateBytes(1L << 30)
+                                .setCheckpointing(progress.getPartition() == 1))
                     .advanceTime(5_000),
             "credit 1.00"),
         table.createRow(
