@@ -113,6 +113,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [Hashes of logical values](logical-digest.md) | Output hashes cover no encoding, and the sum of row digests does not depend on the partition count. |
 | [The engine's loops](engine-loops.md) | Pages per partition and a sorted copy of a batch's rows make map and reduce 1.35 times as fast; aligned rows and buckets gained nothing. |
 | [Lookups have their own limit](lookups-beside-scans.md) | Slow exports no longer make lookups fail, and all scans share one budget of tasks. |
+| [Ten times the brief in three data centres](three-data-centres.md) | A billion keys are exact; checkpoints wait for their replication, and moves and TCP windows are the next limits. |
 | [The peak rate on several machines](peak-rate.md) | Fewer bytes, two batches per interval and less background work took six machines to 20 million records/s; thirty level off at 85 million, limited by CPU. |
 | [The leader's decisions are functions of its state](pure-scheduler.md) | Policies return commands and are tested by tables; measuring them found that one slow CPU stalled every batch for 10 s. |
 | [Half the settings, and one scale of times](settings-and-timeouts.md) | Limits that only tests need are fixed for other clusters, and the roles share nine times. |
