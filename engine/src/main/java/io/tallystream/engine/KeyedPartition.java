@@ -15,6 +15,9 @@ import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /** One partition's tables, driven by whichever version of the job each batch names. */
@@ -72,7 +75,7 @@ final class KeyedPartition implements PartitionState {
   }
 
   @Override
-  public List<ByteSlice> writeCheckpoint() {
+  public void writeImage(Consumer<ByteSlice> onChunk) {
     Program program = job.getInitialProgram();
     ImageHeader header =
         ImageHeader.newBuilder()
@@ -82,9 +85,7 @@ final class KeyedPartition implements PartitionState {
             .setOutputHash(state.outputHash)
             .setHasChangelog(state.hasChangelog)
             .build();
-    List<ByteSlice> chunks = new ArrayList<>();
-    new StateImage(header, state.getContent(program.layout)).writeImage(chunks::add);
-    return chunks;
+    new StateImage(header, state.getContent(program.layout)).writeImage(onChunk);
   }
 
   @Override
@@ -102,9 +103,13 @@ final class KeyedPartition implements PartitionState {
   }
 
   @Override
-  public int getLookupRowCount(String tableName) {
-    LookupTables.Lookup lookup = state.lookups.getTables().get(tableName);
-    return lookup == null ? 0 : lookup.current().getRowCount();
+  public Map<String, Integer> getLookupRowCounts() {
+    Map<String, Integer> rowCounts = new TreeMap<>();
+    state
+        .lookups
+        .getTables()
+        .forEach((name, lookup) -> rowCounts.put(name, lookup.current().getRowCount()));
+    return rowCounts;
   }
 
   @Override

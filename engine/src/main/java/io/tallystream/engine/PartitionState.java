@@ -3,7 +3,10 @@ package io.tallystream.engine;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.EncodedRows;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 
 /** One partition's keyed state. One thread uses it at a time; if a call throws, it is discarded. */
 public interface PartitionState {
@@ -36,7 +39,14 @@ public interface PartitionState {
   void replayBatch(BatchHeader header, List<ByteSlice> shuffleBlocks);
 
   /** Returns the chunks of the state's {@code StateImage}. */
-  List<ByteSlice> writeCheckpoint();
+  default List<ByteSlice> writeCheckpoint() {
+    List<ByteSlice> chunks = new ArrayList<>();
+    writeImage(chunks::add);
+    return chunks;
+  }
+
+  /** Passes the chunks of {@link #writeCheckpoint} to {@code onChunk}, and retains none. */
+  void writeImage(Consumer<ByteSlice> onChunk);
 
   /**
    * Returns the image with which a changelog can start here; empty if the changes of a later batch
@@ -47,8 +57,8 @@ public interface PartitionState {
   /** Returns the latest output row of every key in the state, as one or more chunks. */
   List<EncodedRows> exportRows();
 
-  /** Returns the number of this partition's rows of a lookup table; 0 if it has no such table. */
-  int getLookupRowCount(String tableName);
+  /** Returns the number of this partition's rows of each lookup table, by name. */
+  Map<String, Integer> getLookupRowCounts();
 
   /** Returns this partition's rows of a lookup table, in chunks. */
   List<EncodedRows> exportLookupRows(String tableName);

@@ -7,125 +7,97 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.workload.TrafficProfile;
+import io.tallystream.worker.spill.SpillDirectory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Input stops before the job's state fills the heaps, and resumes once there is room. */
+/** State beyond the workers' heaps is spilled, and neither stops billing nor changes a total. */
 class StateMemoryTest extends ScenarioTestBase {
   @SeededTest
-  void warnsThenRefusesInputAndResumesWithLargerHeaps(long seed) {
-    startWithGrowingState(seed);
-    long stateBytes = measureWorkerState();
-    setHeaps(stateBytes * 26 / 10);
-
-    assertThat(waitForAlarm("Input is refused at that limit")).contains("worker-", "Add workers");
-    setHeaps(stateBytes * 21 / 10);
-    assertInputRefused();
+  void billsThroughFaultsAndDeletesSpillFilesOnceTheStateFits(long seed) {
+    startWithSpilledState(seed);
+    ActiveFault loss = faults.killNodes(List.of(getWorker(0)));
+    waitForNewRecords();
+    loss.endFault();
     faults.killNodes(List.of(getLeader())).endFault();
-    assertInputRefused();
-
-    int refusedCount = getAcknowledgedCount();
+    waitForNewRecords();
     setHeaps(SimulatedHost.DEFAULT_HEAP_BYTES - 1);
-    run.waitUntil("input", () -> getAcknowledgedCount() > refusedCount);
+    run.waitUntil("no spill file", () -> countSpillFiles() == 0);
     run.finishRun();
   }
 
   @SeededTest
-  void stopsPlanningTheBacklogOfAnOutageAtTheLimit(long seed) {
+  void billsTheBacklogOfAnOutage(long seed) {
     shape.putSetting(CoordinatorSettings.MAX_BATCH_RECORDS, 100);
-    startWithGrowingState(seed);
-    long stateBytes = measureWorkerState();
+    startWithSpilledState(seed);
     ActiveFault outage = faults.killNodes(cluster.listNodes(Role.LEDGER));
     simulator.runFor(5_000);
-    setHeaps(stateBytes * 2);
-    run.getWorkload().setProducing(false);
     outage.endFault();
-
-    assertInputRefused();
-    assertThat(
-            run.getWorkload()
-                .getHistory()
-                .streamRecords()
-                .filter(sent -> sent.isAcknowledged() && !sent.isPlanned())
-                .count())
-        .isPositive();
-    setHeaps(SimulatedHost.DEFAULT_HEAP_BYTES - 1);
-    run.finishRun();
+    finishWithDefaultHeaps();
   }
 
   @SeededTest
-  void givesTheFirstWorkerOfAColdStartOnlyWhatFits(long seed) {
-    startWithGrowingState(seed);
-    setHeaps(measureWorkerState() * 4);
-    ActiveFault absence = faults.killNodes(cluster.listNodes(Role.WORKER).subList(1, 4));
-    faults.killNodes(cluster.listNodes(Role.COORDINATOR)).endFault();
-    faults.killNodes(List.of(getWorker(0))).endFault();
-
-    waitForAlarm("No live worker has room");
-
-    setHeaps(SimulatedHost.DEFAULT_HEAP_BYTES - 1);
-    absence.endFault();
-    run.finishRun();
+  void restartsAllWorkersWithLessHeapThanState(long seed) {
+    startWithSpilledState(seed);
+    faults.killNodes(cluster.listNodes(Role.WORKER)).endFault();
+    finishWithDefaultHeaps();
   }
 
   @SeededTest
-  void addedWorkerTakesPartitionsThatNoOwnerCanRun(long seed) {
-    startWithGrowingState(seed);
-    setHeaps(measureWorkerState() * 5 / 4);
-    ActiveFault outage = faults.killNodes(cluster.listNodes(Role.WORKER));
-    simulator.runFor(1_000);
-    outage.endFault();
-    waitForAlarm("No live worker has room");
-    assertInputRefused();
-
-    int refusedCount = getAcknowledgedCount();
-    for (String domain : List.of("added-a", "added-b", "added-c", "added-d")) {
-      faults.getResizer().addWorker(domain);
-      run.waitUntil("the addition", () -> !faults.getResizer().isResizing());
+  void failsTheAttemptOfADamagedSpillFile(long seed) {
+    startWithSpilledState(seed);
+    SimulatedHost host = getWorker(0).getHost();
+    AtomicLong failureCount =
+        host.getEnvironment().getMetrics().getMetric("attempt_failures_total", "").value();
+    assertThat(failureCount).hasValue(0);
+    for (int count = 0; count < 8; count++) {
+      host.getDisk().flipRandomBit(StateMemoryTest::isSpillFile);
     }
-    run.waitUntil("input", () -> getAcknowledgedCount() > refusedCount);
-    setHeaps(SimulatedHost.DEFAULT_HEAP_BYTES - 1); // The final check adds every subscriber.
-    run.finishRun();
+    run.waitUntil("a failed attempt", () -> failureCount.get() > 0);
+    finishWithDefaultHeaps();
   }
 
   @SeededTest
-  void expiryTimeRunsWithFullMemoryUntilASenderIsDeferred(long seed) {
-    fillMemoryWithoutSenders(seed);
-
+  void advancesExpiryTimeWhileStateIsSpilled(long seed) {
+    startWithSpilledState(seed);
     assertThat(measureExpiryMillis(30_000)).isGreaterThan(20_000);
-    assertThat(cluster.findLeader().orElseThrow().status().notes())
-        .contains("Every live worker refuses or limits input.");
-
-    run.getWorkload().setProducing(true);
-    simulator.runFor(5_000);
-    assertThat(measureExpiryMillis(30_000)).isZero();
-
-    setHeaps(SimulatedHost.DEFAULT_HEAP_BYTES - 1);
-    run.finishRun();
+    finishWithDefaultHeaps();
   }
 
-  @SeededTest
-  void stopsExpiryTimeAfterAWorkerRestartsWithFullMemory(long seed) {
-    fillMemoryWithoutSenders(seed);
-
-    faults.killNodes(List.of(getWorker(0))).endFault();
-    simulator.runFor(15_000);
-
-    assertThat(measureExpiryMillis(30_000)).isZero();
-    setHeaps(SimulatedHost.DEFAULT_HEAP_BYTES - 1);
-    run.getWorkload().setProducing(true);
-    assertThat(measureExpiryMillis(30_000)).isPositive();
-    run.finishRun();
-  }
-
-  private void fillMemoryWithoutSenders(long seed) {
+  private void startWithSpilledState(long seed) {
     startWithGrowingState(seed);
-    run.getWorkload().setProducing(false);
-    simulator.runFor(15_000);
-    setHeaps(measureWorkerState() * 21 / 10);
-    waitForAlarm("Input is refused until there is room");
-    simulator.runFor(5_000);
+    setHeaps(measureWorkerState() / 3);
+    assertThat(waitForAlarm("The rest is spilled to disk")).contains("worker-", "Add workers");
+    run.waitUntil("spill files", () -> countSpillFiles() > shape.getPartitionCount() / 2);
+  }
+
+  private void finishWithDefaultHeaps() {
+    waitForNewRecords();
+    setHeaps(SimulatedHost.DEFAULT_HEAP_BYTES - 1); // The final check allows no alarm.
+    run.finishRun();
+  }
+
+  private void waitForNewRecords() {
+    int acknowledgedCount = getAcknowledgedCount();
+    long batch =
+        getLastHeader().getBatch() + 2 * CoordinatorSettings.MAX_UNPUBLISHED_BATCHES.defaultValue();
+    run.waitUntil("input", () -> getAcknowledgedCount() > acknowledgedCount);
+    run.waitUntil(
+        "publication",
+        () -> cluster.findLeader().isPresent() && getLastHeader().getBatch() > batch);
+  }
+
+  private long countSpillFiles() {
+    return faults.listHosts(Role.WORKER).stream()
+        .flatMap(host -> host.getDisk().listFiles().stream())
+        .filter(StateMemoryTest::isSpillFile)
+        .count();
+  }
+
+  private static boolean isSpillFile(String name) {
+    return name.startsWith(SpillDirectory.FILE_PREFIX);
   }
 
   private long measureExpiryMillis(long durationMillis) {
@@ -158,13 +130,5 @@ class StateMemoryTest extends ScenarioTestBase {
 
   private void setHeaps(long byteCount) {
     faults.listHosts(Role.WORKER).forEach(host -> host.setMaxHeapBytes(byteCount));
-  }
-
-  private void assertInputRefused() {
-    waitForAlarm("Input is refused until there is room");
-    simulator.runFor(2_000);
-    int acknowledgedCount = getAcknowledgedCount();
-    simulator.runFor(10_000);
-    assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
   }
 }

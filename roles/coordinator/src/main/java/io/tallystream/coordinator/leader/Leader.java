@@ -176,7 +176,6 @@ public final class Leader {
                 (worker, poll) -> archive.addToPoll(poll),
                 new PublishedBlockTracker(context.metadata, state, context::getMonotonicMillis),
                 (worker, poll) -> confirmations.addToPoll(worker.name, poll),
-                (worker, poll) -> memory.addToPoll(poll),
                 (worker, poll) -> index.addToPoll(poll),
                 (worker, poll) -> poisonSearch.addToPoll(poll),
                 (worker, poll) -> publisher.findStandbyBatch().ifPresent(poll::setStandbyBatch),

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.membership.ConfigurationPolicy;
 import io.tallystream.coordinator.leader.replication.ReleasePolicy;
-import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.state.ArchiveLimits;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.ClusterState;
@@ -149,7 +148,7 @@ record StatusReporter(
               .formatted(state.cluster.getDurableDomainCount(), domainCount));
     } else if (streamLiveWorkers()
         .map(WorkerView::getReport)
-        .allMatch(report -> report.getRefusesInput() || report.getStateMemoryFull())) {
+        .allMatch(report -> report.getRefusesInput())) {
       notes.add("Every live worker refuses or limits input.");
     }
     for (String name : context.getLogStatus().laggingMembers()) {
@@ -283,9 +282,7 @@ record StatusReporter(
     if (countLiveDomains() < requiredDomainCount) {
       return Optional.of("live workers in %d failure domains".formatted(requiredDomainCount));
     }
-    return context.alarms.isRaised(MemoryGuard.MEMORY_FULL)
-        ? Optional.of("the end of state_memory_full")
-        : Optional.empty();
+    return Optional.empty();
   }
 
   private int countLiveDomains() {

@@ -240,57 +240,15 @@ class LeaderFaultsTest {
   }
 
   @Test
-  void refusesInputWhileLostPartitionFitsNoWorker() {
+  void recoversLostPartitionThatFitsNoHeap() {
     cluster.workers.forEach(
         worker -> worker.reportChange = report -> setStateBytes(report, 400 << 20));
     assertThat(cluster.waitForAlarm("state_memory_low").cause()).contains("takes 1600 MiB");
-    assertThat(cluster.getWorker(0).lastPoll.getStateMemoryFull()).isFalse();
     cluster.getWorker(3).host.killProcess();
     assertThat(cluster.waitForAlarm("state_memory_full").cause())
-        .startsWith("No live worker has room");
-    cluster.waitUntil("the refusal", () -> cluster.getWorker(0).lastPoll.getStateMemoryFull());
-    cluster.getWorker(0).reportChange =
-        report -> setStateBytes(report.setMaxHeapBytes(4L << 30), 400 << 20);
-    cluster.waitUntil("the recovery", () -> cluster.getWorker(0).getPartitions().size() == 2);
-    cluster.waitUntil("input", () -> !cluster.getWorker(0).lastPoll.getStateMemoryFull());
-  }
-
-  @Test
-  void plansOneBatchPerIntervalWhileABacklogWaitsForStateMemory() {
-    FakeCluster cluster =
-        new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MAX_BATCH_RECORDS, 10));
-    cluster.publishBatches(1);
-    reportState(cluster, 500 << 20);
-    cluster.waitForAlarm("state_memory_full");
-    cluster.writeBlock(100);
-    long firstBatch = cluster.getMetadata().getPlannedBatch();
-
-    cluster.simulator.runFor(10L * cluster.spec.batchIntervalMillis());
-
-    assertThat(cluster.getMetadata().getPlannedBatch() - firstBatch).isBetween(9L, 11L);
-  }
-
-  @Test
-  void limitsUnpublishedRecordsToTheKeysThatStillFit() {
-    FakeCluster cluster =
-        new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MAX_BACKLOG_MILLIS, 60_000));
-    cluster.publishBatches(1);
-    reportState(cluster, 300 << 20); // 329 MiB are free, for 3.4 million keys.
-    cluster.simulator.runFor(3_000);
-    long firstBatch = cluster.getMetadata().getPlannedBatch();
-    cluster.setStalled(true);
-
-    for (int count = 0; count < 100; count++) {
-      cluster.writeBlock(60_000);
-    }
-    cluster.simulator.runFor(5_000);
-
-    assertThat(
-            cluster
-                .getMetadata()
-                .getPlans()
-                .countRecords(firstBatch, cluster.getMetadata().getPlannedBatch()))
-        .isBetween(3_400_000L, 3_600_000L);
+        .contains("takes 800 MiB", "spilled to disk");
+    cluster.planBatch(10);
+    cluster.waitUntilPublished();
   }
 
   @Test
@@ -310,14 +268,8 @@ class LeaderFaultsTest {
 
   @Test
   void countsEachSlidingWindowOfAnUnpublishedRecordAsAKey() {
-    // 329 MiB are free, and a block adds 60,000 keys of 100 bytes.
-    assertThat(countUnpublishedBlocks(300 << 20, 60, 1_000)).isEqualTo(58);
-  }
-
-  @Test
-  void countsLongUnpublishedRecordsByTheirBytes() {
-    // 329 MiB are free, and a block adds 6 MiB.
-    assertThat(countUnpublishedBlocks(300 << 20, 0, 2 << 20)).isEqualTo(55);
+    // The limit is 768 MiB, and a block adds 120,000 keys of 100 bytes.
+    assertThat(countUnpublishedBlocks(300 << 20, 120, 1_000)).isEqualTo(68);
   }
 
   @Test
@@ -326,18 +278,9 @@ class LeaderFaultsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    // Input is refused from 410 MiB per worker. A heap's 60% are 614 MiB, and its 70% are 716 MiB.
-    "420, 60, 4000, 200",
-    "620, 60, 4000, 200",
-    "690, 60, 4000, 0",
-    "620, 1000, 4000, 0",
-    "420, 1, 60000, 200",
-    "590, 1, 60000, 0",
-    "420, 0, 60000, 0"
-  })
-  void plansAWindowedBacklogBeyondTheStateLimitWhileAStepFitsTheHeaps(
-      long partitionMebibytes, int windowsPerRow, int blockRecordCount, int expectedBlockCount) {
+  @CsvSource({"620, 60, 4000", "3000, 1000, 4000", "3000, 1, 60000", "3000, 0, 60000"})
+  void plansTheWholeBacklogBeyondTheStateLimit(
+      long partitionMebibytes, int windowsPerRow, int blockRecordCount) {
     FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of());
     cluster.publishBatches(1);
     reportState(cluster, partitionMebibytes << 20);
@@ -356,40 +299,7 @@ class LeaderFaultsTest {
                 .getPlannedBlocks()
                 .getBlocks(TestCluster.SEGMENT)
                 .listIntervals())
-        .containsExactly(new Interval(0, 1 + expectedBlockCount));
-  }
-
-  @Test
-  void stopsTheEndOfAWindowedBacklogUntilAStepFitsTheHeaps() {
-    FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of());
-    cluster.publishBatches(1);
-    reportWindowedState(cluster, 420 << 20);
-    cluster.waitForAlarm("state_memory_full");
-    for (int count = 0; count < 200; count++) {
-      cluster.writeBlock(60_000);
-    }
-    cluster.waitUntil("a short backlog", () -> hasPlannedBlocks(cluster, 100));
-
-    reportWindowedState(cluster, 600 << 20);
-    cluster.simulator.runFor(60_000);
-
-    assertThat(hasPlannedBlocks(cluster, 130)).isFalse();
-    reportWindowedState(cluster, 500 << 20);
-    cluster.waitUntil("the plans of all blocks", () -> hasPlannedBlocks(cluster, 201));
-  }
-
-  private static void reportWindowedState(FakeCluster cluster, long partitionBytes) {
-    reportState(cluster, partitionBytes);
-    extendReports(cluster, report -> report.setMaxWindowsPerRow(1));
-  }
-
-  private static boolean hasPlannedBlocks(FakeCluster cluster, int blockCount) {
-    return cluster
-        .getMetadata()
-        .getPlans()
-        .getPlannedBlocks()
-        .getBlocks(TestCluster.SEGMENT)
-        .containsInterval(0, blockCount);
+        .containsExactly(new Interval(0, 201));
   }
 
   @Test
@@ -460,19 +370,6 @@ class LeaderFaultsTest {
             }
           };
     }
-  }
-
-  @Test
-  void plansBatchesWithoutInputWhileStateMemoryIsFull() {
-    FakeCluster fullCluster = new FakeCluster(3, 1, 3, Map.of());
-    fullCluster.publishBatches(1);
-    fullCluster.workers.forEach(
-        worker ->
-            worker.reportChange =
-                report -> setStateBytes(report.setMaxHeapBytes(1L << 30), 650 << 20));
-    fullCluster.waitForAlarm("state_memory_full");
-    fullCluster.simulator.runFor(10_000);
-    assertThat(fullCluster.ledger.getPublishedBatch()).isGreaterThan(5);
   }
 
   @Test

@@ -121,7 +121,7 @@ public record PolicyTable(Policy.Factory policy, Supplier<TestCluster> clusterFa
               .map(
                   shortage ->
                       "'%s' %s"
-                          .formatted(shortage.subject(), shortage.refusesInput() ? "full" : "low"))
+                          .formatted(shortage.subject(), shortage.isExceeded() ? "full" : "low"))
               .toList();
     } else if (command instanceof RaiseAlarm alarm) {
       return "raise " + alarm.alarm().getCode();

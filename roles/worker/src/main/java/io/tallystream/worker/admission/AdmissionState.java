@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The leader's latest commands on state memory and the id index, and the sites that they limit. */
+/** The leader's latest commands on the archive and the id index, and the sites that they limit. */
 public final class AdmissionState {
   private static final AlarmType SITE_LIMITED =
       new AlarmType(
@@ -23,18 +23,10 @@ public final class AdmissionState {
   private record LimitedSite(String reason, long deferralMillis) {}
 
   private final Map<Long, LimitedSite> limitedSites = new LinkedHashMap<>();
-  private boolean stateMemoryFull;
   private boolean archiveFenced;
   private long newIntervalsPerHour;
 
-  /** Initially true, because the previous process may have deferred input during the same alarm. */
-  private boolean mayHaveDeferredInput = true;
-
   public void handlePoll(WorkerPoll poll) {
-    if (poll.hasStateMemoryFull()) {
-      stateMemoryFull = poll.getStateMemoryFull();
-      mayHaveDeferredInput &= stateMemoryFull;
-    }
     newIntervalsPerHour = poll.getNewIntervalsPerHour();
     archiveFenced = poll.getArchiveFenced();
   }
@@ -42,18 +34,6 @@ public final class AdmissionState {
   /** Returns whether another timeline has taken the archive over. */
   public boolean isArchiveFenced() {
     return archiveFenced;
-  }
-
-  public boolean isStateMemoryFull() {
-    return stateMemoryFull;
-  }
-
-  public void recordStateMemoryDeferral() {
-    mayHaveDeferredInput = true;
-  }
-
-  public boolean mayHaveDeferredForStateMemory() {
-    return stateMemoryFull && mayHaveDeferredInput;
   }
 
   /** Returns the streams and gaps per hour that all sites may open here, or 0 for no limit. */

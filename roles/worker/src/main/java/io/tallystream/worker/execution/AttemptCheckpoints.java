@@ -1,6 +1,5 @@
 package io.tallystream.worker.execution;
 
-import io.tallystream.engine.PartitionState;
 import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.CheckpointCommand;
 import io.tallystream.protocol.proto.CheckpointRef;
@@ -42,8 +41,7 @@ final class AttemptCheckpoints {
 
   /** Returns the task that writes the image of an idle {@code attempt}. */
   Callable<CheckpointImage> createImageTask(ExecutorContext context, PartitionAttempt attempt) {
-    PartitionState state = attempt.getState();
-    long batch = state.getBatch();
+    long batch = attempt.getAppliedBatch();
     CheckpointRef checkpoint =
         CheckpointRef.newBuilder()
             .setPartition(attempt.partition)
@@ -52,7 +50,12 @@ final class AttemptCheckpoints {
                 TimelineMarks.createImageId(
                     attempt.getBranchId(), context.environment().getRandom().nextInt()))
             .build();
-    return () -> new CheckpointImage(checkpoint, 0, state.writeCheckpoint());
+    return () -> new CheckpointImage(checkpoint, 0, attempt.getState().readImage());
+  }
+
+  /** Returns the size of the image that awaits its batch's publication. */
+  long getImageBytes() {
+    return image == null ? 0 : image.getByteCount();
   }
 
   void setImage(CheckpointImage written) {

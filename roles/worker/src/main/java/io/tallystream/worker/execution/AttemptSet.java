@@ -48,7 +48,8 @@ final class AttemptSet {
     long previousHighestId = highestAttemptId;
     for (AttemptSpec spec : assignment.getAttemptsList()) {
       if (spec.getAttempt() > previousHighestId) {
-        attemptsByPartition.put(spec.getPartition(), new PartitionAttempt(spec));
+        attemptsByPartition.put(
+            spec.getPartition(), new PartitionAttempt(spec, context.stateCache().createState()));
         highestAttemptId = Math.max(highestAttemptId, spec.getAttempt());
       }
       PartitionAttempt attempt = findAttempt(spec.getPartition(), spec.getAttempt());

@@ -15,6 +15,8 @@ import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.worker.context.WorkerContext;
+import io.tallystream.worker.spill.SpillDirectory;
+import io.tallystream.worker.spill.StateCache;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.BitSet;
 import java.util.List;
@@ -53,7 +55,11 @@ public final class Executor {
 
   /** The parts of a worker that outlive its executors. */
   public record Factory(
-      WorkerContext worker, CompiledJob job, JobSandbox sandbox, WorkerStorage storage) {
+      WorkerContext worker,
+      CompiledJob job,
+      JobSandbox sandbox,
+      WorkerStorage storage,
+      SpillDirectory spillDirectory) {
     /**
      * Starts an executor that follows the assignments for {@code incarnation}. It calls {@code
      * reportSender} to send a report, with lookups of rejected records, before the next poll.
@@ -67,6 +73,8 @@ public final class Executor {
               job,
               sandbox,
               storage,
+              spillDirectory,
+              new StateCache(worker.environment(), spillDirectory),
               new JobErrorTracker(worker.getEventLoop()));
       Executor executor = new Executor(context, worker, incarnation, reportSender);
       executor.registerHandlers(worker.messenger());
@@ -247,6 +255,9 @@ public final class Executor {
   }
 
   private void advanceAttempts() {
+    context
+        .stateCache()
+        .updateSizes(attempts.getAttempts().stream().map(PartitionAttempt::getState));
     ledgerWriter.sendWrites();
     stateFetcher.sendRequests();
     reduceRunner.startTasks();

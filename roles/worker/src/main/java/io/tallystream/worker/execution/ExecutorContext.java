@@ -6,6 +6,8 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.worker.spill.SpillDirectory;
+import io.tallystream.worker.spill.StateCache;
 import io.tallystream.worker.storage.WorkerStorage;
 
 /** What the parts of the executor share. */
@@ -16,6 +18,8 @@ record ExecutorContext(
     CompiledJob job,
     JobSandbox sandbox,
     WorkerStorage storage,
+    SpillDirectory spillDirectory,
+    StateCache stateCache,
     JobErrorTracker jobErrors) {
   long getMonotonicMillis() {
     return environment.getEventLoop().getMonotonicMillis();

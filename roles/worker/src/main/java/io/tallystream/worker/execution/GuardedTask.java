@@ -29,7 +29,7 @@ final class GuardedTask {
     currentTask = TaskIsolator.createTaskId(header, reduce, index);
   }
 
-  /** Calls {@code computation}, which does no I/O. */
+  /** Calls {@code computation}, whose only I/O is on spill files. */
   <T> T callJob(Supplier<T> computation) {
     return fromJar
         ? sandbox.runTask(limit, () -> JobErrorTracker.callEngine(computation))

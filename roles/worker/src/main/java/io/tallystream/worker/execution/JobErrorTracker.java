@@ -3,6 +3,7 @@ package io.tallystream.worker.execution;
 import io.tallystream.engine.JobSandbox;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.runtime.EventLoop;
+import io.tallystream.worker.spill.SpillException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -35,12 +36,14 @@ final class JobErrorTracker {
   }
 
   /**
-   * Calls {@code computation}, which does no I/O, so that {@link #recordFailure} reports what it
-   * throws.
+   * Calls {@code computation}, whose only I/O is on spill files, so that {@link #recordFailure}
+   * reports what else it throws.
    */
   static <T> T callEngine(Supplier<T> computation) {
     try {
       return computation.get();
+    } catch (SpillException failure) {
+      throw failure;
     } catch (RuntimeException failure) {
       throw new EngineException(failure);
     }

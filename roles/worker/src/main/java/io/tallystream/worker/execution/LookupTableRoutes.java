@@ -1,7 +1,6 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.engine.PartitionState;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;
@@ -11,6 +10,7 @@ import io.tallystream.http.HttpRoutes;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.LookupTablePage;
 import io.tallystream.worker.execution.PartitionAttempt.Task;
+import io.tallystream.worker.spill.SpillableState;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -51,7 +51,7 @@ final class LookupTableRoutes {
       LookupTablePage.Builder page = LookupTablePage.newBuilder();
       for (PartitionAttempt attempt : attempts.get().getAttempts()) {
         if (attempt.canStartTask(Task.READ_LOOKUP_TABLE)) {
-          page.addPartitions(describePartition(attempt.partition, attempt.getState(), name.get()));
+          page.addPartitions(describePartition(attempt, name.get()));
         }
       }
       responder.sendResponse(createResponse(page));
@@ -64,7 +64,8 @@ final class LookupTableRoutes {
       responder.sendResponse(createResponse(LookupTablePage.newBuilder()));
       return;
     }
-    PartitionState state = attempt.getState();
+    SpillableState state = attempt.getState();
+    LookupTablePage.Partition.Builder rows = describePartition(attempt, name);
     Consumer<HttpResponse> finishRead =
         response -> {
           attempt.finishTask();
@@ -80,18 +81,18 @@ final class LookupTableRoutes {
                 createResponse(
                     LookupTablePage.newBuilder()
                         .addPartitions(
-                            describePartition(partition, state, name)
-                                .addAllRows(state.exportLookupRows(name)))),
+                            rows.addAllRows(
+                                state.readState(context.job()).exportLookupRows(name)))),
             finishRead,
             failure -> finishRead.accept(HttpResponse.createError(500, failure.toString())));
   }
 
   private static LookupTablePage.Partition.Builder describePartition(
-      int partition, PartitionState state, String name) {
+      PartitionAttempt attempt, String name) {
     return LookupTablePage.Partition.newBuilder()
-        .setPartition(partition)
-        .setBatch(state.getBatch())
-        .setRowCount(state.getLookupRowCount(name));
+        .setPartition(attempt.partition)
+        .setBatch(attempt.getAppliedBatch())
+        .setRowCount(attempt.getState().getLookupRowCount(name));
   }
 
   private static HttpResponse createResponse(LookupTablePage.Builder page) {

@@ -1,16 +1,15 @@
 package io.tallystream.worker.execution;
 
-import io.tallystream.engine.PartitionState;
 import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.AttemptProgress;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BootstrapRequest;
 import io.tallystream.protocol.transport.Requests;
+import io.tallystream.worker.spill.SpillableState;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,16 +78,16 @@ final class PartitionAttempt {
 
   private Phase phase = Phase.LOADING;
   private @Nullable Task runningTask;
-  private @Nullable PartitionState state;
+  private final SpillableState state;
   private AttemptSpec target;
   private long appliedBatch;
   private int branchId;
   private long committedBatch;
   private long inputBytes;
-  private long stateBytes;
   private List<BootstrapRequest> bootstrapChunks = List.of();
 
-  PartitionAttempt(AttemptSpec spec) {
+  PartitionAttempt(AttemptSpec spec, SpillableState state) {
+    this.state = state;
     this.spec = spec;
     target = spec;
     partition = spec.getPartition();
@@ -109,13 +108,17 @@ final class PartitionAttempt {
     return runningTask == null;
   }
 
+  boolean isRunning(Task task) {
+    return runningTask == task;
+  }
+
   boolean canStartTask(Task task) {
     return isIdle() && (phase == task.firstPhase || phase == task.lastPhase);
   }
 
-  /** Returns the loaded state, which only the running task may use if there is one. */
-  PartitionState getState() {
-    return Objects.requireNonNull(state, "the attempt has not loaded its state");
+  /** Returns the state, which only the running task may use if there is one. */
+  SpillableState getState() {
+    return state;
   }
 
   /** Returns the ledger node, the view number and the generation of the attempt's writes. */
@@ -157,17 +160,19 @@ final class PartitionAttempt {
               .formatted(task, partition, phase, runningTask));
     }
     runningTask = task;
+    state.startUse();
   }
 
   void finishTask() {
     runningTask = null;
-    stateBytes = state == null ? 0 : state.getRetainedBytes();
+    state.finishUse();
+    if (phase == Phase.ENDED) {
+      state.discardState();
+    }
   }
 
-  void setLoadedState(PartitionState loaded) {
+  void markLoaded() {
     if (phase == Phase.LOADING) {
-      state = loaded;
-      stateBytes = loaded.getRetainedBytes();
       phase = spec.getBootstrap() ? Phase.BOOTSTRAPPING : Phase.RUNNING;
     }
   }
@@ -211,6 +216,9 @@ final class PartitionAttempt {
 
   void markEnded() {
     phase = Phase.ENDED;
+    if (isIdle()) {
+      state.discardState();
+    }
   }
 
   /** Writes to the primary of a later view from now on, beginning with the kept outputs. */
@@ -246,8 +254,8 @@ final class PartitionAttempt {
         .setAwaitingInput(awaitingInput)
         .setSourceFailed(sourceFailed)
         .setInputBytes(inputBytes)
-        .setStateBytes(stateBytes)
         .setCheckpointing(checkpoints.isInProgress())
+        .setStateBytes(state.getRetainedBytes())
         .build();
   }
 }

@@ -11,8 +11,11 @@ import io.tallystream.protocol.proto.BootstrapRequest;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.worker.execution.PartitionAttempt.Task;
 import io.tallystream.worker.execution.ShuffleInbox.BatchInput;
+import io.tallystream.worker.spill.StateCache;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -31,11 +34,14 @@ final class ReduceRunner {
 
   private static final int MAX_PENDING_OUTPUTS = 8;
   private static final int MAX_CONCURRENT_BOOTSTRAPS = 4;
+  private static final int MAX_CONCURRENT_LOADS = 64;
+
+  /** No image starts while those that await publication take this fraction of the heap. */
+  private static final int IMAGE_HEAP_DIVISOR = 16;
 
   /** Consecutive batches for one attempt. */
   private record Work(
       PartitionAttempt attempt,
-      PartitionState state,
       List<BatchInput> inputs,
       JobSandbox.Limit limit,
       int minOmittedRowCount) {}
@@ -69,29 +75,52 @@ final class ReduceRunner {
   void startTasks() {
     long seedCount =
         attempts.getAttempts().stream().filter(PartitionAttempt::holdsBootstrap).count();
+    long loadCount = countRunningTasks(Task.LOAD);
+    long imageCount = countRunningTasks(Task.CHECKPOINT);
+    StateCache cache = context.stateCache();
+    long imageBytes =
+        attempts.getAttempts().stream()
+            .mapToLong(attempt -> attempt.checkpoints.getImageBytes())
+            .sum();
+    int maxLoadCount = cache.limitLoadCount(MAX_CONCURRENT_LOADS);
+    int maxImageCount =
+        imageBytes <= context.environment().getMaxHeapBytes() / IMAGE_HEAP_DIVISOR
+            ? maxLoadCount
+            : 0;
     List<Work> group = new ArrayList<>();
     long groupBytes = 0;
-    for (PartitionAttempt attempt : attempts.getAttempts()) {
+    for (PartitionAttempt attempt : listAttemptsByUrgency()) {
+      if (!attempt.isIdle() || !attempt.getState().canStartUse()) {
+        continue;
+      }
       if (attempt.canStartTask(Task.LOAD) && !attempt.spec.hasStateSource()) {
-        loadState(attempt);
+        if (!attempt.spec.hasCheckpoint() || loadCount++ < maxLoadCount) {
+          loadState(attempt);
+        }
       } else if (attempt.canStartTask(Task.EXPORT_BOOTSTRAP)) {
-        if (!attempt.holdsBootstrap() && seedCount++ < MAX_CONCURRENT_BOOTSTRAPS) {
-          PartitionState state = attempt.getState();
+        if (!attempt.holdsBootstrap()
+            && seedCount++ < cache.limitLoadCount(MAX_CONCURRENT_BOOTSTRAPS)) {
           submitTask(
               attempt,
               Task.EXPORT_BOOTSTRAP,
-              () -> createBootstrap(attempt.spec, state),
+              () -> createBootstrap(attempt.spec, attempt.getState().readState(context.job())),
               attempt::setBootstrapChunks);
         }
-      } else if (attempt.canStartTask(Task.CHECKPOINT) && attempt.checkpoints.needsImage()) {
+      } else if (attempt.canStartTask(Task.CHECKPOINT)
+          && attempt.checkpoints.needsImage()
+          && imageCount++ < maxImageCount) {
         submitTask(
             attempt,
             Task.CHECKPOINT,
             attempt.checkpoints.createImageTask(context, attempt),
             attempt.checkpoints::setImage);
       } else if (attempt.canStartTask(Task.REDUCE)) {
-        Work work = takeWork(attempt, attempt.getState());
+        Work work = takeWork(attempt);
         if (work == null) {
+          continue;
+        }
+        if (attempt.getState().isSpilled()) {
+          reduceGroup(List.of(work));
           continue;
         }
         if (!group.isEmpty()
@@ -111,6 +140,19 @@ final class ReduceRunner {
     }
   }
 
+  private long countRunningTasks(Task task) {
+    return attempts.getAttempts().stream().filter(attempt -> attempt.isRunning(task)).count();
+  }
+
+  /** Spilled states load a few at a time, and publication waits for the one that is most behind. */
+  private Collection<PartitionAttempt> listAttemptsByUrgency() {
+    return context.stateCache().hasSpilledStates()
+        ? attempts.getAttempts().stream()
+            .sorted(Comparator.comparingLong(PartitionAttempt::getAppliedBatch))
+            .toList()
+        : attempts.getAttempts();
+  }
+
   /** Stores the checkpoints whose batch is published with their attempt's output. */
   void storeCheckpoints(long publishedBatch) {
     for (PartitionAttempt attempt : attempts.getAttempts()) {
@@ -121,7 +163,8 @@ final class ReduceRunner {
 
   private void loadState(PartitionAttempt attempt) {
     if (!attempt.spec.hasCheckpoint()) {
-      attempt.setLoadedState(context.job().createState(attempt.partition));
+      attempt.getState().setEmptyState(context.job().createState(attempt.partition));
+      attempt.markLoaded();
       context.environment().getEventLoop().execute(onProgress);
       return;
     }
@@ -130,9 +173,12 @@ final class ReduceRunner {
     submitTask(
         attempt,
         Task.LOAD,
-        () -> context.job().readCheckpoint(reader.readAll()),
-        state -> {
-          attempt.setLoadedState(state);
+        () -> {
+          attempt.getState().storeState(context.job().readCheckpoint(reader.readAll()));
+          return attempt;
+        },
+        loaded -> {
+          loaded.markLoaded();
           context
               .getMetric("checkpoints_loaded_total", "Attempts that started from a checkpoint.")
               .increment();
@@ -167,7 +213,7 @@ final class ReduceRunner {
   }
 
   /** Takes the complete inputs that may run now under one limit, or starts their isolated run. */
-  private @Nullable Work takeWork(PartitionAttempt attempt, PartitionState state) {
+  private @Nullable Work takeWork(PartitionAttempt attempt) {
     JobSandbox.Limit workLimit = null;
     List<BatchInput> inputs = new ArrayList<>();
     for (long batch = attempt.getAppliedBatch() + 1;
@@ -179,7 +225,7 @@ final class ReduceRunner {
       }
       JobSandbox.Limit limit = isolator.findLimit(input.header(), true, attempt.partition);
       if (limit == null && inputs.isEmpty()) {
-        isolator.isolateIfSuspect(attempt, state, input);
+        isolator.isolateIfSuspect(attempt, input);
       }
       if (limit == null || (workLimit != null && limit != workLimit)) {
         break;
@@ -191,7 +237,7 @@ final class ReduceRunner {
     }
     return workLimit == null
         ? null
-        : new Work(attempt, state, inputs, workLimit, attempt.minOmittedRowCount);
+        : new Work(attempt, inputs, workLimit, attempt.minOmittedRowCount);
   }
 
   private void reduceGroup(List<Work> group) {
@@ -203,7 +249,17 @@ final class ReduceRunner {
     submitTask(
         group.stream().map(Work::attempt).toList(),
         Task.REDUCE,
-        () -> guard.callJob(() -> group.stream().map(work -> applyInputs(work, guard)).toList()),
+        () ->
+            guard.callJob(
+                () ->
+                    group.stream()
+                        .map(
+                            work ->
+                                work.attempt()
+                                    .getState()
+                                    .updateState(
+                                        context.job(), state -> applyInputs(work, state, guard)))
+                        .toList()),
         results -> {
           for (int index = 0; index < group.size(); index++) {
             Work work = group.get(index);
@@ -223,20 +279,20 @@ final class ReduceRunner {
         });
   }
 
-  private static List<UncommittedOutput> applyInputs(Work work, GuardedTask guard) {
+  private static List<UncommittedOutput> applyInputs(
+      Work work, PartitionState state, GuardedTask guard) {
     List<UncommittedOutput> outputs = new ArrayList<>();
     for (BatchInput input : work.inputs()) {
       long batch = input.header().getBatch();
       guard.startTask(input.header(), true, work.attempt().partition);
       if (batch <= work.attempt().spec.getCommitAfterBatch()) {
-        work.state().replayBatch(input.header(), input.shuffleBlocks());
+        state.replayBatch(input.header(), input.shuffleBlocks());
       } else {
         ReduceResult result =
             work.attempt().spec.getSendsChangelog()
-                ? work.state()
-                    .applyBatchWithChanges(
-                        input.header(), input.shuffleBlocks(), work.minOmittedRowCount())
-                : work.state().applyBatch(input.header(), input.shuffleBlocks());
+                ? state.applyBatchWithChanges(
+                    input.header(), input.shuffleBlocks(), work.minOmittedRowCount())
+                : state.applyBatch(input.header(), input.shuffleBlocks());
         outputs.add(new UncommittedOutput(input.header(), result));
       }
     }
@@ -274,6 +330,7 @@ final class ReduceRunner {
               owners.forEach(
                   attempt ->
                       attempts.failAttempt(attempt, JobErrorTracker.describeFailure(failure)));
+              owners.forEach(PartitionAttempt::finishTask);
               onProgress.run();
             });
   }

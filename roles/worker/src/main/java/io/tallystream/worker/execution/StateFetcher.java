@@ -1,7 +1,6 @@
 package io.tallystream.worker.execution;
 
 import io.tallystream.api.sink.PartitionHead;
-import io.tallystream.engine.PartitionState;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.changelog.StateReplica;
 import io.tallystream.protocol.proto.AttemptSpec;
@@ -15,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -79,7 +77,10 @@ final class StateFetcher {
             .filter(entry -> isBackground(entry.getKey()) == background && !entry.getValue().warm())
             .count();
     int maxColdCount =
-        Math.max(MAX_CONCURRENT_FETCHES, attempts.getAttempts().size() / MAX_ROUND_COUNT);
+        context
+            .stateCache()
+            .limitLoadCount(
+                Math.max(MAX_CONCURRENT_FETCHES, attempts.getAttempts().size() / MAX_ROUND_COUNT));
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       if (needsState(attempt)
           && isBackground(attempt) == background
@@ -183,13 +184,14 @@ final class StateFetcher {
               response
                   .getChunksList()
                   .forEach(chunk -> replica.applyChanges(ByteStrings.toSlice(chunk), null));
-              return response.hasNextPosition()
-                  ? Optional.<PartitionState>empty()
-                  : Optional.of(context.job().adoptReplica(head, replica));
+              if (!response.hasNextPosition()) {
+                attempt.getState().storeState(context.job().adoptReplica(head, replica));
+              }
+              return response.hasNextPosition();
             },
-            state -> {
+            hasNextPage -> {
               attempt.finishTask();
-              if (state.isEmpty()) {
+              if (hasNextPage) {
                 sendRequest(
                     attempt,
                     node,
@@ -197,7 +199,7 @@ final class StateFetcher {
                     () -> replica);
                 return;
               }
-              attempt.setLoadedState(state.get());
+              attempt.markLoaded();
               context
                   .getMetric(
                       "states_restored_total", "Attempts that started from the ledger's state.")

@@ -2,7 +2,6 @@ package io.tallystream.worker.execution;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.JobSandbox;
-import io.tallystream.engine.PartitionState;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -164,19 +163,20 @@ final class TaskIsolator {
    * Isolates the next task of an idle attempt if its batch is suspect, and holds its state
    * meanwhile.
    */
-  void isolateIfSuspect(
-      PartitionAttempt attempt, PartitionState state, ShuffleInbox.BatchInput input) {
+  void isolateIfSuspect(PartitionAttempt attempt, ShuffleInbox.BatchInput input) {
     TaskId task = createTaskId(input.header(), true, attempt.partition);
     Optional<SuspectBatch> suspect = findSuspect(input.header());
     if (suspect.isPresent() && needsIsolatedRun(task)) {
       IsolatedRunRequest request =
           startRequest(input.header(), suspect.get().getMaxPoisonCount()).build();
-      List<ByteSlice> shuffleBlocks = List.copyOf(input.shuffleBlocks());
       attempt.startTask(Task.ISOLATED_RUN);
       addIsolatedRun(
           task,
           input.header(),
-          () -> context.sandbox().isolateTask(request, state.writeCheckpoint(), shuffleBlocks),
+          () ->
+              context
+                  .sandbox()
+                  .isolateTask(request, attempt.getState().readImage(), input.shuffleBlocks()),
           attempt::finishTask);
     }
   }

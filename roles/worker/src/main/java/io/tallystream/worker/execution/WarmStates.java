@@ -78,7 +78,11 @@ final class WarmStates {
     }
     statesByPartition
         .values()
-        .removeIf(state -> nowMillis - state.commandMillis > Timeouts.LOSS_MILLIS);
+        .removeIf(
+            state ->
+                nowMillis - state.commandMillis > Timeouts.LOSS_MILLIS
+                    || (context.stateCache().hasSpilledStates()
+                        && attempts.findAttempt(state.partition) == null));
     context
         .getMetric(
             "warm_states", "Partitions of other workers whose state this worker keeps ready.")

@@ -29,9 +29,6 @@ record Deferral(int delayMillis, boolean switchReceiver, boolean limitsOneSite, 
           true,
           "another cluster has taken over this cluster's archive; see tally cluster status");
   static final Deferral UNVERIFIED = new Deferral(100, true, TimelineStore.UNVERIFIED);
-  static final Deferral STATE_MEMORY_FULL =
-      new Deferral(
-          1_000, false, "the job's state fills the workers' heaps; see tally cluster status");
   static final Deferral TIMED_OUT =
       new Deferral(250, true, "replication timed out; the records may or may not be stored");
 

@@ -93,7 +93,7 @@ public final class Receiver {
 
   /** Returns why a sender should use another worker now, if it should. */
   public Optional<String> findRefusalReason() {
-    return Optional.ofNullable(findDeferral(/* includesStateMemory= */ true))
+    return Optional.ofNullable(findDeferral())
         .filter(Deferral::switchReceiver)
         .map(Deferral::reason);
   }
@@ -105,19 +105,17 @@ public final class Receiver {
     report
         .setRefusesInput(refusesInput())
         .setInputThrottled(context.inputLimiter().isThrottling())
-        .setStateMemoryFull(context.admission().isStateMemoryFull())
-        .setDeferredForStateMemory(context.admission().mayHaveDeferredForStateMemory())
         .addAllLimitedSiteIds(retryDeadlinesBySite.keySet());
   }
 
   private boolean refusesInput() {
-    Deferral deferral = findDeferral(/* includesStateMemory= */ false);
+    Deferral deferral = findDeferral();
     return (deferral != null && !deferral.equals(Deferral.OUT_OF_MEMORY))
         || context.inputLimiter().isThrottling();
   }
 
   /** Returns why no input is admitted now, or null. */
-  private @Nullable Deferral findDeferral(boolean includesStateMemory) {
+  private @Nullable Deferral findDeferral() {
     String membershipRefusalReason = context.membership().findRefusalReason();
     if (membershipRefusalReason != null) {
       int delayMillis = membershipRefusalReason.equals(WorkerMembership.UNCONFIRMED) ? 100 : 1_000;
@@ -132,9 +130,6 @@ public final class Receiver {
     if (!context.timeline().allowsInput()) {
       return Deferral.UNVERIFIED;
     }
-    if (includesStateMemory && context.admission().isStateMemoryFull()) {
-      return Deferral.STATE_MEMORY_FULL;
-    }
     BlockLog.Status status = log.getStatus();
     if (status == BlockLog.Status.FULL) {
       return Deferral.LOG_FULL;
@@ -147,15 +142,13 @@ public final class Receiver {
 
   /** Like {@link #findDeferral}, for input that has arrived, whose deferral it counts. */
   private @Nullable Deferral checkAvailability() {
-    Deferral deferral = findDeferral(/* includesStateMemory= */ true);
+    Deferral deferral = findDeferral();
     if (Deferral.LOG_FULL.equals(deferral)) {
       fullDeferralCount.increment();
     } else if (Deferral.LOG_STALLED.equals(deferral)) {
       stallDeferralCount.increment();
     } else if (Deferral.OUT_OF_MEMORY.equals(deferral)) {
       memoryDeferralCount.increment();
-    } else if (Deferral.STATE_MEMORY_FULL.equals(deferral)) {
-      context.admission().recordStateMemoryDeferral();
     }
     return deferral;
   }

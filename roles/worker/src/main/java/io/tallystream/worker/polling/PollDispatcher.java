@@ -13,6 +13,7 @@ import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.execution.Executor;
 import io.tallystream.worker.ingest.IngestHandler;
 import io.tallystream.worker.ingest.SiteRedirector;
+import io.tallystream.worker.spill.SpillDirectory;
 import io.tallystream.worker.storage.WorkerHealth;
 import io.tallystream.worker.storage.WorkerStorage;
 import io.tallystream.worker.timelines.TimelineHandler;
@@ -70,7 +71,8 @@ public final class PollDispatcher {
             storage,
             new IngestHandler(worker, redirector),
             health,
-            new Executor.Factory(worker, job, sandbox, storage));
+            new Executor.Factory(
+                worker, job, sandbox, storage, SpillDirectory.openDirectory(worker.environment())));
     worker
         .messenger()
         .setHandler(

@@ -23,6 +23,7 @@ final class CheckpointOutbox {
   private record Offer(CheckpointImage image, Map<String, Requests.Call> callsByHolder) {}
 
   private static final long MAX_RETAINED_BYTES = 512 << 20;
+  private static final int HEAP_DIVISOR = 8;
 
   private final WorkerContext context;
   private final Map<CheckpointRef, Offer> offers = new TreeMap<>(CheckpointStore.CHECKPOINT_ORDER);
@@ -41,7 +42,7 @@ final class CheckpointOutbox {
   void offerCheckpoint(CheckpointImage image, List<String> holders) {
     CheckpointRef checkpoint = image.checkpoint();
     removeOffer(checkpoint);
-    if (retainedBytes >= MAX_RETAINED_BYTES) {
+    if (retainedBytes >= Math.min(MAX_RETAINED_BYTES, context.getHeapShareBytes(HEAP_DIVISOR))) {
       dropCount.increment();
       return;
     }

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallystream.engine.PartitionState;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.worker.execution.PartitionAttempt.Phase;
 import io.tallystream.worker.execution.PartitionAttempt.Task;
+import io.tallystream.worker.spill.SpillDirectory;
+import io.tallystream.worker.spill.StateCache;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -25,13 +29,25 @@ class PartitionAttemptTest {
               new Class<?>[] {PartitionState.class},
               (proxy, method, arguments) -> 4_096L);
 
-  private final PartitionAttempt attempt =
-      new PartitionAttempt(
-          AttemptSpec.newBuilder()
-              .setPartition(3)
-              .setBootstrap(true)
-              .setCheckpoint(CheckpointRef.newBuilder().setBatch(7))
-              .build());
+  private final PartitionAttempt attempt = createAttempt();
+
+  private static PartitionAttempt createAttempt() {
+    Simulator simulator = new Simulator(1);
+    List<StateCache> caches = new ArrayList<>();
+    simulator
+        .createHost("worker")
+        .startProcess(
+            environment ->
+                caches.add(new StateCache(environment, SpillDirectory.openDirectory(environment))));
+    simulator.runUntil("the start", 10_000, () -> !caches.isEmpty());
+    return new PartitionAttempt(
+        AttemptSpec.newBuilder()
+            .setPartition(3)
+            .setBootstrap(true)
+            .setCheckpoint(CheckpointRef.newBuilder().setBatch(7))
+            .build(),
+        caches.get(0).createState());
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -42,8 +58,7 @@ class PartitionAttemptTest {
   })
   void allowsTasksByPhase(Phase phase, String expectedTasks, long expectedCommittedBatch) {
     Iterator<Runnable> transitions =
-        List.<Runnable>of(
-                () -> attempt.setLoadedState(STATE), attempt::confirmBootstrap, attempt::markEnded)
+        List.<Runnable>of(attempt::markLoaded, attempt::confirmBootstrap, attempt::markEnded)
             .iterator();
     while (attempt.getPhase() != phase) {
       transitions.next().run();
@@ -55,7 +70,8 @@ class PartitionAttemptTest {
 
   @Test
   void refusesSecondTaskUntilFirstHasFinished() {
-    attempt.setLoadedState(STATE);
+    attempt.getState().storeState(STATE);
+    attempt.markLoaded();
     attempt.startTask(Task.EXPORT_BOOTSTRAP);
     assertThatThrownBy(() -> attempt.startTask(Task.READ_LOOKUP_TABLE))
         .hasMessage(
@@ -69,7 +85,7 @@ class PartitionAttemptTest {
   void staysEndedWhenItsLoadFinishes() {
     attempt.startTask(Task.LOAD);
     attempt.markEnded();
-    attempt.setLoadedState(STATE);
+    attempt.markLoaded();
     attempt.confirmBootstrap();
     assertThat(attempt.getPhase()).isEqualTo(Phase.ENDED);
   }

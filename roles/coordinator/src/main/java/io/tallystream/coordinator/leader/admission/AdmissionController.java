@@ -2,6 +2,7 @@ package io.tallystream.coordinator.leader.admission;
 
 import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerView;
@@ -33,6 +34,9 @@ public final class AdmissionController {
 
   /** Without running tasks or progress for this long, publication is blocked and not slow. */
   private static final long BLOCKED_MILLIS = 8_000;
+
+  /** The state that a worker loads and spills again; see journal/spilling.md. */
+  private static final long SPILLED_BYTES_PER_MILLI = 200_000;
 
   private static final int EARLIER_BATCH_COUNT = 5;
   private static final long ALARM_DELAY_MILLIS = 60_000;
@@ -69,6 +73,9 @@ public final class AdmissionController {
   private long appliedBatchSum;
   private boolean limiting;
   private boolean blocked;
+
+  /** The time that the unpublished batches take to load and spill states, whatever their size. */
+  private long spillAllowanceMillis;
 
   /**
    * A lower bound of the workers' time for the oldest batch. They report only the latest batches'.
@@ -141,6 +148,10 @@ public final class AdmissionController {
     long nowMillis = context.getMonotonicMillis();
     long elapsedMillis = nowMillis - lastRunMillis;
     lastRunMillis = nowMillis;
+    spillAllowanceMillis =
+        LATE_WINDOW_BATCHES
+            * StateMemoryPolicy.findMaxSpilledBytes(state)
+            / SPILLED_BYTES_PER_MILLI;
     while (meter.getLastBatch() < metadata.getPlannedBatch()) {
       meter.addNextBatch(
           metadata.getPlans().countRecords(meter.getLastBatch(), meter.getLastBatch() + 1));
@@ -223,7 +234,8 @@ public final class AdmissionController {
    * alone exceed the setting, the cause is load, whatever the ledger's latency is.
    */
   private long getMaxBacklogMillis() {
-    long configuredMillis = context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS);
+    long configuredMillis =
+        context.getSetting(CoordinatorSettings.MAX_BACKLOG_MILLIS) + spillAllowanceMillis;
     return minWorkerMillis > configuredMillis
         ? configuredMillis
         : Math.max(configuredMillis, LEDGER_LATENCY_FACTOR * ledgerLatency.getFixedLatencyMillis());

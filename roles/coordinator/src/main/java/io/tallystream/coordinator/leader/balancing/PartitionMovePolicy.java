@@ -113,7 +113,7 @@ public record PartitionMovePolicy(ClusterState state, Metadata metadata, long no
     return commands;
   }
 
-  /** A backlog that waits for state memory counts as overload, which only moves can end. */
+  /** Spilling counts as overload, which only moves can end. */
   private boolean allowsBalancing() {
     return state.budget.allows(Work.PARTITION_MOVE, nowMillis)
         || StateMemoryPolicy.computeUsage(state) >= 1;

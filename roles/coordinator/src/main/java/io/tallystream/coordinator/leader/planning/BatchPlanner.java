@@ -8,7 +8,6 @@ import io.tallystream.coordinator.leader.polling.WorkerPoller;
 import io.tallystream.coordinator.leader.replication.PlanMemoryGuard;
 import io.tallystream.coordinator.leader.resends.ComparisonResultQueue;
 import io.tallystream.coordinator.leader.resends.ResendVerifier;
-import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.time.TimePlanner;
@@ -30,7 +29,7 @@ public final class BatchPlanner {
   private final ControlCommandQueue commands;
   private final ResendVerifier verifier;
   private final TimePlanner timePlanner;
-  private final BacklogGuard backlogGuard;
+
   private long intervalStartBatch;
   private boolean batchDue = true;
   private boolean allocating;
@@ -50,7 +49,6 @@ public final class BatchPlanner {
     this.commands = commands;
     this.verifier = verifier;
     this.timePlanner = timePlanner;
-    backlogGuard = new BacklogGuard(state, context.metadata);
     intervalStartBatch = context.metadata.getPlannedBatch();
   }
 
@@ -122,7 +120,7 @@ public final class BatchPlanner {
         || context.metadata.getPlans().countRecords(publishedBatch, plannedBatch)
             >= windowRecordCount
         || limits.computeFreeWindowBytes(state.publication.sumUnpublishedBytes()) == 0
-        || StateMemoryPolicy.countFittingRecords(state, context.metadata, windowRecordCount) == 0;
+        || StateMemoryPolicy.countFittingRecords(state, context.metadata) == 0;
   }
 
   /** The next leader continues from the logged expiry time. */
@@ -158,8 +156,10 @@ public final class BatchPlanner {
             limits.computeFreeWindowBytes(state.publication.sumUnpublishedBytes()));
     BlockSelector.Selection selection =
         new BlockSelector(state, context.metadata).selectBlocks(maxRecordCount, maxByteCount);
-    selection =
-        backlogGuard.addOldestBlocks(selection, maxRecordCount, context.getMonotonicMillis());
+    // The event times of the whole backlog let the watermark advance, which frees windows.
+    state.runs.setScansBacklog(
+        StateMemoryPolicy.hasLongBacklog(state, limits.windowRecordCount())
+            && !StateMemoryPolicy.listHeapShortages(state).isEmpty());
     admission.recordSelection(selection.capped());
     ComparisonResultQueue.Selection comparisonResults = verifier.selectComparisonResults();
     BatchAllocation.Builder started = timePlanner.startAllocation(commands.listNextCommands());
@@ -177,9 +177,7 @@ public final class BatchPlanner {
         && allocation.getComparisonResultsCount() == 0
         && !timePlanner.hasWaitingSource()
         && !timePlanner.endsSourceBacklog(allocation)
-        && !timePlanner.changesHeldJump(allocation)
-        // Only a batch frees expired and final keys, and no input will cause one.
-        && !context.alarms.isRaised(MemoryGuard.MEMORY_FULL)) {
+        && !timePlanner.changesHeldJump(allocation)) {
       logIdleTimeIfDue(allocation.getTimes(), onFinished);
       return;
     }

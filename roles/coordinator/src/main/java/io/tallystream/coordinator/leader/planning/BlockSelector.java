@@ -18,14 +18,11 @@ import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.AllocatedRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /** Selects the durable, unplanned blocks of one batch and groups them into ranges. */
@@ -37,8 +34,6 @@ record BlockSelector(ClusterState state, Metadata metadata) {
    * @param capped whether a limit left a backlog for the next batch
    */
   record Selection(List<AllocatedRange> ranges, long byteCount, boolean capped) {}
-
-  record OldestBlocks(List<AllocatedRange> ranges, long byteCount, long weightedRecordCount) {}
 
   private record SelectedRange(AllocatedRange.Builder builder, long recordCount) {}
 
@@ -77,9 +72,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
         Math.min(
             maxRecordCount,
             outputLimits.map(MapOutputLimits::getMaxBatchRecords).orElse(Long.MAX_VALUE));
-    long weightedRecordBudget =
-        StateMemoryPolicy.getMaxBatchRecords(
-            state, metadata, BatchLimits.computeLimits(state).windowRecordCount());
+    long weightedRecordBudget = StateMemoryPolicy.countFittingRecords(state, metadata);
     int windowsPerRow = StateMemoryPolicy.getMaxWindowsPerRow(state);
     long runBudget = getRunBudget();
     long byteBudget = maxByteCount;
@@ -119,50 +112,6 @@ record BlockSelector(ClusterState state, Metadata metadata) {
         createRanges(segments, outputLimits),
         sumSelectedBytes(segments),
         !rotation.isEmpty() || state.runs.hasBacklog());
-  }
-
-  /**
-   * Selects the block with the earliest event time if the watermark has reached it, and then up to
-   * {@code maxRecordCount} weighted records of blocks that are older than the next block of every
-   * segment.
-   */
-  OldestBlocks selectOldestBlocks(long maxRecordCount) {
-    List<Candidates> segments = listCandidates();
-    List<PendingBlock> blocks =
-        segments.stream()
-            .flatMap(candidates -> candidates.blocks.stream())
-            .sorted(Comparator.comparingLong(PendingBlock::minEventTimeMillis))
-            .toList();
-    if (!hasWindows()
-        || blocks.isEmpty()
-        || blocks.get(0).minEventTimeMillis() > metadata.getLastHeader().getWatermarkMillis()) {
-      return new OldestBlocks(List.of(), 0, 0);
-    }
-    long nextMillis = findNextEventTimeMillis(segments);
-    Set<PendingBlock> selected = Collections.newSetFromMap(new IdentityHashMap<>());
-    long recordCount = 0;
-    int windowsPerRow = StateMemoryPolicy.getMaxWindowsPerRow(state);
-    long runBudget = Math.min(MAX_INDEX_INTERVALS, getRunBudget());
-    for (PendingBlock block : blocks) {
-      if (recordCount >= maxRecordCount
-          || runBudget <= 0
-          || (!selected.isEmpty() && block.minEventTimeMillis() >= nextMillis)) {
-        break;
-      }
-      selected.add(block);
-      recordCount +=
-          StateMemoryPolicy.countWeightedRecords(
-              windowsPerRow, block.recordCount(), block.byteCount());
-      runBudget -= block.runCount();
-    }
-    for (Candidates candidates : segments) {
-      candidates.blocks.removeIf(block -> !selected.contains(block));
-      candidates.selectedCount = candidates.blocks.size();
-    }
-    return new OldestBlocks(
-        createRanges(segments, MapOutputLimits.computeLimits(state)),
-        sumSelectedBytes(segments),
-        recordCount);
   }
 
   private static long sumSelectedBytes(List<Candidates> segments) {

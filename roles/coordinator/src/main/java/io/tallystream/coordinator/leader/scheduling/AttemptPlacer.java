@@ -67,7 +67,7 @@ public final class AttemptPlacer {
   /**
    * Places an attempt on a live worker that {@code filter} accepts and that has none of {@code
    * partition}, and on a degraded one only if no other attempt runs. Returns nothing if no such
-   * worker holds a usable checkpoint and has room for it.
+   * worker holds a usable checkpoint. A speculative or standby attempt also needs room in the heap.
    */
   public Optional<StartAttempt> placeAttempt(
       int partition, Predicate<WorkerView> filter, StartReason reason) {
@@ -76,28 +76,19 @@ public final class AttemptPlacer {
       return Optional.empty();
     }
     List<StateSource> sources = StateSources.listSources(state, metadata, partition);
+    boolean maySpill =
+        reason != StartReason.SPECULATION
+            && (reason != StartReason.ASSIGNMENT || isRequired(partition));
     Optional<Copy> source =
         listUsableCopies(partition, sources).stream()
-            .filter(copy -> filter.test(copy.replica()) && hasRoom(copy.replica(), partition))
+            .filter(
+                copy ->
+                    filter.test(copy.replica()) && (maySpill || hasRoom(copy.replica(), partition)))
             .min(getPreference(partition, sources));
     source.ifPresent(copy -> recordPlacement(copy.replica(), partition));
     return source.map(
         copy ->
             new StartAttempt(copy.replica(), createSpec(partition, copy, sources, reason), reason));
-  }
-
-  /**
-   * Returns the best checkpoint of a partition that runs nowhere, if no replica has room for it.
-   */
-  Optional<Copy> findCopyWithoutRoom(int partition) {
-    if (!isRequired(partition)) {
-      return Optional.empty();
-    }
-    List<StateSource> sources = StateSources.listSources(state, metadata, partition);
-    List<Copy> usable = listUsableCopies(partition, sources);
-    return usable.stream().anyMatch(copy -> hasRoom(copy.replica(), partition))
-        ? Optional.empty()
-        : usable.stream().min(getPreference(partition, sources));
   }
 
   /** Returns whether {@code worker} may take an attempt that its partition can do without. */
@@ -185,18 +176,20 @@ public final class AttemptPlacer {
   private Comparator<Copy> getPreference(int partition, List<StateSource> sources) {
     return Comparator.comparing((Copy copy) -> !copy.replica().isEligible())
         .thenComparing(copy -> copy.replica().getDiskWaitMillis() >= BUSY_DISK_MILLIS)
+        .thenComparing(copy -> !hasRoom(copy.replica(), partition))
         .thenComparingLong(copy -> -copy.getBatch())
-        .thenComparingInt(copy -> rankDistance(copy.replica(), partition, sources))
+        .thenComparingInt(
+            copy ->
+                hasRoom(copy.replica(), partition)
+                    ? rankDistance(copy.replica(), partition, sources)
+                    : 0)
         .thenComparingInt(copy -> countAttempts(copy.replica()));
   }
 
-  /** A second attempt, such as a move's, is not required and must not stop the input. */
   private boolean hasRoom(WorkerView worker, int partition) {
-    long heapBytes = worker.getReport().getMaxHeapBytes();
-    long byteCount = sumStateBytes(worker) + state.stateSizes.getStateBytes(partition);
-    return isRequired(partition)
-        ? MemoryPolicy.canHoldState(heapBytes, byteCount)
-        : MemoryPolicy.canAdmitWithState(heapBytes, byteCount);
+    return MemoryPolicy.canHoldState(
+        worker.getReport().getMaxHeapBytes(),
+        sumStateBytes(worker) + state.stateSizes.getStateBytes(partition));
   }
 
   private void recordPlacement(WorkerView worker, int partition) {

@@ -4,13 +4,9 @@ import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command.Shortage;
 import io.tallystream.protocol.AlarmType;
-import io.tallystream.protocol.proto.WorkerPoll;
 import java.util.List;
-import java.util.Optional;
 
-/**
- * Raises the alarms of {@link StateMemoryPolicy}, and tells the workers whether to refuse input.
- */
+/** Raises the alarms of {@link StateMemoryPolicy}. */
 public final class MemoryGuard {
   private static final String NEXT_STEP =
       "Add workers, or raise -Xmx in jvm_options.worker and restart the workers one at a time.";
@@ -21,9 +17,6 @@ public final class MemoryGuard {
   private final ClusterState state;
 
   private List<Shortage> shortages = List.of();
-
-  /** Empty until this leader knows enough to replace the decision that the workers remember. */
-  private Optional<Boolean> refusesInput = Optional.empty();
 
   public MemoryGuard(LeaderContext context, ClusterState state) {
     this.context = context;
@@ -42,28 +35,17 @@ public final class MemoryGuard {
     return StateMemoryPolicy.computeUsage(state);
   }
 
-  public void addToPoll(WorkerPoll.Builder poll) {
-    refusesInput.ifPresent(poll::setStateMemoryFull);
-  }
-
   public void replaceShortages(List<Shortage> current) {
     context
         .getMetric("state_bytes", "Heap that the job's state takes, without second attempts.")
         .set(state.stateSizes.getTotalBytes());
-    replaceAlarms(current);
-    boolean full = current.stream().anyMatch(Shortage::refusesInput);
-    if (full || refusesInput.isPresent() || state.stateSizes.hasAllSizes()) {
-      refusesInput = Optional.of(full);
-    }
-  }
 
-  private void replaceAlarms(List<Shortage> current) {
     for (Shortage previous : shortages) {
       if (current.stream()
           .noneMatch(
               shortage ->
                   shortage.subject().equals(previous.subject())
-                      && shortage.refusesInput() == previous.refusesInput())) {
+                      && shortage.isExceeded() == previous.isExceeded())) {
         context.alarms.clearAlarm(getAlarmType(previous), previous.subject());
       }
     }
@@ -72,14 +54,14 @@ public final class MemoryGuard {
           getAlarmType(shortage),
           shortage.subject(),
           shortage.cause()
-              + (shortage.refusesInput()
-                  ? " Input is refused until there is room."
-                  : " Input is refused at that limit."));
+              + (shortage.isExceeded()
+                  ? " The rest is spilled to disk, which slows every batch."
+                  : " State beyond that limit is spilled to disk, which slows every batch."));
     }
     shortages = current;
   }
 
   private static AlarmType getAlarmType(Shortage shortage) {
-    return shortage.refusesInput() ? MEMORY_FULL : MEMORY_LOW;
+    return shortage.isExceeded() ? MEMORY_FULL : MEMORY_LOW;
   }
 }

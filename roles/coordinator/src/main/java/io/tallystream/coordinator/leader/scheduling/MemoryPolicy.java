@@ -1,22 +1,15 @@
 package io.tallystream.coordinator.leader.scheduling;
 
 import io.tallystream.coordinator.leader.state.Command.Shortage;
+import io.tallystream.protocol.StateMemoryLimit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/**
- * Decides from the workers' state and heaps whether the cluster may admit input that can add keys.
- * See journal/state-memory.md.
- */
+/** Compares the job's state with what the workers keep in their heaps. See journal/spilling.md. */
 final class MemoryPolicy {
-  /** The share of a heap that state may take. The rest is for input, tasks and the collector. */
-  private static final double STATE_SHARE = 0.6;
-
-  /** The share of a heap up to which a worker takes partitions that run nowhere else. */
-  private static final double PLACEMENT_SHARE = 0.7;
 
   /** The share of a limit from which an alarm warns. */
   private static final double WARNING_USAGE = 0.8;
@@ -26,14 +19,9 @@ final class MemoryPolicy {
 
   private MemoryPolicy() {}
 
-  /** Returns whether a worker with {@code heapBytes} may hold {@code stateBytes}. */
+  /** Returns whether a worker with {@code heapBytes} holds {@code stateBytes} without spilling. */
   static boolean canHoldState(long heapBytes, long stateBytes) {
-    return stateBytes <= PLACEMENT_SHARE * heapBytes;
-  }
-
-  /** Returns whether a worker may hold {@code stateBytes} without stopping the input. */
-  static boolean canAdmitWithState(long heapBytes, long stateBytes) {
-    return stateBytes < (long) (STATE_SHARE * heapBytes);
+    return stateBytes <= StateMemoryLimit.computeLimitBytes(heapBytes);
   }
 
   /**
@@ -58,12 +46,12 @@ final class MemoryPolicy {
       shortages.add(
           new Shortage(
               "",
-              totalStateBytes >= recoverableBytes,
+              /* isExceeded= */ false,
               "The job's state takes %d MiB of the %d MiB that the heaps can hold after the loss of one failure domain; %s is the fullest worker."
                   .formatted(totalStateBytes >> 20, recoverableBytes >> 20, fullest.name())));
     }
     for (Worker worker : reported) {
-      long maxBytes = (long) (STATE_SHARE * worker.heapBytes());
+      long maxBytes = StateMemoryLimit.computeLimitBytes(worker.heapBytes());
       if (worker.stateBytes() >= WARNING_USAGE * maxBytes) {
         shortages.add(
             new Shortage(
@@ -85,7 +73,10 @@ final class MemoryPolicy {
     List<Worker> reported = workers.stream().filter(worker -> worker.heapBytes() > 0).toList();
     long recoverableBytes = reported.isEmpty() ? 0 : computeRecoverableBytes(workers, reported);
     return reported.stream()
-        .mapToDouble(worker -> worker.stateBytes() / (STATE_SHARE * worker.heapBytes()))
+        .mapToDouble(
+            worker ->
+                (double) worker.stateBytes()
+                    / StateMemoryLimit.computeLimitBytes(worker.heapBytes()))
         .reduce(recoverableBytes > 0 ? (double) totalStateBytes / recoverableBytes : 0, Math::max);
   }
 
@@ -96,7 +87,7 @@ final class MemoryPolicy {
       return 0;
     }
     long minHeapBytes = reported.stream().mapToLong(Worker::heapBytes).min().orElseThrow();
-    long capacityBytes = (long) (STATE_SHARE * minHeapBytes * workers.size());
+    long capacityBytes = StateMemoryLimit.computeLimitBytes(minHeapBytes) * workers.size();
     long recoverableBytes = computeRecoverableBytes(workers, reported);
     return recoverableBytes > 0 ? Math.min(capacityBytes, recoverableBytes) : capacityBytes;
   }
@@ -104,17 +95,18 @@ final class MemoryPolicy {
   private static long computeRecoverableBytes(List<Worker> workers, List<Worker> reported) {
     // A worker that is down keeps counting: the reserve exists to cover its absence.
     long meanHeapBytes = reported.stream().mapToLong(Worker::heapBytes).sum() / reported.size();
-    Map<String, Long> heapBytesByDomain = new TreeMap<>();
+    Map<String, Long> limitBytesByDomain = new TreeMap<>();
     for (Worker worker : workers) {
-      heapBytesByDomain.merge(
-          worker.domain(), worker.heapBytes() > 0 ? worker.heapBytes() : meanHeapBytes, Long::sum);
+      limitBytesByDomain.merge(
+          worker.domain(),
+          StateMemoryLimit.computeLimitBytes(
+              worker.heapBytes() > 0 ? worker.heapBytes() : meanHeapBytes),
+          Long::sum);
     }
-    long survivingHeapBytes =
-        heapBytesByDomain.values().stream()
-            .sorted()
-            .limit(heapBytesByDomain.size() - 1)
-            .mapToLong(Long::longValue)
-            .sum();
-    return (long) (STATE_SHARE * survivingHeapBytes);
+    return limitBytesByDomain.values().stream()
+        .sorted()
+        .limit(limitBytesByDomain.size() - 1)
+        .mapToLong(Long::longValue)
+        .sum();
   }
 }

@@ -55,8 +55,7 @@ public record RecoveryPolicy(ClusterState state, Metadata metadata, long nowMill
     if (start.isEmpty()
         && liveCount == 0
         && state.hasAllInventories(nowMillis)
-        && !state.attempts.isBackingOff(partition, nowMillis)
-        && placer.findCopyWithoutRoom(partition).isEmpty()) {
+        && !state.attempts.isBackingOff(partition, nowMillis)) {
       return Optional.of(
           new RaiseAlarm(
               CHECKPOINT_MISSING,

@@ -62,7 +62,7 @@ public final class WarmStatePlanner {
             && domains.isBeside(attempts.get(0).worker, primary.name)
             && domains.isSuccessor(worker, partition)
             && !worker.attempts.containsKey(partition)
-            && MemoryPolicy.canAdmitWithState(
+            && MemoryPolicy.canHoldState(
                 worker.getReport().getMaxHeapBytes(), (long) (MEMORY_MARGIN * nextByteCount))) {
           command.addPartitions(partition);
           byteCount = nextByteCount;

@@ -47,7 +47,7 @@ public sealed interface Command {
   }
 
   /** A memory limit that is nearly or fully used. {@code subject} is that of its alarm. */
-  record Shortage(String subject, boolean refusesInput, String cause) {}
+  record Shortage(String subject, boolean isExceeded, String cause) {}
 
   /** Ends the wait for the workers' first reports. */
   record EnablePlacement() implements Command {}

@@ -14,7 +14,6 @@ public final class StateSizes {
   private final long[] measuredBatches;
   private int knownCount;
   private long knownBytes;
-  private boolean backlogBeyondLimit;
 
   StateSizes(int partitionCount) {
     stateBytes = new long[partitionCount];
@@ -46,15 +45,6 @@ public final class StateSizes {
 
   public boolean hasAllSizes() {
     return knownCount == stateBytes.length;
-  }
-
-  /** Returns whether a long, windowed backlog has met the limit on state, and is not finished. */
-  public boolean isBacklogBeyondLimit() {
-    return backlogBeyondLimit;
-  }
-
-  public void setBacklogBeyondLimit(boolean beyondLimit) {
-    backlogBeyondLimit = beyondLimit;
   }
 
   void applyReport(WorkerReport report) {

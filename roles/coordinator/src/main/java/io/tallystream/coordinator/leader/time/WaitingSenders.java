@@ -1,7 +1,6 @@
 package io.tallystream.coordinator.leader.time;
 
 import io.tallystream.coordinator.leader.context.LeaderContext;
-import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.WorkerReport;
@@ -26,11 +25,6 @@ final class WaitingSenders {
   /** When no worker last limited a site. */
   private long unlimitedMillis;
 
-  /**
-   * Initially true, because a worker that reported it to an earlier leader may have been removed.
-   */
-  private boolean mayWaitForStateMemory = true;
-
   WaitingSenders(LeaderContext context) {
     this.context = context;
     keyExpiryPauseMillis = context.metadata.getKeyExpiryPauseMillis();
@@ -43,8 +37,8 @@ final class WaitingSenders {
   }
 
   /**
-   * Limited sites hold it only for watermark_max_lag or until memory is low, so that windows close.
-   * They stop the expiry of keys without a limit; see {@link #advanceKeyExpiryPause}.
+   * Limited sites hold it only for watermark_max_lag, so that windows close. They stop the expiry
+   * of keys without a limit; see {@link #advanceKeyExpiryPause}.
    */
   boolean holdsExpiryTime(Collection<WorkerView> workers, long nowMillis) {
     List<WorkerReport> reports =
@@ -56,15 +50,7 @@ final class WaitingSenders {
       unlimitedMillis = nowMillis;
     }
     hasLimitedSite |= nowMillis < retryDeadlineMillis;
-    if (reports.stream().anyMatch(WorkerReport::getStateMemoryFull)) {
-      // An unreachable worker cannot report its deferrals.
-      mayWaitForStateMemory |=
-          reports.size() < workers.size()
-              || reports.stream().anyMatch(WorkerReport::getDeferredForStateMemory);
-    } else if (!reports.isEmpty()) {
-      mayWaitForStateMemory = false;
-    }
-    return mayWaitForStateMemory || (limitsSite && !hasHoldEnded(nowMillis) && !lacksMemory());
+    return limitsSite && !hasHoldEnded(nowMillis);
   }
 
   /**
@@ -105,10 +91,5 @@ final class WaitingSenders {
 
   private long getMaxLagMillis() {
     return context.metadata.getLastHeader().getTimes().getMaxLagMillis();
-  }
-
-  private boolean lacksMemory() {
-    return context.alarms.isRaised(MemoryGuard.MEMORY_LOW)
-        || context.alarms.isRaised(MemoryGuard.MEMORY_FULL);
   }
 }

@@ -18,16 +18,16 @@ class MemoryPolicyTest {
     // description, workers, domains, heap of each in MiB, total state in MiB, expected
     "90M subscribers on 8 workers, 8, 8, 2048, 4120, healthy",
     "90M subscribers on 300 lean workers, 300, 300, 256, 4120, healthy",
-    "one worker keeps no reserve, 1, 1, 1000, 479, healthy",
-    "one worker is warned, 1, 1, 1000, 480, warned",
-    "one worker is full, 1, 1, 1000, 600, refused",
-    "three workers below the warning, 3, 3, 1000, 959, healthy",
-    "three workers are warned, 3, 3, 1000, 960, warned",
-    "two of three workers just hold the state, 3, 3, 1000, 1199, warned",
-    "two of three workers cannot hold the state, 3, 3, 1000, 1200, refused",
-    "added workers end the refusal, 6, 6, 1000, 1200, healthy",
-    "larger heaps end the refusal, 3, 3, 2000, 1200, healthy",
-    "the reserve covers a whole domain, 6, 2, 1000, 1800, refused",
+    "one worker keeps no reserve, 1, 1, 1080, 479, healthy",
+    "one worker is warned, 1, 1, 1080, 480, warned",
+    "one worker is full, 1, 1, 1080, 600, spilling",
+    "three workers below the warning, 3, 3, 1080, 959, healthy",
+    "three workers are warned, 3, 3, 1080, 960, warned",
+    "two of three workers just hold the state, 3, 3, 1080, 1199, warned",
+    "two of three workers cannot hold the state, 3, 3, 1080, 1200, warned",
+    "added workers end the warning, 6, 6, 1080, 1200, healthy",
+    "larger heaps end the warning, 3, 3, 2000, 1200, healthy",
+    "the reserve covers a whole domain, 6, 2, 1080, 1800, warned",
   })
   void judgesEvenlyLoadedCluster(
       String description,
@@ -50,30 +50,30 @@ class MemoryPolicyTest {
   }
 
   @Test
-  void keepsAdmittingWhileSurvivorsUseTheReserve() {
+  void staysHealthyWhileSurvivorsUseTheReserve() {
     List<Worker> workers =
         List.of(
-            createWorker("a", 1000, 450), createWorker("b", 1000, 450), createWorker("c", 0, 0));
+            createWorker("a", 1080, 450), createWorker("b", 1080, 450), createWorker("c", 0, 0));
     assertThat(judgeCluster(workers, 900)).isEqualTo("healthy");
   }
 
   @Test
-  void refusesUntilAddedWorkersHaveTakenPartitionsOfFullWorker() {
+  void reportsSpillingUntilAddedWorkersHaveTakenPartitionsOfFullWorker() {
     List<Worker> workers =
         List.of(
-            createWorker("a", 1000, 650), createWorker("b", 4000, 0), createWorker("c", 4000, 0));
+            createWorker("a", 1080, 650), createWorker("b", 4000, 0), createWorker("c", 4000, 0));
     assertThat(MemoryPolicy.listShortages(workers, 650 * MIB))
         .containsExactly(
             new Shortage(
                 "a",
                 true,
-                "The job's state on a takes 650 MiB of the 600 MiB that its heap of 1000 MiB can hold."));
+                "The job's state on a takes 650 MiB of the 600 MiB that its heap of 1080 MiB can hold."));
   }
 
   @Test
   void reservesForTheLargestDomain() {
-    List<Worker> workers = List.of(createWorker("a", 1000, 300), createWorker("b", 9000, 300));
-    assertThat(judgeCluster(workers, 600)).isEqualTo("refused");
+    List<Worker> workers = List.of(createWorker("a", 1080, 300), createWorker("b", 9000, 300));
+    assertThat(judgeCluster(workers, 600)).isEqualTo("warned");
   }
 
   private static Worker createWorker(String name, long heapMebibytes, long stateMebibytes) {
@@ -85,6 +85,6 @@ class MemoryPolicyTest {
     if (shortages.isEmpty()) {
       return "healthy";
     }
-    return shortages.stream().anyMatch(Shortage::refusesInput) ? "refused" : "warned";
+    return shortages.stream().anyMatch(Shortage::isExceeded) ? "spilling" : "warned";
   }
 }

@@ -32,17 +32,9 @@ class StateMemoryPolicyTest {
             cluster -> reportState(cluster, 400).disconnectWorker(0),
             "shortages []"),
         table.createRow(
-            "only another worker has room",
-            cluster ->
-                reportState(cluster, 400)
-                    .report(1, report -> report.setMaxHeapBytes(500 << 20))
-                    .disconnectWorker(0),
-            "copy checkpoint p0 from w1 to w2",
-            "shortages []"),
-        table.createRow(
-            "no worker has room",
+            "no worker has room for a lost partition",
             cluster -> reportState(cluster, 800).disconnectWorker(0),
-            "shortages ['partitions' full]"));
+            "shortages []"));
   }
 
   private static TestCluster reportState(TestCluster cluster, long mebibytes) {
