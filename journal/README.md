@@ -95,6 +95,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [Reading CSV and JSON Lines](text-input.md) | One reader serves HTTP and `tally send`; it accepts harmless differences in how a file was saved, refuses whatever could change a bill, and `send` parses once into a spool. |
 | [Speed on other traffic](wide-workloads.md) | Key skew, id patterns and cluster shape change the cost little; the outliers were ledger reads, text parsing and an idle cluster, and lookups still miss their limit at full size on 8 cores and in a huge partition. |
 | [Blocks and checkpoints share one record store, and copies are pulled](worker-logs.md) | One small layer of deletable records over the write-ahead log serves both kinds of data, and one paged fetch serves new checkpoints, repair and single-copy tails. |
+| [Workers spill whole partitions](spilling.md) | State beyond the heaps slows batches, and no longer stops input. It replaces the next row. |
 | [State memory is admitted against the heaps that survive a domain](state-memory.md) | Input stops while a domain's partitions can still be recovered, and resumes once there is room. |
 | [The id index packs old intervals](id-index.md) | Closed streams live in immutable layers that are also the snapshot, and openings are limited on real intervals. |
 | [Brief polls while nothing is wrong](worker-polls.md) | Failure detection needs ten answers a second, but the scheduler needs two full reports; the other polls now get an empty answer. |

@@ -1,4 +1,4 @@
-"""A windowed job never drains an outage's backlog if its blocks with an old record alone exceed 60% of the heaps.
+"""A windowed job drains an outage's backlog although its blocks with an old record alone exceed 60% of the heaps.
 
 --control leaves out the old records."""
 import time

@@ -1,4 +1,4 @@
-"""A burst of keys causes state_memory_full. Input stays refused after the keys' time to live.
+"""A burst of keys causes state_memory_full. Input must still be accepted.
 
 --control sends only the first frame."""
 import time
