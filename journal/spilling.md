@@ -16,7 +16,7 @@ Neither that rate nor the heap's reserve of 48 MiB was compared with other value
 ## Measurement
 
 Three workers with 128 MiB heaps and 192 partitions, on a shared machine, one run: 13.2 million keys (1,188 MB, 2.95 times the heaps) were billed in 12 s.
-After a worker's kill, the other two recovered its partitions and updated every key in 28 s.
+After a worker's kill, the other two recovered its partitions and updated every key in 28 s. A second run, with 13.86 million keys (3.03 times), took 9 s and 18 s, and its export was exact.
 
 ## Not built
 

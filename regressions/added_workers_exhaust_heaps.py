@@ -1,4 +1,4 @@
-"""An outage's backlog stops at state_memory_full. Once three workers are added, it resumes before the partitions have moved.
+"""An outage's backlog causes state_memory_full, and three workers are added. No heap may be exhausted.
 
 --control adds no worker."""
 import glob
