@@ -28,6 +28,7 @@ class DecoderInventoryTest {
 
   private static final Map<String, String> FUZZ_TESTS_BY_DECODER =
       Map.ofEntries(
+          entry("AddedColumns", "AddedColumnsTest.skipsOrRefusesMutatedColumns"),
           entry("AtomicFiles", FILES),
           entry("VersionReader", COLUMNS),
           entry("AuditState", "AuditStateTest.decodersRefuseMutatedInputCleanly"),
