@@ -28,7 +28,8 @@ def run_case(work_directory):
     require_condition(IS_CONTROL or state_bytes >= 9 * (HEAP_MEBIBYTES << 20), f"state_bytes={state_bytes} is below three times the heaps")
     # All rows have equal aggregates, so this prints one line: the row count and the last aggregate.
     export = subprocess.Popen(cluster.create_command("ledger", "export", "--format", "csv"), stdout=subprocess.PIPE)
-    summary = subprocess.run(["awk", "-F,", "NR > 1 { counts[$NF + 0]++ } END { for (value in counts) print counts[value], value }"], stdin=export.stdout, capture_output=True, text=True).stdout.strip()
+    awk_program = "NR > 1 { counts[$NF + 0]++ } END { for (value in counts) print counts[value], value }"
+    summary = subprocess.run(["awk", "-F,", awk_program], stdin=export.stdout, capture_output=True, text=True).stdout.strip()
     expected = f"{SUBSCRIBER_COUNT * WINDOW_COUNT} 200"
     return report_result(expected, summary, summary == expected)
 
