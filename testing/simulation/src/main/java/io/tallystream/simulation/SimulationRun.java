@@ -64,7 +64,8 @@ public final class SimulationRun {
           "release_stalled",
           "slow_disk",
           "slow_link",
-          "worker_disk_full");
+          "worker_disk_full",
+          "zone_lost");
 
   private final Simulator simulator;
   private final SimulatedCluster cluster;
@@ -143,6 +144,9 @@ public final class SimulationRun {
     injector.stopFaults();
     archive.stopFaults();
     waitUntil("the minimum number of batches", () -> getPublishedBatch() >= MIN_BATCH_COUNT);
+    if (cluster.hasZones()) {
+      new ZoneLossPhase(this).runPhase();
+    }
     if (simulator.drawChance(FORK_PROBABILITY)) {
       new ForkPhase(this).runPhase();
     }

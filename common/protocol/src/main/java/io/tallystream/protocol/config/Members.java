@@ -70,14 +70,16 @@ public final class Members {
     changed.forEach(member -> remaining.put(member.getName(), member));
     UnaryOperator<WorkerMember> replace =
         member -> Objects.requireNonNullElse(remaining.remove(member.getName()), member);
-    return membership.toBuilder()
-        .setVersion(membership.getVersion() + 1)
-        .clearOtherNodes()
-        .addAllOtherNodes(membership.getOtherNodesList().stream().map(replace).toList())
-        .clearWorkers()
-        .addAllWorkers(membership.getWorkersList().stream().map(replace).toList())
-        .addAllWorkers(remaining.values())
-        .build();
+    Membership next =
+        membership.toBuilder()
+            .setVersion(membership.getVersion() + 1)
+            .clearOtherNodes()
+            .addAllOtherNodes(membership.getOtherNodesList().stream().map(replace).toList())
+            .clearWorkers()
+            .addAllWorkers(membership.getWorkersList().stream().map(replace).toList())
+            .addAllWorkers(remaining.values())
+            .build();
+    return ZoneRule.resetInvalidState(membership, next);
   }
 
   /** Returns the entries of all roles, by name. */
@@ -128,17 +130,25 @@ public final class Members {
 
   private static Map<String, String> listValues(WorkerMember member) {
     return Map.of(
-        "domain", member.getDomain(),
-        "host", member.getHost(),
-        "node_port", Integer.toString(member.getNodePort()),
-        "http_port", Integer.toString(member.getHttpPort()),
-        "site_port", Integer.toString(member.getSitePort()));
+        "domain",
+        member.getDomain(),
+        "zone",
+        member.getZone(),
+        "host",
+        member.getHost(),
+        "node_port",
+        Integer.toString(member.getNodePort()),
+        "http_port",
+        Integer.toString(member.getHttpPort()),
+        "site_port",
+        Integer.toString(member.getSitePort()));
   }
 
   public static WorkerMember toMember(NodeSpec node, State state) {
     return WorkerMember.newBuilder()
         .setName(node.name())
         .setDomain(node.domain())
+        .setZone(node.zone())
         .setHost(node.host())
         .setNodePort(node.nodePort())
         .setHttpPort(node.httpPort())
@@ -159,6 +169,7 @@ public final class Members {
         member.getHost(),
         member.getNodePort(),
         member.getHttpPort(),
-        member.getSitePort());
+        member.getSitePort(),
+        member.getZone());
   }
 }

@@ -26,7 +26,8 @@ public final class FileEdits {
                     node.host(),
                     node.nodePort(),
                     node.httpPort(),
-                    node.sitePort()));
+                    node.sitePort(),
+                    node.zone()));
   }
 
   public static UnaryOperator<ClusterSpec> setNodePort(String nodeName, int port) {
@@ -42,7 +43,8 @@ public final class FileEdits {
                     node.host(),
                     port,
                     node.httpPort(),
-                    node.sitePort()));
+                    node.sitePort(),
+                    node.zone()));
   }
 
   private static ClusterSpec replaceNode(

@@ -55,6 +55,7 @@ public final class InvariantChecker {
             new PublishedPlansNeverChange(),
             new PublishedBatchesAreArchived(cluster, history),
             new LineageIsRetained(history, partitionCount),
+            new OneZoneIsMarkedAtMost(),
             new RepairRestoresAllCopies(cluster, history),
             new SavedRecordsAreBilledOnce(history),
             new OnlyAdmittedOffsetsAreBilled(history),

@@ -36,7 +36,8 @@ public final class CoordinatorMover {
           Objects.requireNonNullElse(host, node.host()),
           Objects.requireNonNullElse(nodePort, node.nodePort()),
           Objects.requireNonNullElse(httpPort, node.httpPort()),
-          0);
+          0,
+          node.zone());
     }
 
     boolean isEmpty() {
@@ -149,6 +150,8 @@ public final class CoordinatorMover {
             true,
             "domain",
             node.domain(),
+            "zone",
+            node.zone(),
             "host",
             node.host(),
             "node_port",

@@ -13,6 +13,7 @@ import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.PossibleLoss;
 import io.tallystream.protocol.proto.WorkerDisks;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -105,8 +106,9 @@ public final class DiskLossDetector {
   }
 
   private boolean isDamageBeyondFaultModel() {
-    return WorkerRegistry.countDomains(streamDamagedWorkers().toList())
-        >= state.cluster.getDurableDomainCount();
+    List<WorkerView> damaged = streamDamagedWorkers().toList();
+    return WorkerRegistry.countDomains(damaged) >= state.cluster.getDurableDomainCount()
+        && !WorkerRegistry.isInReplicatedZone(damaged);
   }
 
   /** Each entry raises the versions again, so all but the first after a start await a release. */

@@ -7,6 +7,7 @@ import io.tallystream.protocol.config.LedgerMembers;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.ZoneRule;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MembershipRequest;
@@ -60,9 +61,11 @@ public record ConfigurationPolicy(ClusterSpec cluster) {
     return moved.isEmpty() && logged.getSingleCopy() == cluster.singleCopy()
         ? Optional.empty()
         : Optional.of(
-            Members.replaceMembers(logged, moved).toBuilder()
-                .setSingleCopy(cluster.singleCopy())
-                .build());
+            ZoneRule.resetInvalidState(
+                logged,
+                Members.replaceMembers(logged, moved).toBuilder()
+                    .setSingleCopy(cluster.singleCopy())
+                    .build()));
   }
 
   /**

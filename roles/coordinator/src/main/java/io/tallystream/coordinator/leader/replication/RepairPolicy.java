@@ -206,12 +206,12 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
    */
   private List<Target> chooseTargets(Round round, List<WorkerView> replicas, long key) {
     List<WorkerView> eligible = replicas.stream().filter(WorkerView::isEligible).toList();
-    if (WorkerRegistry.countDomains(eligible) >= round.copyCount) {
+    if (WorkerRegistry.countDomains(eligible) >= round.copyCount
+        && !state.workers.canAddZone(eligible)) {
       return List.of();
     }
     round.complete = false;
-    if (replicas.stream().anyMatch(WorkerView::isDraining)
-        || WorkerRegistry.countDomains(eligible) < state.cluster.getDurableDomainCount()) {
+    if (replicas.stream().anyMatch(WorkerView::isDraining) || !state.workers.isDurable(eligible)) {
       round.drained = false;
     }
     if (replicas.stream().noneMatch(replica -> replica.isLive())) {

@@ -242,7 +242,8 @@ public final class RunCollector {
         List<WorkerView> replicas = segment.listReplicas(block.index(), block.index() + 1);
         List<WorkerView> previousReplicas =
             Stream.concat(replicas.stream(), Stream.of(worker)).toList();
-        if (WorkerRegistry.countDomains(previousReplicas) >= cluster.getDurableDomainCount()) {
+        if (WorkerRegistry.countDomains(previousReplicas) >= cluster.getDurableDomainCount()
+            && !WorkerRegistry.isInReplicatedZone(previousReplicas)) {
           lostBlocks.recordDurableBlock(segment.id, block.index());
         }
         if (replicas.isEmpty()) {
