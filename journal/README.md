@@ -122,7 +122,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [The comparison with 0.1 on 32 cores](comparison-with-0.1.md) | The reference workload takes 0.92 times the CPU and 53% of the disk bytes; hundreds of workers and a restart got worse. |
 | [Emitted events are items of the audit trail](emitted-events.md) | They reuse its replicas and backups; a delivery's cursor is in Kafka, and a logged copy bounds expiry. |
 | [One logged feature level](feature-level.md) | A new release behaves like the old one until the operator finalizes; support is read from open connections. |
-| [Zones](zones.md) | Acknowledgements need two zones; the loss of at most one is logged in the membership. |
+| [Zones](zones.md) | Built, model-checked and measured, but reverted before its verification finished. |
 | [Ledger nodes and coordinator addresses change in a running cluster](ledger-membership.md) | The states of ledger nodes only advance, so lists from different timelines merge; a coordinator's move is logged before it restarts. |
 | [The archive on the publication path](archive-publication.md) | Ledger nodes upload blocks, and a conditional manifest precedes publication; it costs about 11% more CPU, and misses its latency target. |
 | [The reducer's image is the checkpoint and the ledger's state](one-image.md) | One format replaces increments and most merges; the ledger's CPU falls, and disk bytes do not. |

@@ -1,12 +1,15 @@
 # Zones
 
+Zones are not in the product. The commit "Acknowledge in two zones, and log the loss of one" (e87fcc57) has the code and the manual, and the next one reverts it, because its verification did not finish.
+Seed 133 fails there: `LedgerLossPhase` retires a zone's only ledger node, and then awaits a standby in another zone.
+
 ## Problem
 
 Two data centres had no layout that survived the loss of one. With a domain per data centre, input stopped. With a domain per rack, 25,000 to 31,000 acknowledged records were lost.
 
 ## Decision
 
-The zone state is part of the logged `Membership`, which workers already store, confirm after a start and report by version. [docs/zones.md](../docs/zones.md) lists the states.
+The zone state is part of the logged `Membership`, which workers already store, confirm after a start and report by version. The states are unconfirmed, replicated, lost and restoring.
 The leader's inferences that one silent domain hides no acknowledged block (watermark, `input_unreported`, `input_possibly_lost`) extend to a zone only while the log says that its data is replicated elsewhere.
 
 ## Model check
@@ -23,7 +26,7 @@ With all rules, no zone that may be marked holds every copy, and the mark can al
 | The same processes confirm in a second round | A worker confirms, restarts, and learns the mark from a peer that confirms later. |
 | The blocks of the second round are copied before the end | They remain in one zone. |
 
-The simulator found what the model omits: the leader took its own proposal of `RESTORING` for the logged state, and ended the mark although the log had not applied that proposal. Transitions now read only the log.
+In the simulator, a mark once ended without the state `RESTORING`. The leader decided from its own proposal instead of the log; that seed passes since transitions read only the log.
 
 ## Measurements
 

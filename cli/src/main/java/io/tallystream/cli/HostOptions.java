@@ -3,15 +3,12 @@ package io.tallystream.cli;
 import io.tallystream.cluster.admin.credentials.SecureClusterSetup;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
-import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.protocol.config.NodeSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParseResult;
 
@@ -30,59 +27,18 @@ final class HostOptions {
       description = "The machines, over which each role is spread in turn. Default: 127.0.0.1.")
   private List<String> hosts = List.of("127.0.0.1");
 
-  @Option(
-      names = "--tiebreaker-host",
-      paramLabel = "HOST",
-      description = "With two --zones, a machine outside both, which runs one coordinator.")
-  private @Nullable String tiebreakerHost;
-
   ClusterTemplate createTemplate(NewClusterOptions clusterOptions, ParseResult given) {
-    checkZones(clusterOptions);
     ClusterTemplate template =
-        clusterOptions
-            .createTemplate()
-            .setTls(true)
-            .setHostResolver(this::selectHost)
-            .setTiebreakerHost(tiebreakerHost);
+        clusterOptions.createTemplate().setTls(true).setHostResolver(this::selectHost);
     if (!given.hasMatchedOption("--coordinators")
         && Set.copyOf(hosts).size() >= LARGE_COORDINATOR_COUNT) {
       template.setCoordinatorCount(LARGE_COORDINATOR_COUNT);
     }
     if (!given.hasMatchedOption("--ledger-shards")) {
       int maxNodeCount = Math.min(MAX_DEFAULT_NODE_COUNT, clusterOptions.getPartitionCount());
-      int nodeCount = Math.max(Set.copyOf(hosts).size(), clusterOptions.countZones());
-      template.setLedgerShardCount(Math.max(1, Math.min(nodeCount, maxNodeCount)));
+      template.setLedgerShardCount(Math.max(1, Math.min(Set.copyOf(hosts).size(), maxNodeCount)));
     }
     return template;
-  }
-
-  private void checkZones(NewClusterOptions clusterOptions) {
-    List<String> zones = clusterOptions.getZones();
-    boolean hasTwoZones = clusterOptions.countZones() == 2;
-    if (tiebreakerHost != null && (!hasTwoZones || hosts.contains(tiebreakerHost))) {
-      throw new ConfigurationException(
-          "--tiebreaker-host %s needs two --zones, and must not be one of --hosts"
-              .formatted(tiebreakerHost));
-    }
-    if (zones.isEmpty() || hosts.size() == 1) {
-      return;
-    }
-    if (hosts.size() != zones.size()) {
-      throw new ConfigurationException(
-          "--zones has %d values for %d --hosts; name each host's zone, in the same order"
-              .formatted(zones.size(), hosts.size()));
-    }
-    int zoneCount = clusterOptions.countZones();
-    if (IntStream.range(0, Math.min(zones.size(), LARGE_COORDINATOR_COUNT - 1))
-        .anyMatch(index -> zones.indexOf(zones.get(index)) != index % zoneCount)) {
-      throw new ConfigurationException(
-          "--zones %s would spread the coordinators unevenly; order --hosts so that the zones alternate"
-              .formatted(zones));
-    }
-    if (hasTwoZones && tiebreakerHost == null) {
-      throw new ConfigurationException(
-          "two --zones need --tiebreaker-host, so that a majority of the coordinators survives the loss of either");
-    }
   }
 
   /** Node names end in their index within the role. */

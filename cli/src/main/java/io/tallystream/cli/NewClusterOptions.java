@@ -7,7 +7,6 @@ import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.metering.BuiltInJobs;
 import io.tallystream.postgresql.Database;
 import io.tallystream.protocol.config.ClusterSpec;
-import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,8 +36,8 @@ final class NewClusterOptions {
       names = "--ledger-shards",
       paramLabel = "N",
       description =
-          "Ledger node count; from 2 on, the ledger survives the loss of one. Default: one per host, up to 6, or one per zone.")
-  private @Nullable Integer ledgerShardCount;
+          "Ledger node count; from 2 on, the ledger survives the loss of one. Default: one per host, up to 6.")
+  private int ledgerShardCount = 1;
 
   @Option(names = "--partitions", paramLabel = "N", description = "Partition count." + DEFAULT)
   private int partitionCount = 1000;
@@ -76,13 +75,6 @@ final class NewClusterOptions {
   private boolean singleCopy;
 
   @Option(
-      names = "--zones",
-      split = ",",
-      paramLabel = "ZONE",
-      description = "The data centres, over which each role is spread in turn; see docs/zones.md.")
-  private List<String> zones = List.of();
-
-  @Option(
       names = "--for-tests",
       description = "Allow tally bench and tally feed to write generated usage into the cluster.")
   private boolean forTests;
@@ -95,14 +87,6 @@ final class NewClusterOptions {
   private @Nullable String archiveUrl;
 
   @Mixin private LedgerOptions ledgerOptions;
-
-  List<String> getZones() {
-    return zones;
-  }
-
-  int countZones() {
-    return (int) zones.stream().distinct().count();
-  }
 
   int getPartitionCount() {
     return partitionCount;
@@ -126,9 +110,7 @@ final class NewClusterOptions {
     return new ClusterTemplate()
         .setWorkerCount(workerCount)
         .setCoordinatorCount(coordinatorCount)
-        .setLedgerShardCount(
-            ledgerShardCount == null ? Math.max(1, countZones()) : ledgerShardCount)
-        .setZones(zones)
+        .setLedgerShardCount(ledgerShardCount)
         .setPartitionCount(partitionCount)
         .setBatchInterval(batchInterval)
         .setBasePort(basePort)
@@ -185,11 +167,6 @@ final class NewClusterOptions {
     addDifference(ignored, given, "--base-port", spec.nodes().get(0).nodePort());
     addDifference(ignored, given, "--set", spec.settings());
     addDifference(ignored, given, "--single-copy", spec.singleCopy());
-    addDifference(
-        ignored,
-        given,
-        "--zones",
-        spec.getNodes(Role.WORKER).stream().map(NodeSpec::zone).limit(zones.size()).toList());
     return ignored;
   }
 

@@ -64,8 +64,7 @@ public final class SimulationRun {
           "release_stalled",
           "slow_disk",
           "slow_link",
-          "worker_disk_full",
-          "zone_lost");
+          "worker_disk_full");
 
   private final Simulator simulator;
   private final SimulatedCluster cluster;
@@ -144,9 +143,6 @@ public final class SimulationRun {
     injector.stopFaults();
     archive.stopFaults();
     waitUntil("the minimum number of batches", () -> getPublishedBatch() >= MIN_BATCH_COUNT);
-    if (cluster.hasZones()) {
-      new ZoneLossPhase(this).runPhase();
-    }
     if (simulator.drawChance(FORK_PROBABILITY)) {
       new ForkPhase(this).runPhase();
     }

@@ -12,13 +12,11 @@ import io.tallystream.runtime.Disk;
 import io.tallystream.worker.storage.WorkerLogWriter;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /** Spreads blocks and checkpoints over the workers' empty disks. Thread-safe. */
 final class WorkerDiskWriter {
@@ -26,7 +24,6 @@ final class WorkerDiskWriter {
   private static final int BATCHES_PER_PLACEMENT = 16;
 
   private final List<List<WorkerLogWriter>> writersByDomain;
-  private final List<String> zonesByDomainIndex = new ArrayList<>();
 
   WorkerDiskWriter(
       ClusterSpec cluster,
@@ -36,9 +33,6 @@ final class WorkerDiskWriter {
       throws IOException {
     Map<String, List<WorkerLogWriter>> writers = new LinkedHashMap<>();
     for (NodeSpec worker : cluster.getNodes(Role.WORKER)) {
-      if (!writers.containsKey(worker.domain())) {
-        zonesByDomainIndex.add(worker.zone());
-      }
       writers
           .computeIfAbsent(worker.domain(), domain -> new ArrayList<>())
           .add(
@@ -76,16 +70,11 @@ final class WorkerDiskWriter {
   private List<WorkerLogWriter> selectReplicas(long placementKey) {
     int domainCount = writersByDomain.size();
     List<WorkerLogWriter> replicas = new ArrayList<>();
-    List<Integer> domainIndexes = new ArrayList<>(IntStream.range(0, domainCount).boxed().toList());
-    Collections.rotate(domainIndexes, -Math.floorMod(placementKey, domainCount));
-    String firstZone = zonesByDomainIndex.get(domainIndexes.get(0));
-    domainIndexes.stream()
-        .filter(index -> !zonesByDomainIndex.get(index).equals(firstZone))
-        .findFirst()
-        .ifPresent(index -> Collections.swap(domainIndexes, 1, domainIndexes.indexOf(index)));
-    for (int domainIndex :
-        domainIndexes.subList(0, Math.min(domainCount, ClusterSpec.TARGET_COPY_COUNT))) {
-      List<WorkerLogWriter> writers = writersByDomain.get(domainIndex);
+    for (int copyIndex = 0;
+        copyIndex < Math.min(domainCount, ClusterSpec.TARGET_COPY_COUNT);
+        copyIndex++) {
+      List<WorkerLogWriter> writers =
+          writersByDomain.get((Math.floorMod(placementKey, domainCount) + copyIndex) % domainCount);
       replicas.add(writers.get(Math.floorMod(placementKey / domainCount, writers.size())));
     }
     return replicas;

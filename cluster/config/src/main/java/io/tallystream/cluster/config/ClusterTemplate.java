@@ -33,8 +33,6 @@ public final class ClusterTemplate {
   private boolean tls;
   private boolean forTests;
   private String archiveUrl = "";
-  private List<String> zones = List.of();
-  private @Nullable String tiebreakerHost;
   private @Nullable Path baseDirectory;
   private @Nullable Database ledgerDatabase;
   private JobConfig job = new JobConfig(JobConfig.DEFAULT_NAME, Map.of(), List.of());
@@ -131,21 +129,6 @@ public final class ClusterTemplate {
     return this;
   }
 
-  /**
-   * Spreads each role over {@code names} in turn. With two zones, the last coordinator is in a
-   * third.
-   */
-  public ClusterTemplate setZones(List<String> names) {
-    zones = List.copyOf(names);
-    return this;
-  }
-
-  /** Sets the host of the coordinator outside two zones; null leaves it to the host resolver. */
-  public ClusterTemplate setTiebreakerHost(@Nullable String host) {
-    tiebreakerHost = host;
-    return this;
-  }
-
   /** Returns the number of consecutive ports that the nodes use. */
   public int getPortCount() {
     return 2 * (coordinatorCount + ledgerShardCount) + 3 * workerCount;
@@ -228,20 +211,9 @@ public final class ClusterTemplate {
       if (role == Role.WORKER) {
         ports += ", site_port = " + port++;
       }
-      boolean isTiebreaker =
-          role == Role.COORDINATOR
-              && nodeIndex == nodeCount - 1
-              && zones.stream().distinct().count() == 2;
-      String host =
-          isTiebreaker && tiebreakerHost != null ? tiebreakerHost : hostResolver.apply(name);
-      String zone =
-          zones.isEmpty()
-              ? ""
-              : ", zone = "
-                  + quoteString(isTiebreaker ? "tiebreaker" : zones.get(nodeIndex % zones.size()));
       lines.add(
-          "  { name = %s, role = %s, host = %s, %s%s }"
-              .formatted(name, roleName, quoteString(host), ports, zone));
+          "  { name = %s, role = %s, host = %s, %s }"
+              .formatted(name, roleName, quoteString(hostResolver.apply(name)), ports));
     }
     return port;
   }

@@ -44,7 +44,7 @@ final class ConfigParser {
           NodeEntries.FIRST_LEDGER_NODES_KEY,
           "nodes");
   private static final List<String> NODE_KEYS =
-      List.of("name", "role", "host", "domain", "zone", "node_port", "http_port", "site_port");
+      List.of("name", "role", "host", "domain", "node_port", "http_port", "site_port");
   private static final List<String> ROLE_NAMES =
       Arrays.stream(Role.values()).map(ClusterConfig::formatRole).toList();
 
@@ -209,8 +209,7 @@ final class ConfigParser {
         host,
         getPort(node, "node_port"),
         getPort(node, "http_port"),
-        role == Role.WORKER ? getPort(node, "site_port") : 0,
-        node.hasPath("zone") ? node.getString("zone") : "");
+        role == Role.WORKER ? getPort(node, "site_port") : 0);
   }
 
   private static int getPort(Config node, String key) {

@@ -65,7 +65,7 @@ public final class NodeEntries {
   }
 
   private static String formatEntry(NodeSpec node) {
-    return "{ name = %s, role = %s, host = %s, node_port = %d, http_port = %d%s, domain = %s%s }"
+    return "{ name = %s, role = %s, host = %s, node_port = %d, http_port = %d%s, domain = %s }"
         .formatted(
             node.name(),
             ClusterConfig.formatRole(node.role()),
@@ -73,8 +73,7 @@ public final class NodeEntries {
             node.nodePort(),
             node.httpPort(),
             node.role() == Role.WORKER ? ", site_port = " + node.sitePort() : "",
-            ConfigUtil.quoteString(node.domain()),
-            node.zone().isEmpty() ? "" : ", zone = " + ConfigUtil.quoteString(node.zone()));
+            ConfigUtil.quoteString(node.domain()));
   }
 
   /** Returns a text in which a change of the nodes of {@code role} keeps the shard count. */

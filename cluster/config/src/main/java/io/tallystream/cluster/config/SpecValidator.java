@@ -34,7 +34,6 @@ public final class SpecValidator {
         1,
         spec.partitionCount() / ledgerNodeCount);
     checkNodesAreDistinct(spec);
-    checkZones(spec);
     long domainCount = spec.getNodes(Role.WORKER).stream().map(NodeSpec::domain).distinct().count();
     if (domainCount < spec.getDurableDomainCount()) {
       throw new ConfigurationException(
@@ -71,30 +70,6 @@ public final class SpecValidator {
           throw new ConfigurationException(
               "%s and %s both listen on %s".formatted(owner, node.name(), endpoint));
         }
-      }
-    }
-  }
-
-  private static void checkZones(ClusterSpec spec) {
-    if (spec.nodes().stream().allMatch(node -> node.zone().isEmpty())) {
-      return;
-    }
-    if (spec.singleCopy()) {
-      throw new ConfigurationException(
-          "single_copy=true contradicts zones, which require copies in 2; remove one of them");
-    }
-    Map<String, String> zonesByDomain = new HashMap<>();
-    for (NodeSpec node : spec.nodes()) {
-      if (node.zone().isEmpty()) {
-        throw new ConfigurationException(
-            "node %s has no zone; give every node one, or none".formatted(node.name()));
-      }
-      checkName("zone", node.zone());
-      String zone = zonesByDomain.computeIfAbsent(node.domain(), domain -> node.zone());
-      if (!zone.equals(node.zone())) {
-        throw new ConfigurationException(
-            "domain=%s is in the zones %s and %s; give each zone its own domain names"
-                .formatted(node.domain(), zone, node.zone()));
       }
     }
   }

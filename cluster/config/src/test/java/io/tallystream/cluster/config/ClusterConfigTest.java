@@ -180,16 +180,4 @@ class ClusterConfigTest {
         .isEqualTo(definitions.get(1))
         .isNotEqualTo(definitions.get(2));
   }
-
-  @Test
-  void readsZonesAndRefusesInconsistentOnes() throws IOException {
-    String text = new ClusterTemplate().setZones(List.of("east", "west")).formatConfig();
-    assertThat(readConfig(text).spec().getNodes(Role.COORDINATOR))
-        .extracting(NodeSpec::zone)
-        .containsExactly("east", "west", "tiebreaker");
-    assertThatThrownBy(() -> readConfig(text.replace("tiebreaker", "")))
-        .hasMessageContaining("coordinator-2 has no zone");
-    assertThatThrownBy(() -> readConfig(text.replace("zone =", "domain = rack, zone =")))
-        .hasMessageContaining("domain=rack is in the zones east and west");
-  }
 }

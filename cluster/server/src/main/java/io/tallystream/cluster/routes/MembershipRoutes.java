@@ -137,8 +137,7 @@ public final class MembershipRoutes {
             body.path("host").asText(),
             body.path("node_port").asInt(),
             body.path("http_port").asInt(),
-            role == Role.WORKER ? body.path("site_port").asInt() : 0,
-            body.path("zone").asText());
+            role == Role.WORKER ? body.path("site_port").asInt() : 0);
     boolean portsValid =
         Stream.of(node.nodePort(), node.httpPort(), node.sitePort())
             .limit(role == Role.WORKER ? 3 : 2)

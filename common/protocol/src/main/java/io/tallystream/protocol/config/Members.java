@@ -70,16 +70,14 @@ public final class Members {
     changed.forEach(member -> remaining.put(member.getName(), member));
     UnaryOperator<WorkerMember> replace =
         member -> Objects.requireNonNullElse(remaining.remove(member.getName()), member);
-    Membership next =
-        membership.toBuilder()
-            .setVersion(membership.getVersion() + 1)
-            .clearOtherNodes()
-            .addAllOtherNodes(membership.getOtherNodesList().stream().map(replace).toList())
-            .clearWorkers()
-            .addAllWorkers(membership.getWorkersList().stream().map(replace).toList())
-            .addAllWorkers(remaining.values())
-            .build();
-    return ZoneRule.resetInvalidState(membership, next);
+    return membership.toBuilder()
+        .setVersion(membership.getVersion() + 1)
+        .clearOtherNodes()
+        .addAllOtherNodes(membership.getOtherNodesList().stream().map(replace).toList())
+        .clearWorkers()
+        .addAllWorkers(membership.getWorkersList().stream().map(replace).toList())
+        .addAllWorkers(remaining.values())
+        .build();
   }
 
   /** Returns the entries of all roles, by name. */
@@ -130,25 +128,17 @@ public final class Members {
 
   private static Map<String, String> listValues(WorkerMember member) {
     return Map.of(
-        "domain",
-        member.getDomain(),
-        "zone",
-        member.getZone(),
-        "host",
-        member.getHost(),
-        "node_port",
-        Integer.toString(member.getNodePort()),
-        "http_port",
-        Integer.toString(member.getHttpPort()),
-        "site_port",
-        Integer.toString(member.getSitePort()));
+        "domain", member.getDomain(),
+        "host", member.getHost(),
+        "node_port", Integer.toString(member.getNodePort()),
+        "http_port", Integer.toString(member.getHttpPort()),
+        "site_port", Integer.toString(member.getSitePort()));
   }
 
   public static WorkerMember toMember(NodeSpec node, State state) {
     return WorkerMember.newBuilder()
         .setName(node.name())
         .setDomain(node.domain())
-        .setZone(node.zone())
         .setHost(node.host())
         .setNodePort(node.nodePort())
         .setHttpPort(node.httpPort())
@@ -169,7 +159,6 @@ public final class Members {
         member.getHost(),
         member.getNodePort(),
         member.getHttpPort(),
-        member.getSitePort(),
-        member.getZone());
+        member.getSitePort());
   }
 }

@@ -8,33 +8,9 @@ import java.util.List;
  *
  * @param domain the failure domain; data is durable once it is synced in two domains
  * @param sitePort the port of the site protocol, which only a worker opens
- * @param zone the data centre that contains the domain; empty in a cluster without zones
  */
 public record NodeSpec(
-    String name,
-    Role role,
-    String domain,
-    String host,
-    int nodePort,
-    int httpPort,
-    int sitePort,
-    String zone) {
-  /** Creates a node without a zone. */
-  public NodeSpec(
-      String name,
-      Role role,
-      String domain,
-      String host,
-      int nodePort,
-      int httpPort,
-      int sitePort) {
-    this(name, role, domain, host, nodePort, httpPort, sitePort, "");
-  }
-
-  public NodeSpec withZone(String newZone) {
-    return new NodeSpec(name, role, domain, host, nodePort, httpPort, sitePort, newZone);
-  }
-
+    String name, Role role, String domain, String host, int nodePort, int httpPort, int sitePort) {
   public Endpoint getNodeEndpoint() {
     return new Endpoint(host, nodePort);
   }

@@ -21,7 +21,6 @@ import io.tallystream.coordinator.status.PendingRecords;
 import io.tallystream.protocol.InputAlarms;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Manifest;
-import io.tallystream.protocol.proto.Membership.ZoneState;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.StorageInventory;
 import java.util.ArrayList;
@@ -54,8 +53,6 @@ record StatusReporter(
     // A node whose file has another domain may be there, so the copies may share a domain.
     boolean fullyReplicated =
         state.repair.isComplete()
-            && (!state.workers.getZoneRule().isEnabled()
-                || state.workers.getZoneRule().state() == ZoneState.REPLICATED)
             && alarms.stream()
                 .filter(alarm -> !isCoordinator(alarm.subject()))
                 .noneMatch(alarm -> alarm.code().equals(ConfigurationPolicy.EDIT_REFUSED.code()))
@@ -149,9 +146,6 @@ record StatusReporter(
       notes.add(
           "Input is refused unless workers of %d failure domains run, and the leader reaches those of %d."
               .formatted(state.cluster.getDurableDomainCount(), domainCount));
-    } else if (!state.workers.spansRequiredZones(streamLiveWorkers().toList())) {
-      notes.add(
-          "Input is refused unless workers of 2 zones run, or the unreachable zone is marked lost.");
     } else if (streamLiveWorkers()
         .map(WorkerView::getReport)
         .allMatch(report -> report.getRefusesInput())) {

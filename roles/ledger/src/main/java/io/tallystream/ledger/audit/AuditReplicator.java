@@ -101,15 +101,8 @@ public final class AuditReplicator {
 
     shardName = shard.name();
     hosts = cluster.getNodes(Role.COORDINATOR).stream().map(Host::new).toList();
-    boolean hasOtherZone = hosts.stream().anyMatch(host -> !host.node.zone().equals(shard.zone()));
     otherDomainHosts =
-        hosts.stream()
-            .filter(
-                host ->
-                    hasOtherZone
-                        ? !host.node.zone().equals(shard.zone())
-                        : !host.node.domain().equals(shard.domain()))
-            .toList();
+        hosts.stream().filter(host -> !host.node.domain().equals(shard.domain())).toList();
     hosts.forEach(host -> host.responseMillis = eventLoop.getMonotonicMillis());
     localPosition = local.store().getPosition();
     local.store().limitExpiry(0);
@@ -128,8 +121,7 @@ public final class AuditReplicator {
   }
 
   /**
-   * Returns the last batch that a majority of the coordinators hold, one of them in another domain,
-   * and in another zone if there is one.
+   * Returns the last batch that a majority of the coordinators hold, one of them in another domain.
    */
   public long getReplicatedAuditBatch() {
     long[] batches = hosts.stream().mapToLong(host -> host.position.getBatch()).sorted().toArray();

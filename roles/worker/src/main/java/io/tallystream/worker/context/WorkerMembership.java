@@ -3,14 +3,12 @@ package io.tallystream.worker.context;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.protocol.config.ZoneRule;
 import io.tallystream.protocol.membership.MembershipTracker;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerMember.State;
 import io.tallystream.runtime.Endpoint;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +28,6 @@ public final class WorkerMembership {
   private final MembershipTracker tracker;
   private Map<String, WorkerMember> workersByName = Map.of();
   private List<NodeSpec> activeWorkers = List.of();
-  private ZoneRule zoneRule = ZoneRule.NONE;
   private @Nullable String blockingReason;
 
   WorkerMembership(ClusterSpec cluster, NodeSpec ownNode, MembershipTracker tracker) {
@@ -104,28 +101,23 @@ public final class WorkerMembership {
   }
 
   /**
-   * Returns whether a block's copies are on current members in enough logged domains and zones. The
-   * own copy counts during a drain, which ends only after the leader has replaced it.
+   * Returns whether a block's copies are on current members in enough logged domains. The own copy
+   * counts during a drain, which ends only after the leader has replaced it.
    */
   public boolean isDurable(boolean syncedLocally, Collection<String> syncedPeers) {
     WorkerMember own = workersByName.get(ownNode.name());
-    List<WorkerMember> holders = new ArrayList<>();
-    if (syncedLocally && own != null && own.getState() != State.REMOVED) {
-      holders.add(own);
-    }
+    String firstDomain =
+        syncedLocally && own != null && own.getState() != State.REMOVED ? own.getDomain() : null;
     for (String name : syncedPeers) {
       WorkerMember peer = workersByName.get(name);
       if (peer != null && peer.getState() == State.ACTIVE) {
-        holders.add(peer);
+        if (firstDomain != null && !firstDomain.equals(peer.getDomain())) {
+          return true;
+        }
+        firstDomain = peer.getDomain();
       }
     }
-    return holders.stream().map(WorkerMember::getDomain).distinct().count()
-            >= getDurableDomainCount()
-        && zoneRule.isSatisfiedBy(holders.stream().map(WorkerMember::getZone));
-  }
-
-  public ZoneRule getZoneRule() {
-    return zoneRule;
+    return firstDomain != null && getDurableDomainCount() == 1;
   }
 
   private State getState(String workerName) {
@@ -136,7 +128,6 @@ public final class WorkerMembership {
   private void updateWorkers() {
     workersByName = Members.mergeWorkers(cluster, tracker.getMembership());
     activeWorkers = Members.listActiveWorkers(cluster, tracker.getMembership());
-    zoneRule = ZoneRule.fromMembership(tracker.getMembership());
     blockingReason = describeReleaseStall();
   }
 

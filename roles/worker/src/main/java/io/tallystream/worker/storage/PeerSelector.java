@@ -3,7 +3,6 @@ package io.tallystream.worker.storage;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.config.ZoneRule;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -11,15 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Chooses the replicas of a worker's blocks: its first unsuspected successors in other failure
  * domains, on a ring in which the domains alternate. With no failure and equal domains, every
- * worker holds the replicas of exactly two others. A degraded worker is the last choice. With
- * zones, the first peer is in another zone if any is available.
+ * worker holds the replicas of exactly two others. A degraded worker is the last choice.
  */
 final class PeerSelector {
   private static final int PEER_COUNT = ClusterSpec.TARGET_COPY_COUNT - 1;
@@ -33,8 +28,6 @@ final class PeerSelector {
   private List<NodeSpec> successors = List.of();
   private List<NodeSpec> peers = List.of();
   private int domainCount;
-  private ZoneRule zoneRule = ZoneRule.NONE;
-  private boolean spansRequiredZones;
 
   PeerSelector(ClusterSpec cluster, NodeSpec ownNode) {
     this.ownNode = ownNode;
@@ -61,11 +54,6 @@ final class PeerSelector {
     durableDomainCount = count;
   }
 
-  void setZoneRule(ZoneRule rule) {
-    zoneRule = rule;
-    selectPeers();
-  }
-
   void setDegradedWorkers(List<String> names) {
     degradedWorkers = names;
     selectPeers();
@@ -79,9 +67,9 @@ final class PeerSelector {
     return peers;
   }
 
-  /** Returns whether this worker and its current peers span enough domains and zones. */
+  /** Returns whether this worker and its current peers span enough domains. */
   boolean canReachDurability() {
-    return domainCount >= durableDomainCount && spansRequiredZones;
+    return domainCount >= durableDomainCount;
   }
 
   boolean hasSuspects() {
@@ -130,52 +118,27 @@ final class PeerSelector {
     List<NodeSpec> selected = new ArrayList<>();
     List<NodeSpec> sameDomainCandidates = new ArrayList<>();
     Set<String> domains = new HashSet<>(List.of(ownNode.domain()));
-    if (zoneRule.isEnabled()) {
-      successors.stream()
-          .filter(peer -> !peer.zone().equals(ownNode.zone()) && isAvailable(peer, excludedWorkers))
-          .findFirst()
-          .ifPresent(selected::add);
-      selected.forEach(peer -> domains.add(peer.domain()));
-    }
     for (int index = 0; index < successors.size() && selected.size() < PEER_COUNT; index++) {
       NodeSpec candidate = successors.get(index);
-      if (isAvailable(candidate, excludedWorkers) && !selected.contains(candidate)) {
+      if (!lastProbeMillisBySuspect.containsKey(candidate.name())
+          && !excludedWorkers.contains(candidate.name())) {
         (domains.add(candidate.domain()) ? selected : sameDomainCandidates).add(candidate);
       }
     }
     sameDomainCandidates.stream().limit(PEER_COUNT - selected.size()).forEach(selected::add);
     peers = List.copyOf(selected);
     domainCount = domains.size();
-    spansRequiredZones =
-        zoneRule.isSatisfiedBy(
-            Stream.concat(Stream.of(ownNode), peers.stream()).map(NodeSpec::zone));
   }
 
-  private boolean isAvailable(NodeSpec worker, List<String> excludedWorkers) {
-    return !lastProbeMillisBySuspect.containsKey(worker.name())
-        && !excludedWorkers.contains(worker.name());
-  }
-
-  /** Spreads the workers of each zone, and within it those of each domain, evenly around a ring. */
+  /** Spreads the workers of each domain evenly around a ring. */
   private static List<NodeSpec> createRing(List<NodeSpec> workers) {
-    return interleaveGroups(
-        groupWorkers(workers, NodeSpec::zone).stream()
-            .map(zone -> interleaveGroups(groupWorkers(zone, NodeSpec::domain)))
-            .toList());
-  }
-
-  private static List<List<NodeSpec>> groupWorkers(
-      List<NodeSpec> workers, Function<NodeSpec, String> label) {
-    return List.copyOf(
-        workers.stream()
-            .collect(Collectors.groupingBy(label, TreeMap::new, Collectors.toList()))
-            .values());
-  }
-
-  private static List<NodeSpec> interleaveGroups(List<List<NodeSpec>> groups) {
     record RingEntry(NodeSpec worker, double position) {}
+    Map<String, List<NodeSpec>> workersByDomain = new TreeMap<>();
+    for (NodeSpec worker : workers) {
+      workersByDomain.computeIfAbsent(worker.domain(), domain -> new ArrayList<>()).add(worker);
+    }
     List<RingEntry> entries = new ArrayList<>();
-    for (List<NodeSpec> members : groups) {
+    for (List<NodeSpec> members : workersByDomain.values()) {
       for (int index = 0; index < members.size(); index++) {
         entries.add(new RingEntry(members.get(index), (index + 0.5) / members.size()));
       }

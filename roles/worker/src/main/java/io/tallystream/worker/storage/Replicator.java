@@ -183,7 +183,6 @@ final class Replicator implements BlockLog {
 
   private void updateSelector() {
     selector.setDurableDomainCount(context.membership().getDurableDomainCount());
-    selector.setZoneRule(context.membership().getZoneRule());
     selector.setWorkers(context.membership().getActiveWorkers());
   }
 

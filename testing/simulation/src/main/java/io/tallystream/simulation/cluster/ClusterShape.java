@@ -22,7 +22,6 @@ public final class ClusterShape {
   private int partitionCount = 6;
   private long batchIntervalMillis = 200;
   private boolean externalSink;
-  private boolean zones;
 
   public static ClusterShape drawShape(Simulator simulator) {
     RandomGenerator random = simulator.getRandom();
@@ -42,7 +41,6 @@ public final class ClusterShape {
       shape.putSetting(ClusterSpec.SHARDS_PER_NODE, 2);
     }
     shape.externalSink = shape.shardCount == 1 && simulator.drawChance(0.5);
-    shape.zones = shape.domainCount >= 4 && shape.workerCount >= 4 && shape.shardCount > 1;
     return shape;
   }
 
@@ -82,12 +80,6 @@ public final class ClusterShape {
     return setShardCount(1);
   }
 
-  /** Puts the domains into two zones in turn, and the last coordinator into a third. */
-  public ClusterShape useZones() {
-    zones = true;
-    return this;
-  }
-
   public boolean hasExternalSink() {
     return externalSink;
   }
@@ -121,25 +113,18 @@ public final class ClusterShape {
     for (int index = 0; index < workerCount; index++) {
       nodes.add(createNode(Role.WORKER, index, "domain-" + nodes.size() % domainCount));
     }
-    if (zones) {
-      nodes.replaceAll(ClusterShape::assignZone);
-      nodes.set(
-          coordinatorCount - 1,
-          createNode(Role.COORDINATOR, coordinatorCount - 1, "tiebreaker").withZone("tiebreaker"));
-    }
     return new ClusterSpec(
         "simulation", partitionCount, batchIntervalMillis, workerCount == 1, nodes, settings);
   }
 
   @Override
   public String toString() {
-    return "workers=%d coordinators=%d shards=%d externalSink=%b zones=%b domains=%s partitions=%d batchIntervalMillis=%d %s"
+    return "workers=%d coordinators=%d shards=%d externalSink=%b domains=%s partitions=%d batchIntervalMillis=%d %s"
         .formatted(
             workerCount,
             coordinatorCount,
             shardCount,
             externalSink,
-            zones,
             domainCount == Integer.MAX_VALUE ? "per node" : domainCount,
             partitionCount,
             batchIntervalMillis,
@@ -149,13 +134,5 @@ public final class ClusterShape {
   static NodeSpec createNode(Role role, int index, String domain) {
     String name = role.name().toLowerCase(Locale.ROOT) + "-" + index;
     return new NodeSpec(name, role, domain, name, 1, 2, 3);
-  }
-
-  static NodeSpec assignZone(NodeSpec node) {
-    return node.withZone(getZone(node.domain()));
-  }
-
-  static String getZone(String domain) {
-    return "zone-" + domain.charAt(domain.length() - 1) % 2;
   }
 }

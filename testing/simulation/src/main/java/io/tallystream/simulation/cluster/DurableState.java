@@ -7,7 +7,6 @@ import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.config.ZoneRule;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.StorageCommands;
@@ -32,7 +31,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * What the workers would hold if every host lost power now and no unsynced write survived. It is
@@ -49,12 +47,10 @@ public final class DurableState {
   private final List<CheckpointCopy> checkpointCopies = new ArrayList<>();
   private final Set<String> damagedDomains;
   private final int durableDomainCount;
-  private final ZoneRule zoneRule;
 
   public DurableState(SimulatedCluster cluster) {
     damagedDomains = cluster.getDamagedDomains();
     durableDomainCount = cluster.getSpec().getDurableDomainCount();
-    zoneRule = cluster.getZoneRule();
     Simulator scratchSimulator = new Simulator(0);
     for (SimulatedNode worker : cluster.listNodes(Role.WORKER)) {
       SimulatedHost copy = scratchSimulator.createHost(worker.getSpec().name());
@@ -85,17 +81,8 @@ public final class DurableState {
   /** Returns whether copies in {@code domains} are enough. A damaged domain may have lost one. */
   public boolean isDurable(Set<String> domains) {
     return domains.size()
-                + damagedDomains.stream().filter(domain -> !domains.contains(domain)).count()
-            >= durableDomainCount
-        && zoneRule.zones().stream()
-            .filter(zoneRule::isReplicatedOutside)
-            .allMatch(zone -> hasCopyOutside(zone, domains));
-  }
-
-  /** A zone that is or may be marked lost never holds every copy. */
-  private boolean hasCopyOutside(String zone, Set<String> domains) {
-    return Stream.concat(domains.stream(), damagedDomains.stream())
-        .anyMatch(domain -> !ClusterShape.getZone(domain).equals(zone));
+            + damagedDomains.stream().filter(domain -> !domains.contains(domain)).count()
+        >= durableDomainCount;
   }
 
   public Set<String> findBlockDomains(SegmentId segment, long blockIndex) {

@@ -12,9 +12,7 @@ import io.tallystream.engine.JobResolver;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.config.ZoneRule;
 import io.tallystream.protocol.proto.JobVersion;
-import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.runtime.Endpoint;
@@ -49,7 +47,6 @@ public final class SimulatedCluster {
   private final Map<String, SimulatedNode> nodesByName = new LinkedHashMap<>();
   private final Set<String> damagedDomains = new LinkedHashSet<>();
   private final SortedMap<String, Long> stoppedProcessCounters = new TreeMap<>();
-  private Membership latestMembership = Membership.getDefaultInstance();
   private int maxDamagedDomainCount;
   private boolean hasAlteredOutput;
   private boolean hasHadFileError;
@@ -89,8 +86,7 @@ public final class SimulatedCluster {
   /** Starts a new node whose file has the initial nodes, at their present addresses, and itself. */
   public SimulatedNode addNode(Role role, String domain) {
     int index = (int) nodesByName.values().stream().filter(node -> node.hasRole(role)).count();
-    NodeSpec created = ClusterShape.createNode(role, index, domain);
-    NodeSpec added = hasZones() ? ClusterShape.assignZone(created) : created;
+    NodeSpec added = ClusterShape.createNode(role, index, domain);
     Stream<NodeSpec> initialNodes =
         spec.nodes().stream().map(node -> getNode(node.name()).getSpec());
     SimulatedNode node =
@@ -142,27 +138,6 @@ public final class SimulatedCluster {
 
   public List<SimulatedNode> listNodes(Role role) {
     return listNodes().stream().filter(node -> node.hasRole(role)).toList();
-  }
-
-  public boolean hasZones() {
-    return !spec.nodes().get(0).zone().isEmpty();
-  }
-
-  public List<SimulatedNode> listZoneNodes(String zone) {
-    return listNodes().stream().filter(node -> node.getSpec().zone().equals(zone)).toList();
-  }
-
-  /** Returns the rule of the latest membership that a coordinator had applied at any call. */
-  public ZoneRule getZoneRule() {
-    for (SimulatedNode node : listNodes(Role.COORDINATOR)) {
-      Coordinator coordinator = node.findCoordinator();
-      if (coordinator != null
-          && coordinator.getMetadata().getMembership().getVersion()
-              > latestMembership.getVersion()) {
-        latestMembership = coordinator.getMetadata().getMembership();
-      }
-    }
-    return ZoneRule.fromMembership(latestMembership);
   }
 
   public List<Endpoint> listReceivers() {

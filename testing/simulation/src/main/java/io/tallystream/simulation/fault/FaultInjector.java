@@ -314,9 +314,7 @@ public final class FaultInjector {
         : node;
   }
 
-  /**
-   * Returns {@code target} alone, or with its domain, its zone, its role or arbitrary other nodes.
-   */
+  /** Returns {@code target} alone, or with its domain, its role or arbitrary other nodes. */
   private List<SimulatedNode> drawGroup(SimulatedNode target) {
     int choice = random.nextInt(10);
     return cluster.listNodes().stream()
@@ -325,10 +323,7 @@ public final class FaultInjector {
                 node == target
                     || (choice == 0 && node.getSpec().domain().equals(target.getSpec().domain()))
                     || (choice == 1 && node.hasRole(target.getSpec().role()))
-                    || (choice == 2 && random.nextBoolean())
-                    || (choice >= 7
-                        && cluster.hasZones()
-                        && node.getSpec().zone().equals(target.getSpec().zone())))
+                    || (choice == 2 && random.nextBoolean()))
         .toList();
   }
 

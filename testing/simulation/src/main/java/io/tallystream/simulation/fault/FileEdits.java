@@ -26,8 +26,7 @@ public final class FileEdits {
                     node.host(),
                     node.nodePort(),
                     node.httpPort(),
-                    node.sitePort(),
-                    node.zone()));
+                    node.sitePort()));
   }
 
   public static UnaryOperator<ClusterSpec> setNodePort(String nodeName, int port) {
@@ -43,8 +42,7 @@ public final class FileEdits {
                     node.host(),
                     port,
                     node.httpPort(),
-                    node.sitePort(),
-                    node.zone()));
+                    node.sitePort()));
   }
 
   private static ClusterSpec replaceNode(

@@ -122,7 +122,6 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
       return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS);
     }
     if (alarm.startsWith("Acknowledged records may exist only")
-        || (alarm.startsWith("Zone ") && cluster.hasZones())
         || alarm.startsWith("No other failure domain has copied")) {
       return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS) || cluster.hasHadFileError();
     }

@@ -55,7 +55,6 @@ public final class InvariantChecker {
             new PublishedPlansNeverChange(),
             new PublishedBatchesAreArchived(cluster, history),
             new LineageIsRetained(history, partitionCount),
-            new OneZoneIsMarkedAtMost(),
             new RepairRestoresAllCopies(cluster, history),
             new SavedRecordsAreBilledOnce(history),
             new OnlyAdmittedOffsetsAreBilled(history),

@@ -23,8 +23,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -131,8 +129,7 @@ public final class ClusterResizer {
                         hosts.get(0),
                         port,
                         port + 1,
-                        role == Role.WORKER ? port + 2 : 0,
-                        findSmallestZone(config.spec(), role)))
+                        role == Role.WORKER ? port + 2 : 0))
             .filter(candidate -> !wasNameUsed(cluster, candidate))
             .findFirst()
             .orElseThrow();
@@ -279,12 +276,5 @@ public final class ClusterResizer {
 
   private LocalCluster openCluster() {
     return LocalCluster.openCluster(directory, LaunchOptions.DEFAULT);
-  }
-
-  /** Returns the zone that has the fewest nodes of {@code role}, but at least one. */
-  private static String findSmallestZone(ClusterSpec spec, Role role) {
-    List<String> zones = spec.getNodes(role).stream().map(NodeSpec::zone).toList();
-    return Collections.min(
-        zones, Comparator.comparingInt(zone -> Collections.frequency(zones, zone)));
   }
 }

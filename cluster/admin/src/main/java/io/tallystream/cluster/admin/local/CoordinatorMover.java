@@ -36,8 +36,7 @@ public final class CoordinatorMover {
           Objects.requireNonNullElse(host, node.host()),
           Objects.requireNonNullElse(nodePort, node.nodePort()),
           Objects.requireNonNullElse(httpPort, node.httpPort()),
-          0,
-          node.zone());
+          0);
     }
 
     boolean isEmpty() {
@@ -150,8 +149,6 @@ public final class CoordinatorMover {
             true,
             "domain",
             node.domain(),
-            "zone",
-            node.zone(),
             "host",
             node.host(),
             "node_port",

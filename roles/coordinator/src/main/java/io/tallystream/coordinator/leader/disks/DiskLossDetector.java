@@ -13,7 +13,6 @@ import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.PossibleLoss;
 import io.tallystream.protocol.proto.WorkerDisks;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -106,9 +105,8 @@ public final class DiskLossDetector {
   }
 
   private boolean isDamageBeyondFaultModel() {
-    List<WorkerView> damaged = streamDamagedWorkers().toList();
-    return WorkerRegistry.countDomains(damaged) >= state.cluster.getDurableDomainCount()
-        && !WorkerRegistry.isInReplicatedZone(damaged);
+    return WorkerRegistry.countDomains(streamDamagedWorkers().toList())
+        >= state.cluster.getDurableDomainCount();
   }
 
   /** Each entry raises the versions again, so all but the first after a start await a release. */

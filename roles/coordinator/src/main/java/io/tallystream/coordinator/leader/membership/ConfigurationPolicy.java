@@ -7,7 +7,6 @@ import io.tallystream.protocol.config.LedgerMembers;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.config.ZoneRule;
 import io.tallystream.protocol.proto.Alarm;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MembershipRequest;
@@ -61,11 +60,9 @@ public record ConfigurationPolicy(ClusterSpec cluster) {
     return moved.isEmpty() && logged.getSingleCopy() == cluster.singleCopy()
         ? Optional.empty()
         : Optional.of(
-            ZoneRule.resetInvalidState(
-                logged,
-                Members.replaceMembers(logged, moved).toBuilder()
-                    .setSingleCopy(cluster.singleCopy())
-                    .build()));
+            Members.replaceMembers(logged, moved).toBuilder()
+                .setSingleCopy(cluster.singleCopy())
+                .build());
   }
 
   /**

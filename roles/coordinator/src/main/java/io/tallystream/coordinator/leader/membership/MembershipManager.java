@@ -57,7 +57,6 @@ public final class MembershipManager {
   private final Map<String, Long> moveTicksByCoordinator = new HashMap<>();
 
   private final LedgerResizer ledgerNodes;
-  private final ZoneController zones;
   private long tickCount;
   private long checkedVersion = -1;
   private long incompleteMillis;
@@ -67,7 +66,6 @@ public final class MembershipManager {
   public MembershipManager(
       LeaderContext context, ClusterState state, Consumer<String> joinListener) {
     ledgerNodes = new LedgerResizer(state, context.metadata, this);
-    zones = new ZoneController(state, context.metadata, context.alarms, this);
     this.joinListener = joinListener;
     this.context = context;
     this.state = state;
@@ -136,11 +134,6 @@ public final class MembershipManager {
       return MembershipResult.refuse(
           "%s is a member with another address or domain; restart the coordinators and then that worker with the edited file, or remove it first"
               .formatted(node.name()));
-    }
-    if (node.zone().isEmpty() && state.workers.getZoneRule().isEnabled()) {
-      return MembershipResult.refuse(
-          "%s needs a zone; the other workers are in %s"
-              .formatted(node.name(), state.workers.getZoneRule().zones()));
     }
     if (!expected.equals(current)) {
       if (current == null || current.getState() == State.REMOVED) {
@@ -315,7 +308,6 @@ public final class MembershipManager {
       }
     }
     state.applyMembership(logged, context.getMonotonicMillis());
-    zones.advanceState(context.getMonotonicMillis());
     lostWorkers.removeIf(
         worker ->
             worker.isLive()
@@ -352,19 +344,8 @@ public final class MembershipManager {
 
   /** Any majority that confirms a starting worker then includes one that knows of the drain. */
   private boolean isStoredByMajority(long version) {
-    return countStoringCoordinators(version) > storedVersionsByCoordinator.size() / 2;
-  }
-
-  /** Returns whether every majority has {@code version} even after one disk is rolled back. */
-  boolean isStoredBeyondMajority(long version) {
-    int count = storedVersionsByCoordinator.size();
-    return countStoringCoordinators(version) >= Math.min(count, count / 2 + 2);
-  }
-
-  private long countStoringCoordinators(long version) {
-    return storedVersionsByCoordinator.values().stream()
-        .filter(stored -> stored >= version)
-        .count();
+    return storedVersionsByCoordinator.values().stream().filter(stored -> stored >= version).count()
+        > storedVersionsByCoordinator.size() / 2;
   }
 
   /** Is false at first, while the members have yet to report their blocks to this leader. */

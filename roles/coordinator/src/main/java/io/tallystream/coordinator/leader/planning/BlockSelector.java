@@ -6,6 +6,7 @@ import io.tallystream.coordinator.leader.state.BlockDirectory.SegmentView;
 import io.tallystream.coordinator.leader.state.BlockDirectory.Span;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.RunCollector.PendingBlock;
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.Metadata;
@@ -168,14 +169,14 @@ record BlockSelector(ClusterState state, Metadata metadata) {
 
   private Candidates findCandidates(SegmentView segment) {
     Candidates candidates = new Candidates(segment.id);
-
+    int durableDomainCount = state.cluster.getDurableDomainCount();
     List<WorkerView> commonReplicas = new ArrayList<>();
     for (Span span :
         segment.listSpans(metadata.getPlans().getPlannedBlocks().getBlocks(segment.id))) {
       List<WorkerView> replicas = span.listLiveReplicas();
-      if (state.workers.isDurable(replicas)) {
+      if (WorkerRegistry.countDomains(replicas) >= durableDomainCount) {
         commonReplicas.retainAll(replicas);
-        if (!state.workers.isDurable(commonReplicas)) {
+        if (WorkerRegistry.countDomains(commonReplicas) < durableDomainCount) {
           commonReplicas = new ArrayList<>(replicas);
           candidates.rangeBoundaries.add(span.start());
         }

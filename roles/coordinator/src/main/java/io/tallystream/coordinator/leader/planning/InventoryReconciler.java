@@ -207,8 +207,8 @@ public final class InventoryReconciler {
     return listUnplannedSpans(segment).stream()
         .filter(
             span -> {
-              List<WorkerView> replicas = span.listLiveReplicas();
-              return !replicas.isEmpty() && !state.workers.isDurable(replicas);
+              int domainCount = WorkerRegistry.countDomains(span.listLiveReplicas());
+              return domainCount > 0 && domainCount < state.cluster.getDurableDomainCount();
             })
         .toList();
   }

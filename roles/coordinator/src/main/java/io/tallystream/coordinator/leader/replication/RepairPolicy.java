@@ -206,12 +206,12 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
    */
   private List<Target> chooseTargets(Round round, List<WorkerView> replicas, long key) {
     List<WorkerView> eligible = replicas.stream().filter(WorkerView::isEligible).toList();
-    if (WorkerRegistry.countDomains(eligible) >= round.copyCount
-        && !state.workers.canAddZone(eligible)) {
+    if (WorkerRegistry.countDomains(eligible) >= round.copyCount) {
       return List.of();
     }
     round.complete = false;
-    if (replicas.stream().anyMatch(WorkerView::isDraining) || !state.workers.isDurable(eligible)) {
+    if (replicas.stream().anyMatch(WorkerView::isDraining)
+        || WorkerRegistry.countDomains(eligible) < state.cluster.getDurableDomainCount()) {
       round.drained = false;
     }
     if (replicas.stream().noneMatch(replica -> replica.isLive())) {

@@ -16,10 +16,7 @@ public final class CheckpointDirectory {
 
   private final List<List<Copy>> copiesByPartition = new ArrayList<>();
 
-  private final Predicate<List<WorkerView>> spansRequiredZones;
-
-  CheckpointDirectory(int partitionCount, Predicate<List<WorkerView>> spansRequiredZones) {
-    this.spansRequiredZones = spansRequiredZones;
+  CheckpointDirectory(int partitionCount) {
     for (int partition = 0; partition < partitionCount; partition++) {
       copiesByPartition.add(new ArrayList<>());
     }
@@ -40,19 +37,17 @@ public final class CheckpointDirectory {
   }
 
   /**
-   * Returns the latest batch up to {@code maxBatch} that {@code copyCount} live domains in enough
-   * zones hold, or 0.
+   * Returns the latest batch up to {@code maxBatch} that {@code copyCount} live domains hold, or 0.
    */
   public long findReplicatedBatch(int partition, long maxBatch, int copyCount) {
     long latest = 0;
     for (Copy copy : getCopies(partition)) {
       long batch = copy.getBatch();
-      if (batch > latest && batch <= maxBatch) {
-        List<WorkerView> replicas = listReplicas(partition, batch, replica -> replica.live);
-        if (WorkerRegistry.countDomains(replicas) >= copyCount
-            && spansRequiredZones.test(replicas)) {
-          latest = batch;
-        }
+      if (batch > latest
+          && batch <= maxBatch
+          && WorkerRegistry.countDomains(listReplicas(partition, batch, replica -> replica.live))
+              >= copyCount) {
+        latest = batch;
       }
     }
     return latest;

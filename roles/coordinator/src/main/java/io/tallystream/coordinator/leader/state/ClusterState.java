@@ -51,7 +51,7 @@ public final class ClusterState {
     workers = new WorkerRegistry(cluster, epoch, budget, metrics);
     workers.applyMembership(metadata.getMembership(), nowMillis);
     runs = new RunCollector(cluster, metadata, blocks);
-    checkpoints = new CheckpointDirectory(cluster.partitionCount(), workers::spansRequiredZones);
+    checkpoints = new CheckpointDirectory(cluster.partitionCount());
     shards = new ShardTable(cluster, metadata);
     attempts = new AttemptTable(cluster.partitionCount(), metadata, epoch, shards, metrics);
     stateSizes = new StateSizes(cluster.partitionCount());

@@ -65,35 +65,7 @@ public final class ReportTimes {
             .allMatch(worker -> hasIntactDisk.test(worker) || worker.domain.equals(slowestDomain));
     long timeMillis =
         times.get(othersHaveCopies ? Math.min(durableDomainCount, times.size()) - 1 : 0).getValue();
-    if (durableDomainCount > 1) {
-      timeMillis =
-          Math.max(timeMillis, findTimeOutsideOneZone(workers, timesByDomain, hasIntactDisk));
-    }
     return timeMillis == NEVER ? OptionalLong.empty() : OptionalLong.of(timeMillis);
-  }
-
-  /** A whole zone may be silent if the others have a copy of each of its acknowledged blocks. */
-  private static long findTimeOutsideOneZone(
-      Collection<WorkerView> workers,
-      Map<String, Long> timesByDomain,
-      Predicate<WorkerView> hasIntactDisk) {
-    return workers.stream()
-        .filter(worker -> worker.zoneReplicated)
-        .map(worker -> worker.node.zone())
-        .distinct()
-        .mapToLong(
-            zone ->
-                workers.stream()
-                    .filter(worker -> !worker.node.zone().equals(zone))
-                    .mapToLong(
-                        worker ->
-                            hasIntactDisk.test(worker)
-                                ? timesByDomain.getOrDefault(worker.domain, NEVER)
-                                : NEVER)
-                    .min()
-                    .orElse(NEVER))
-        .max()
-        .orElse(NEVER);
   }
 
   private Progress updateProgress(WorkerView worker) {

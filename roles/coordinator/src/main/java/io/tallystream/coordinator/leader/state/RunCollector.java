@@ -242,8 +242,7 @@ public final class RunCollector {
         List<WorkerView> replicas = segment.listReplicas(block.index(), block.index() + 1);
         List<WorkerView> previousReplicas =
             Stream.concat(replicas.stream(), Stream.of(worker)).toList();
-        if (WorkerRegistry.countDomains(previousReplicas) >= cluster.getDurableDomainCount()
-            && !WorkerRegistry.isInReplicatedZone(previousReplicas)) {
+        if (WorkerRegistry.countDomains(previousReplicas) >= cluster.getDurableDomainCount()) {
           lostBlocks.recordDurableBlock(segment.id, block.index());
         }
         if (replicas.isEmpty()) {

@@ -346,8 +346,8 @@ public final class ShardReplicas {
   private boolean mustLeavePrimary() {
     return !isActive(primary)
         || (isMoving()
-            && !isIndependentOfPrimary(getHomeNode().name())
-            && nodes.stream().anyMatch(node -> isIndependentOfPrimary(node.name())));
+            && !isOutsidePrimaryDomain(getHomeNode().name())
+            && nodes.stream().anyMatch(node -> isOutsidePrimaryDomain(node.name())));
   }
 
   /** A standby may have been the rebuilt primary of the previous view. */
@@ -377,8 +377,8 @@ public final class ShardReplicas {
   }
 
   private boolean isFallbackStandby(ShardView view) {
-    return !isIndependentOfPrimary(view.name)
-        && nodes.stream().anyMatch(node -> isIndependentOfPrimary(node.name()));
+    return !isOutsidePrimaryDomain(view.name)
+        && nodes.stream().anyMatch(node -> isOutsidePrimaryDomain(node.name()));
   }
 
   /**
@@ -423,18 +423,14 @@ public final class ShardReplicas {
 
   /**
    * Selects the first node that answers and keeps up, and those before it, which are preferred if
-   * they recover. A node of the primary's zone, and then of its domain, is selected only if every
-   * other is lost.
+   * they recover. A node of the primary's domain is selected only if every other is lost.
    */
   private void selectStandby() {
     getViews().forEach(view -> view.selected = false);
     preferredStandby = null;
-    selectStandbyAmong(this::isIndependentOfPrimary);
+    selectStandbyAmong(this::isOutsidePrimaryDomain);
     if (streamCopies().filter(view -> view.selected).allMatch(ShardReplicas::isLost)) {
-      selectStandbyAmong(name -> !getDomain(name).equals(getPrimaryDomain()));
-    }
-    if (streamCopies().filter(view -> view.selected).allMatch(ShardReplicas::isLost)) {
-      selectStandbyAmong(name -> !name.equals(primary.name) && !isIndependentOfPrimary(name));
+      selectStandbyAmong(name -> !name.equals(primary.name) && !isOutsidePrimaryDomain(name));
     }
   }
 
@@ -451,13 +447,7 @@ public final class ShardReplicas {
     }
   }
 
-  /** Compares zones if the active ledger nodes span several, and otherwise domains. */
-  private boolean isIndependentOfPrimary(String name) {
-    if (nodes.stream().anyMatch(node -> !node.zone().equals(getHomeNode().zone()))) {
-      return !findMember(name)
-          .map(NodeSpec::zone)
-          .equals(findMember(primary.name).map(NodeSpec::zone));
-    }
+  private boolean isOutsidePrimaryDomain(String name) {
     return !getDomain(name).equals(getPrimaryDomain());
   }
 

@@ -12,7 +12,6 @@ public record UnreportedInput(ClusterState state) {
     List<WorkerView> holders =
         state.workers.getWorkers().stream().filter(worker -> !worker.isReconciled()).toList();
     return holders.stream().allMatch(WorkerView::isLive)
-            || WorkerRegistry.isInReplicatedZone(holders)
             || WorkerRegistry.countDomains(holders) < state.cluster.getDurableDomainCount()
         ? List.of()
         : holders;

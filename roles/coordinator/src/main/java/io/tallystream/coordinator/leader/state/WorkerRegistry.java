@@ -6,7 +6,6 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Timeouts;
-import io.tallystream.protocol.config.ZoneRule;
 import io.tallystream.protocol.proto.Degradation;
 import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.protocol.proto.Membership;
@@ -16,7 +15,6 @@ import io.tallystream.runtime.Metrics;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +43,6 @@ public final class WorkerRegistry {
   private final Metrics metrics;
   private final Map<String, WorkerView> workersByName = new LinkedHashMap<>();
   private long membershipVersion = -1;
-  private ZoneRule zoneRule = ZoneRule.NONE;
   private FailureDetector detector;
   private long admittedRecordCount;
   private long timeoutMillis;
@@ -69,7 +65,6 @@ public final class WorkerRegistry {
       return removed;
     }
     membershipVersion = membership.getVersion();
-    zoneRule = ZoneRule.fromMembership(membership);
     budget.recordChange(false, nowMillis);
     for (WorkerMember member : Members.mergeWorkers(cluster, membership).values()) {
       NodeSpec node = Members.toNode(member);
@@ -86,9 +81,6 @@ public final class WorkerRegistry {
             member.getState() == WorkerMember.State.DRAINING;
       }
     }
-    getWorkers()
-        .forEach(
-            worker -> worker.zoneReplicated = zoneRule.isReplicatedOutside(worker.node.zone()));
     detector = createDetector();
     timeoutMillis = Math.max(timeoutMillis, detector.minTimeoutMillis());
     return removed;
@@ -360,49 +352,6 @@ public final class WorkerRegistry {
                                 > 0));
   }
 
-  public ZoneRule getZoneRule() {
-    return zoneRule;
-  }
-
-  public void setZoneRule(ZoneRule rule) {
-    zoneRule = rule;
-  }
-
-  /** Returns whether copies on {@code replicas} span enough domains and zones. */
-  public boolean isDurable(Collection<WorkerView> replicas) {
-    return countDomains(replicas) >= cluster.getDurableDomainCount()
-        && spansRequiredZones(replicas);
-  }
-
-  public boolean spansRequiredZones(Collection<WorkerView> replicas) {
-    return zoneRule.isSatisfiedBy(streamZones(replicas));
-  }
-
-  /** Returns whether {@code replicas} are in one zone, and another has an eligible worker. */
-  public boolean canAddZone(Collection<WorkerView> replicas) {
-    return zoneRule.isEnabled()
-        && isInOneZone(replicas)
-        && getWorkers().stream()
-            .anyMatch(worker -> worker.isEligible() && addsSecondZone(worker, replicas));
-  }
-
-  private boolean addsSecondZone(WorkerView worker, Collection<WorkerView> replicas) {
-    return isInOneZone(replicas) && streamZones(replicas).noneMatch(worker.node.zone()::equals);
-  }
-
-  /** Returns whether {@code workers} are in one zone, which cannot have acknowledged by itself. */
-  public static boolean isInReplicatedZone(Collection<WorkerView> workers) {
-    return workers.stream().allMatch(worker -> worker.zoneReplicated) && isInOneZone(workers);
-  }
-
-  private static boolean isInOneZone(Collection<WorkerView> workers) {
-    return streamZones(workers).distinct().count() == 1;
-  }
-
-  private static Stream<String> streamZones(Collection<WorkerView> workers) {
-    return workers.stream().map(worker -> worker.node.zone());
-  }
-
   public static int countDomains(Collection<WorkerView> workers) {
     Set<String> domains = new HashSet<>();
     workers.forEach(worker -> domains.add(worker.domain));
@@ -411,8 +360,8 @@ public final class WorkerRegistry {
 
   /**
    * Returns eligible workers below {@code diskLimit} that, added to {@code replicas}, cover {@code
-   * copyCount} domains and two zones. The choice is a rendezvous hash of {@code key}, so it is
-   * stable while the workers are.
+   * copyCount} domains. The choice is a rendezvous hash of {@code key}, so it is stable while the
+   * workers are.
    */
   public List<WorkerView> chooseAdditionalReplicas(
       Collection<WorkerView> replicas, int copyCount, long key, DiskLevel diskLimit) {
@@ -425,27 +374,24 @@ public final class WorkerRegistry {
       Collection<WorkerView> replicas, int copyCount, long key, Predicate<WorkerView> hasSpace) {
     Set<String> domains = new HashSet<>();
     replicas.forEach(replica -> domains.add(replica.domain));
-    List<WorkerView> holders = new ArrayList<>(replicas);
-    while (domains.size() < copyCount || canAddZone(holders)) {
-      boolean needsZone = canAddZone(holders);
-      Predicate<WorkerView> addsZone = worker -> needsZone && addsSecondZone(worker, holders);
-      WorkerView best =
-          getWorkers().stream()
-              .filter(worker -> worker.isEligible() && hasSpace.test(worker))
-              .filter(
-                  addsZone.or(
-                      worker -> domains.size() < copyCount && !domains.contains(worker.domain)))
-              .max(
-                  Comparator.comparing(addsZone::test)
-                      .thenComparingLong(worker -> computeRank(worker, key)))
-              .orElse(null);
+    List<WorkerView> chosen = new ArrayList<>();
+    while (domains.size() < copyCount) {
+      WorkerView best = null;
+      for (WorkerView worker : getWorkers()) {
+        if (worker.isEligible()
+            && hasSpace.test(worker)
+            && !domains.contains(worker.domain)
+            && (best == null || computeRank(worker, key) > computeRank(best, key))) {
+          best = worker;
+        }
+      }
       if (best == null) {
         break;
       }
-      holders.add(best);
+      chosen.add(best);
       domains.add(best.domain);
     }
-    return holders.subList(replicas.size(), holders.size());
+    return chosen;
   }
 
   private static long computeRank(WorkerView worker, long key) {

@@ -28,9 +28,6 @@ public final class WorkerView implements Comparable<WorkerView> {
   boolean live;
   boolean draining;
 
-  /** Whether the log says that every acknowledged block has had a copy outside its zone. */
-  boolean zoneReplicated;
-
   /** Whether its connection closed since its last report, which suggests a crash. */
   boolean disconnected;
 

@@ -27,9 +27,8 @@ public final class AwaitedBlocks {
     for (SegmentView segment : state.blocks.getSegments()) {
       for (Span span :
           segment.listSpans(metadata.getPlans().getPlannedBlocks().getBlocks(segment.id))) {
-        if (WorkerRegistry.countDomains(span.replicas()) < state.cluster.getDurableDomainCount()
-            || WorkerRegistry.isInReplicatedZone(span.replicas())) {
-          // A block that only one unreachable domain or zone holds was never acknowledged.
+        if (WorkerRegistry.countDomains(span.replicas()) < state.cluster.getDurableDomainCount()) {
+          // A block that only one unreachable domain holds was never acknowledged.
           if (span.listLiveReplicas().isEmpty()) {
             continue;
           }
