@@ -3,7 +3,7 @@
 One entry for each key decision: the problem, the options tried with their numbers, and what failed. Entries describe the
 code at the time they were written; [docs/](../docs/architecture.md) describes it today.
 
-Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its cause, its fix and its test. [suspected-bugs.md](suspected-bugs.md) has the verdicts on suspicions, and [loosened-checks.md](loosened-checks.md) a review of the simulator's checks.
+Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its cause, its fix and its test. [suspected-bugs.md](bugs/suspected-bugs.md) has the verdicts on suspicions, and [loosened-checks.md](loosened-checks.md) a review of the simulator's checks. [Bugs found by simulation](bugs/found-by-simulation.md) are listed together.
 
 | Entry | Summary |
 |---|---|
@@ -32,7 +32,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [Preliminary study: hardware limits](preliminary-roofline-study.md) | Costs of the primitives, measured with small Java 17 programs before any pipeline existed, and the roofline summed from them. |
 | [The baseline](baseline.md) | The tag `baseline` marks commit `0b6a6b10d690218be0705a7c56e243b43c1bf98b`, the first that was seen to hold the whole Tuvara workload exactly with a visible p99 under 2 s. |
 | [Blocks are tracked as interval sets, with one segment per worker start](block-intervals.md) | Replacing "a cursor per segment, and replicas are contiguous" by plain sets of blocks removed three special cases and one source of duplicates. |
-| [Bugs found by simulation](bugs-found-by-simulation.md) | The simulator found no wrong total, but one way to lose the whole metadata log, three ways to hold fewer good copies than promised and ten ways to stop for ever, most of them in states that no hand-written test had built. |
+| [Health is measured progress](health.md) | A node that answers polls can still stall the cluster, so the leader measures disk and link waits and moves load away. |
 | [Starting many JVMs](class-data-archive.md) | A class data archive made by a one-batch training run cuts a worker's start-up CPU by 43%, and saves memory only once archive relocation is turned off. |
 | [When a site leaves its receiver](client-failover.md) | A site tries another receiver after 400 ms of silence but keeps the first connection and accepts its late answers, because closing it made 40,000 sites collapse a cluster that was only briefly slow. |
 | [CPU per record after the correctness work](cpu-per-record.md) | Longer blocks and eight small changes pay for what was added since 0.1, but the target of 0.8 times its CPU is missed. |

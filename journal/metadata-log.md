@@ -28,7 +28,7 @@ An old disk cannot be detected locally, so every start is treated as one (`Resta
    commits a fresh no-op without this member (a barrier). Probing 3 of 4 is unsafe.
 3. Durably raise the own term to T and, unless a vote in T is on disk, record a vote for itself.
 4. Open, but drop incoming and outgoing vote and pre-vote requests whose candidate is below the floor. (This was not enough:
-   [responses must be dropped too](bugs-found-by-simulation.md#an-empty-log-won-an-election).)
+   [responses must be dropped too](bugs/found-by-simulation.md#an-empty-log-won-an-election).)
 5. Below the floor, keep probing and keep the lower floor, since an uncommitted tail can vanish.
 6. The leader rewinds `matchIndex` for a follower whose log went backward.
 

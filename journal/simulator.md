@@ -20,7 +20,7 @@ A block with one copy too few yields a wrong total only if that copy's domain is
 hundred milliseconds. The audit instead copies each worker's synced bytes, runs production recovery on
 them and reads every block and checkpoint. It takes about 8% of a seed at about 12 audits per seed. It
 caught "acknowledge before fsync" 44 ms into a run, and two of the three real safety bugs
-([bugs-found-by-simulation.md](bugs-found-by-simulation.md)). Searching the raw disk bytes for each
+([bugs/found-by-simulation.md](bugs/found-by-simulation.md)). Searching the raw disk bytes for each
 frame was considered and dropped: recycled files keep stale copies, which would hide a loss.
 
 ## What made seeds productive

@@ -210,8 +210,8 @@ Each run but one used new seeds, and the sources changed in between.
 | 2,000,001 | 1 | 1 | Commit 5fd7d15. |
 | 2,000,001 | 0 | 0 | The same seeds at be64122, which has the fix. |
 | 3,000,001 | 0 | 0 | Commit 95b11f0; 60,000 seeds only. |
-| 3,100,001 | 2 | 1 | Commit 19b686f. Both were a client that [kept trying absent receivers](client-failover.md#receivers-that-are-gone-for-good). One machine of six was stopped before it finished. |
+| 3,100,001 | 2 | 1 | Commit 19b686f. Both were a client that [kept trying absent receivers](../client-failover.md#receivers-that-are-gone-for-good). One machine of six was stopped before it finished. |
 | 3,300,001 | 0 | 0 | Commit 08453d8, which has the fix. |
 
 Most runs found something new, and the worst bug passed two clean runs, so one clean run does not show that no bug of
-this rarity is left. [Later runs](rare-seeds.md) tested the protocols that were added since.
+this rarity is left. [Later runs](../rare-seeds.md) tested the protocols that were added since.
