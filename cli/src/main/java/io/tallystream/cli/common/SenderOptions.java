@@ -3,7 +3,6 @@ package io.tallystream.cli.common;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.client.TallyClient;
-import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.protocol.config.NodeSpec;
@@ -50,11 +49,25 @@ public final class SenderOptions {
   }
 
   /**
-   * Makes {@link #readInputSchema} return the current schema, since a sender with another one would
-   * drop added fields. If no node answers over HTTP, it waits for the welcome of a worker.
+   * Returns whether {@link #readInputSchema} returns the current schema, since a sender with
+   * another one would drop added fields.
+   */
+  public boolean confirmInputSchema(ClusterConfig config, Duration timeout)
+      throws IOException, InterruptedException {
+    try {
+      waitForInputSchema(config, timeout);
+      return true;
+    } catch (TimeoutException unanswered) {
+      return false;
+    }
+  }
+
+  /**
+   * Makes {@link #readInputSchema} return the current schema. If no node answers over HTTP, it
+   * waits for the welcome of a worker.
    */
   public void waitForInputSchema(ClusterConfig config, Duration timeout)
-      throws IOException, InterruptedException {
+      throws IOException, InterruptedException, TimeoutException {
     ClientOptions options = createClientOptions(config);
     if (schemaConfirmed) {
       return;
@@ -66,11 +79,6 @@ public final class SenderOptions {
                 .withCredential(options.credential()))) {
       inputSchema = readInputSchema(config).evolveSchema(client.getSchema(timeout));
       schemaConfirmed = true;
-    } catch (TimeoutException unanswered) {
-      throw new ClusterException(
-          "no worker answered within %d s: %s (nothing was sent)"
-              .formatted(timeout.toSeconds(), unanswered.getMessage()),
-          unanswered);
     }
   }
 

@@ -2,6 +2,7 @@ package io.tallystream.cli.kafka;
 
 import io.tallystream.cli.common.DirectoryOption;
 import io.tallystream.cli.common.ExitCode;
+import io.tallystream.cli.common.InputSchemas;
 import io.tallystream.cli.common.SenderOptions;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.cluster.admin.NodeHttpClient;
@@ -114,7 +115,6 @@ public final class KafkaCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = directoryOption.openCluster().getConfig();
-    senderOptions.waitForInputSchema(config, Duration.ofDays(1));
     ClientOptions clientOptions = senderOptions.createClientOptions(config);
     NodeHttpClient httpClient =
         new NodeHttpClient(config, Principal.Kind.GATEWAY, clientOptions.credential());
@@ -131,6 +131,7 @@ public final class KafkaCommand implements Callable<Integer> {
             new KafkaSource.Target(
                 config.spec().clusterId(),
                 clientOptions,
+                new InputSchemas(config, clientOptions.credential())::findSchema,
                 new TimelineClient(config, httpClient)::readProgress,
                 new SourceBacklogClient(config, httpClient)::sendReport,
                 new SourceRegistryClient(config, httpClient, REGISTRY_TIMEOUT),

@@ -58,6 +58,12 @@ public final class InputFile implements Closeable {
             : raw;
   }
 
+  /** Returns whether {@code file} can be read only once. */
+  static boolean isPipe(Path file) {
+    return file.toString().equals("-")
+        || (Files.exists(file) && !Files.isRegularFile(file) && !Files.isDirectory(file));
+  }
+
   public TextFormat detectFormat() throws IOException {
     String start = peekText(content);
     if (start.startsWith(ZIP_MAGIC)) {

@@ -9,6 +9,7 @@ import io.tallystream.cli.send.ChunkSpool.AssignedIds;
 import io.tallystream.cli.send.FileRegistrar.Declaration;
 import io.tallystream.cli.send.FileRegistrar.Registration;
 import io.tallystream.client.ClientOptions;
+import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.sources.SourceRegistryClient;
 import io.tallystream.cluster.config.ClusterConfig;
@@ -28,6 +29,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,6 +52,8 @@ import picocli.CommandLine.Spec;
 public final class SendCommand implements Callable<Integer> {
   /** Records are grouped by stream within a chunk, so a larger one gives longer frames. */
   private static final int CHUNK_ROW_COUNT = 1 << 19;
+
+  private static final Duration FIRST_WELCOME_TIMEOUT = Duration.ofSeconds(1);
 
   /** {@code duplicateCount} counts the ids that the cluster already had, if a leader answered. */
   private record Outcome(OptionalLong duplicateCount, boolean published) {}
@@ -130,8 +134,8 @@ public final class SendCommand implements Callable<Integer> {
         (checkOnly ? directoryOption.openCluster() : directoryOption.openRunningCluster())
             .getConfig();
     LoadedJob job = JobLoader.loadJob(config.job());
-    if (!checkOnly) {
-      senderOptions.waitForInputSchema(config, timeout);
+    if (!checkOnly && !senderOptions.confirmInputSchema(config, FIRST_WELCOME_TIMEOUT)) {
+      waitForInputSchema(config);
     }
     Schema schema = senderOptions.readInputSchema(config);
     try (ChunkSpool spool = new ChunkSpool(schema);
@@ -139,13 +143,7 @@ public final class SendCommand implements Callable<Integer> {
         RecordPrefixes prefixes = new RecordPrefixes()) {
       Outcome outcome = new Outcome(OptionalLong.empty(), false);
       if (checkOnly) {
-        checkFile(
-            file,
-            schema,
-            spool,
-            fileRows,
-            /* prefixes= */ null,
-            new CorrectionCheck(ids -> OptionalLong.empty()));
+        checkFileOffline(spool, fileRows);
       } else {
         outcome = sendFile(file, config, job, spool, fileRows, prefixes);
       }
@@ -154,6 +152,38 @@ public final class SendCommand implements Callable<Integer> {
     }
 
     return ExitCode.SUCCESS;
+  }
+
+  /** First reports the errors of the file as {@code --check} does, unless it is a pipe. */
+  private void waitForInputSchema(ClusterConfig config) throws IOException, InterruptedException {
+    String outcome = "nothing was sent";
+    if (!InputFile.isPipe(file)) {
+      try (ChunkSpool spool = new ChunkSpool(senderOptions.readInputSchema(config));
+          FileRows fileRows = new FileRows(spool)) {
+        checkFileOffline(spool, fileRows);
+        outcome = "0 of %d records are acknowledged".formatted(spool.getRecordCount());
+      } catch (MalformedDataException invalid) {
+        throw new MalformedDataException(
+            invalid.getMessage() + "; no node answered, so the fields are those of cluster.conf",
+            invalid);
+      }
+    }
+    try {
+      senderOptions.waitForInputSchema(config, timeout);
+    } catch (TimeoutException unanswered) {
+      throw new ClusterException(unanswered.getMessage() + "; " + outcome, unanswered);
+    }
+  }
+
+  private void checkFileOffline(ChunkSpool spool, FileRows fileRows)
+      throws IOException, InterruptedException {
+    checkFile(
+        file,
+        spool.getSchema(),
+        spool,
+        fileRows,
+        /* prefixes= */ null,
+        new CorrectionCheck(ids -> OptionalLong.empty()));
   }
 
   /** Parses the file into {@code spool}, and adds its records without an id to {@code fileRows}. */

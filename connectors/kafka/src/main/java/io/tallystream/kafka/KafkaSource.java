@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -79,7 +78,7 @@ public final class KafkaSource implements AutoCloseable {
   /**
    * The cluster that receives the records.
    *
-   * @param clientOptions must have a schema
+   * @param schemaReader returns the current input schema, or empty while no node confirms it
    * @param historyReader returns empty while no leader answers
    * @param backlogSender takes a source's id and the age of its backlog in milliseconds, or empty
    *     at its end
@@ -88,6 +87,7 @@ public final class KafkaSource implements AutoCloseable {
   public record Target(
       String clusterId,
       ClientOptions clientOptions,
+      Supplier<Optional<Schema>> schemaReader,
       Supplier<Optional<TimelineProgress>> historyReader,
       BiFunction<UUID, OptionalLong, CompletableFuture<?>> backlogSender,
       SourceStore registry,
@@ -434,7 +434,6 @@ public final class KafkaSource implements AutoCloseable {
   private void runSession(
       Target target, int consumerIndex, SiteDeferral deferral, SlowLinkDetector link)
       throws IOException, InterruptedException {
-    ClientOptions clientOptions = target.clientOptions();
     try {
       while (!registration.awaitRegistration(HISTORY_INTERVAL)) {
         if (isStopped()) {
@@ -445,8 +444,12 @@ public final class KafkaSource implements AutoCloseable {
       if (registration.selectEntries(topicIds).isEmpty()) {
         return;
       }
+      Schema schema = target.schemaReader().get().orElse(null);
+      if (schema == null) {
+        return;
+      }
       metrics.sessions.increment();
-      Schema schema = Objects.requireNonNull(clientOptions.schema(), "clientOptions.schema");
+      ClientOptions clientOptions = target.clientOptions().withSchema(schema);
       FrameEncoder encoder = new FrameEncoder(schema, options, metrics.undecodableMessages);
       PollBudget budget = new PollBudget();
       // A session bounds its unacknowledged frames without blocking.
