@@ -9,6 +9,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 |---|---|
 | [Unsealed keys and lost deferrals](unsealed-keys-and-lost-deferrals.md) | An upgraded cluster with final rows plans no record before `seal-keys`, and key expiry pauses whenever a deferral may be lost. |
 | [Prometheus metrics and latency histograms](prometheus-metrics.md) | The receiving worker measures each block's latencies; its p99 of visibility is within 4% of the benchmark's. |
+| [Keyed stages](keyed-stages.md) | Stages share the partition numbers, request forwarded rows from all workers, and refuse whole records. |
 | [Parquet exports](parquet-export.md) | Apache's writer without Hadoop gives 40% of the CSV's bytes in under twice its time. |
 | [Sorted final rows](sorted-final-rows.md) | Closed months are immutable runs with an index on disk, and a standby fetches them in pages. |
 | [Cached states for lookups](lookup-cache.md) | Lookups load and advance an indexed state, which serves about 19,000 a second on 4 cores. |

@@ -44,7 +44,7 @@ final class ClusterInitCommand implements Callable<Integer> {
       ClusterTemplate template = hostOptions.createTemplate(clusterOptions, given);
       ClusterConfig planned = template.createConfig(file);
       LocalCluster.checkNoOrphanedData(planned);
-      DeterminismScanner.checkJob(JobLoader.loadJob(planned.job()));
+      DeterminismScanner.checkJob(JobLoader.loadClusterJob(planned));
       LocalCluster.createDirectory(directoryOption.directory);
       SecureClusterSetup.copyInputFiles(planned, template);
       OwnerOnlyFiles.writeText(file, template.formatConfig());

@@ -54,7 +54,8 @@ final class NewClusterOptions {
   @Option(
       names = "--job",
       paramLabel = "NAME",
-      description = "usage-totals, period-totals or a job from --job-jar." + DEFAULT)
+      description =
+          "usage-totals, period-totals, session-totals or a job from --job-jar." + DEFAULT)
   private String jobName = JobConfig.DEFAULT_NAME;
 
   @Option(names = "--job-jar", paramLabel = "FILE", description = "A JAR file with your own job.")

@@ -7,6 +7,7 @@ import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.command.JobStatus;
 import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.metering.PeriodTotalsJob;
+import io.tallystream.metering.SessionTotalsJob;
 import io.tallystream.metering.admin.BillingPeriods;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -53,7 +54,8 @@ final class PeriodCommand {
     public Integer call() {
       JobClient client = options.createClient();
       JobStatus status = client.getStatus();
-      if (!status.job().equals(PeriodTotalsJob.NAME)) {
+      if (!status.job().equals(PeriodTotalsJob.NAME)
+          && !status.job().equals(SessionTotalsJob.NAME)) {
         throw new ConfigurationException(
             "the cluster runs job=%s; only %s has periods"
                 .formatted(status.job(), PeriodTotalsJob.NAME));

@@ -2,6 +2,7 @@ package io.tallystream.engine;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.data.StageLayout;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.protocol.changelog.StateReplica;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -22,6 +23,8 @@ public interface CompiledJob {
   @Nullable ByteSlice findJar(String jarHash);
 
   int getPartitionCount();
+
+  StageLayout getStageLayout();
 
   /** Makes later tasks run on newly loaded classes, with fresh static fields. It does not block. */
   void reloadClasses();

@@ -10,7 +10,7 @@ public final class JobCompiler {
 
   /** Throws {@link IllegalArgumentException} if workers could not run {@code pipeline}. */
   public static void checkPipeline(Pipeline pipeline) {
-    new Program(pipeline, 0, 1).createTasks();
+    new Program(pipeline, 0, pipeline.listStages().size()).createTasks();
   }
 
   /** Compiles a job that starts with default parameters and whose code never changes. */

@@ -46,10 +46,12 @@ public final class JobVersions {
     checkInputFields(current.source().getInputSchema(), next.source().getInputSchema());
     checkCoveredFields("key", new Schema(current.keyFields()), new Schema(next.keyFields()));
     checkEqual("partition field count", current.partitionFieldCount(), next.partitionFieldCount());
-    checkCoveredFields(
-        "output", current.getSchemas().outputSchema(), next.getSchemas().outputSchema());
+    checkCoveredFields("output", current.getOutputSchema(), next.getOutputSchema());
     checkCoveredFields("state", current.getStateSchema(), next.getStateSchema());
     checkEqual("event outputs", current.eventOutputs(), next.eventOutputs());
+    checkEqual("output name", current.outputName(), next.outputName());
+    checkEqual("stage count", current.listStages().size(), next.listStages().size());
+    current.nextStage().ifPresent(stage -> checkCompatible(stage, next.nextStage().orElseThrow()));
     checkEqual("aggregates", describeAggregates(current), describeAggregates(next));
     checkEqual(
         "use of expiry", StateLayout.needsStatusField(current), StateLayout.needsStatusField(next));
@@ -59,6 +61,11 @@ public final class JobVersions {
     }
     current.keyBound().ifPresent(bound -> checkBoundKept(bound, next.keyBound()));
     checkEqual("window", describeWindow(current), describeWindow(next));
+    if (current.nextStage().isPresent()) {
+      checkEqual("fields of a job with several stages", current.getSchemas(), next.getSchemas());
+      // A table's rows are stored in the partitions of the stage that joined it at its load.
+      checkEqual("tables of each stage", listTableNames(current), listTableNames(next));
+    }
     for (LookupTable table : next.getLookupTables()) {
       for (LookupTable previous : current.getLookupTables()) {
         if (previous.name().equals(table.name())) {
@@ -167,5 +174,11 @@ public final class JobVersions {
       throw new IllegalArgumentException(
           "incompatible upgrade: the %s would change from %s to %s".formatted(part, current, next));
     }
+  }
+
+  private static List<List<String>> listTableNames(Pipeline job) {
+    return job.listStages().stream()
+        .map(stage -> stage.getJoinedTables().stream().map(LookupTable::name).toList())
+        .toList();
   }
 }

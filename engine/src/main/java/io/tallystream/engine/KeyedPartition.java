@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.data.StageLayout;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.changelog.LookupTables;
@@ -70,17 +71,17 @@ final class KeyedPartition implements PartitionState {
   }
 
   @Override
-  public void replayBatch(BatchHeader header, List<ByteSlice> shuffleBlocks) {
-    reduceBatch(header, shuffleBlocks, OutputForm.NONE);
+  public List<ByteSlice> replayBatch(BatchHeader header, List<ByteSlice> shuffleBlocks) {
+    return reduceBatch(header, shuffleBlocks, OutputForm.NONE).getForwardedBlocks();
   }
 
   @Override
   public void writeImage(Consumer<ByteSlice> onChunk) {
-    Program program = job.getInitialProgram();
+    Program program = job.getInitialProgram().selectStage(state.partition);
     ImageHeader header =
         ImageHeader.newBuilder()
             .setPartition(state.partition)
-            .setPartitionCount(program.partitionCount)
+            .setPartitionCount(program.jobPartitionCount)
             .setBatch(state.batch)
             .setOutputHash(state.outputHash)
             .setHasChangelog(state.hasChangelog)
@@ -91,13 +92,15 @@ final class KeyedPartition implements PartitionState {
   @Override
   public List<ByteSlice> exportChangelogImage() {
     return state.hasChangelog
-        ? state.getContent(job.getInitialProgram().layout).encodeImageSteps()
+        ? state
+            .getContent(job.getInitialProgram().selectStage(state.partition).layout)
+            .encodeImageSteps()
         : List.of();
   }
 
   @Override
   public List<EncodedRows> exportRows() {
-    StateLayout layout = job.getInitialProgram().layout;
+    StateLayout layout = job.getInitialProgram().selectStage(state.partition).layout;
     RowStore rows = state.table.getRows();
     return encodeChunks(rows, layout.outputSchema, rowIndex -> layout.hasOutput(rows, rowIndex));
   }
@@ -142,13 +145,17 @@ final class KeyedPartition implements PartitionState {
 
   private ReduceResult reduceBatch(
       BatchHeader header, List<ByteSlice> shuffleBlocks, OutputForm form) {
-    if (header.getBatch() != state.batch + 1 || shuffleBlocks.size() != header.getRangeCount()) {
+    StageLayout stages = job.getStageLayout();
+    int stageIndex = stages.getStageIndex(state.partition);
+    long blockCount =
+        stageIndex == 0 ? header.getRangeCount() : stages.listPartitions(stageIndex - 1).count();
+    if (header.getBatch() != state.batch + 1 || shuffleBlocks.size() != blockCount) {
       throw new IllegalArgumentException(
           "partition=%d expected batch=%d with %d sections, got batch=%d with %d"
               .formatted(
                   state.partition,
                   state.batch + 1,
-                  header.getRangeCount(),
+                  blockCount,
                   header.getBatch(),
                   shuffleBlocks.size()));
     }
@@ -156,8 +163,11 @@ final class KeyedPartition implements PartitionState {
         job.callWithProgram(
             header,
             program ->
-                program.reduceTasks.callWithInstance(
-                    task -> task.reduceBatch(state, header, shuffleBlocks, form)));
+                program
+                    .selectStage(state.partition)
+                    .reduceTasks
+                    .callWithInstance(
+                        task -> task.reduceBatch(state, header, shuffleBlocks, form)));
     return header.hasFirstPlanHash() ? coverPlanHash(output, header) : output;
   }
 
@@ -171,6 +181,7 @@ final class KeyedPartition implements PartitionState {
     return new PendingOutput(
         output.rows().toBuilder().setOutputHash(state.outputHash).build(),
         output.summary(),
-        output.reducerRejects());
+        output.reducerRejects(),
+        output.forwardedBlocks());
   }
 }

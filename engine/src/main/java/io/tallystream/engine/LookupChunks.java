@@ -6,8 +6,11 @@ import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.LookupTable;
+import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.LookupChunk;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -78,6 +81,28 @@ public final class LookupChunks {
                     .setPartition(partition)
                     .setRows(RowCodec.encodeRows(partitionRows))));
     return chunk;
+  }
+
+  /**
+   * Returns the rows of {@code part} that belong to {@code partition} of {@code stage}. A chunk
+   * divides the range of key hashes among all of the job's partitions, and a stage divides it among
+   * its own.
+   */
+  static Optional<EncodedRows> selectStageRows(
+      LookupChunk.PartitionRows part, LookupTable table, Program stage, int partition) {
+    long stagePartition = (long) partition - stage.firstPartition;
+    long chunkPartition = part.getPartition();
+    if ((chunkPartition + 1) * stage.partitionCount <= stagePartition * stage.jobPartitionCount
+        || (stagePartition + 1) * stage.jobPartitionCount
+            <= chunkPartition * stage.partitionCount) {
+      return Optional.empty();
+    }
+    RowBatch rows = new RowBatch(table.getSchema());
+    RowCodec.appendRows(part.getRows(), rows.getColumns());
+    int[] partitions =
+        computePartitions(table.keyFields().size(), rows.getColumns(), stage.partitionCount);
+    rows.retainRows(rowIndex -> partitions[rowIndex] == stagePartition);
+    return Optional.of(RowCodec.encodeRows(rows.getColumns()));
   }
 
   private static int[] computePartitions(

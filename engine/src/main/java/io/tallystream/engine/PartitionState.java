@@ -23,7 +23,8 @@ public interface PartitionState {
   /**
    * Applies batch {@code getBatch() + 1}.
    *
-   * @param shuffleBlocks this partition's shuffle block of every range, by range index
+   * @param shuffleBlocks this partition's shuffle block of every range, by range index; in a later
+   *     stage, its forwarded block from every partition of the previous one
    */
   ReduceResult applyBatch(BatchHeader header, List<ByteSlice> shuffleBlocks);
 
@@ -35,8 +36,11 @@ public interface PartitionState {
   ReduceResult applyBatchWithChanges(
       BatchHeader header, List<ByteSlice> shuffleBlocks, int minOmittedRowCount);
 
-  /** Changes the state as {@link #applyBatch} does, for a batch whose output is not needed. */
-  void replayBatch(BatchHeader header, List<ByteSlice> shuffleBlocks);
+  /**
+   * Changes the state as {@link #applyBatch} does, for a batch whose output is not needed, and
+   * returns {@link ReduceResult#getForwardedBlocks}.
+   */
+  List<ByteSlice> replayBatch(BatchHeader header, List<ByteSlice> shuffleBlocks);
 
   /** Returns the chunks of the state's {@code StateImage}. */
   default List<ByteSlice> writeCheckpoint() {

@@ -3,6 +3,7 @@ package io.tallystream.engine;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.proto.PartitionOutput;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 
@@ -11,8 +12,17 @@ import java.util.SortedMap;
  *
  * @param rows the output without the parts that {@code summary} holds
  */
-record PendingOutput(PartitionOutput rows, BatchSummary summary, ReducerRejects reducerRejects)
+record PendingOutput(
+    PartitionOutput rows,
+    BatchSummary summary,
+    ReducerRejects reducerRejects,
+    List<ByteSlice> forwardedBlocks)
     implements ReduceResult {
+  @Override
+  public List<ByteSlice> getForwardedBlocks() {
+    return forwardedBlocks;
+  }
+
   @Override
   public SortedMap<Integer, int[]> getRejectedRecordIndexes() {
     return reducerRejects.listRecordIndexes();

@@ -12,6 +12,7 @@ import io.tallystream.engine.operator.OperatorChain;
 import io.tallystream.engine.operator.PlanRules;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a job, split at the shuffle: before the first join, or else at the key. From plan
@@ -20,7 +21,15 @@ import java.util.List;
 final class Program {
   final Pipeline pipeline;
   final long versionNumber;
+
+  /** The partitions of this stage, from {@link #firstPartition} on. */
   final int partitionCount;
+
+  final int firstPartition;
+  final int jobPartitionCount;
+  final int stageIndex;
+  final @Nullable Program nextStage;
+  private final Pipeline firstStage;
   final JobSchemas schemas;
 
   /** As {@link #schemas}, with the input fields marked that version 0 lacks. */
@@ -56,27 +65,39 @@ final class Program {
   }
 
   Program(Pipeline pipeline, JobSchemas storedSchemas, long versionNumber, int partitionCount) {
-    this(pipeline, storedSchemas, versionNumber, partitionCount, Integer.MAX_VALUE);
+    this(
+        StageRules.checkStages(pipeline, partitionCount),
+        storedSchemas,
+        versionNumber,
+        partitionCount,
+        0,
+        Integer.MAX_VALUE);
   }
 
   private Program(
-      Pipeline pipeline,
+      Pipeline firstStage,
       JobSchemas storedSchemas,
       long versionNumber,
-      int partitionCount,
+      int jobPartitionCount,
+      int stageIndex,
       int maxMapStepCount) {
-    if (partitionCount < 1) {
-      throw new IllegalArgumentException(
-          "partitionCount=%d must be at least 1".formatted(partitionCount));
-    }
-    this.pipeline = pipeline;
+    this.firstStage = firstStage;
+    this.jobPartitionCount = jobPartitionCount;
+    this.stageIndex = stageIndex;
+    pipeline = firstStage.listStages().get(stageIndex);
+    nextStage =
+        pipeline.nextStage().isEmpty()
+            ? null
+            : new Program(
+                firstStage, storedSchemas, versionNumber, jobPartitionCount, stageIndex + 1, 0);
     this.versionNumber = versionNumber;
-    this.partitionCount = partitionCount;
-    schemas = pipeline.getSchemas();
+    schemas = firstStage.getSchemas().selectStage(stageIndex);
+    firstPartition = schemas.getFirstPartition(jobPartitionCount);
+    partitionCount = schemas.getEndPartition(jobPartitionCount) - firstPartition;
     this.storedSchemas = storedSchemas;
     rejectSchema = storedSchemas.getRejectSchema();
     layout = new StateLayout(pipeline);
-    lookupTables = pipeline.getLookupTables();
+    lookupTables = pipeline.getJoinedTables();
     partitionFields = pipeline.keyFields().subList(0, pipeline.partitionFieldCount());
     List<Transform> transforms = pipeline.source().getTransforms();
     mapTransforms =
@@ -98,9 +119,11 @@ final class Program {
                         field.type() == FieldType.STRING
                             && (mapTransforms.stream().anyMatch(Transform.MapRow.class::isInstance)
                                 || !schemas.inputSchema().fields().contains(field)));
-    filtersAfterShuffle = reduceTransforms.stream().anyMatch(Transform.Filter.class::isInstance);
+    filtersAfterShuffle =
+        stageIndex == 0 && reduceTransforms.stream().anyMatch(Transform.Filter.class::isInstance);
     partitionsByInputFields =
-        !expandsRecords
+        stageIndex == 0
+            && !expandsRecords
             && mapTransforms.stream().noneMatch(Transform.MapRow.class::isInstance)
             && schemas.inputSchema().fields().containsAll(partitionFields);
   }
@@ -122,13 +145,24 @@ final class Program {
     }
     return mapStepCount == mapTransforms.size()
         ? this
-        : new Program(pipeline, storedSchemas, versionNumber, partitionCount, mapStepCount);
+        : new Program(
+            firstStage, storedSchemas, versionNumber, jobPartitionCount, stageIndex, mapStepCount);
   }
 
   /** Binds every step to its fields, which otherwise happens in the first batch. */
   void createTasks() {
     mapTasks.callWithInstance(task -> task);
     reduceTasks.callWithInstance(task -> task);
+    if (nextStage != null) {
+      nextStage.createTasks();
+    }
+  }
+
+  /** Returns this stage or the later one that {@code partition} belongs to. */
+  Program selectStage(int partition) {
+    return nextStage == null || partition < nextStage.firstPartition
+        ? this
+        : nextStage.selectStage(partition);
   }
 
   /** Returns whether a shuffle block says, for each row, to how many partitions its record went. */
@@ -173,7 +207,7 @@ final class Program {
   }
 
   private Schema selectShuffleFields() {
-    Schema available = schemas.inputSchema();
+    Schema available = pipeline.source().getInputSchema();
     for (Transform transform : mapTransforms) {
       available = transform.getOutputSchema(available);
     }

@@ -2,6 +2,7 @@ package io.tallystream.engine;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.proto.PartitionOutput;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 
@@ -24,4 +25,7 @@ public interface ReduceResult {
    *     #getRejectedRecordIndexes}
    */
   PartitionOutput completeOutput(Map<Integer, ByteSlice> recordsByRange);
+
+  /** Returns one opaque block for each partition of the next stage; none in the last stage. */
+  List<ByteSlice> getForwardedBlocks();
 }

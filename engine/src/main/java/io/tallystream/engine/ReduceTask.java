@@ -85,6 +85,7 @@ final class ReduceTask {
     supportsSortedRows =
         windowsPerRow == 1
             && !program.expandsRecords
+            && program.stageIndex == 0
             && !program.layout.hasStatus
             && program.pipeline.finalPredicate().isEmpty()
             && chain.getOutput().getColumns().getSchema().fields().stream()
@@ -105,9 +106,14 @@ final class ReduceTask {
     recorder.recordLookupChanges(state.updateLookups(program, header));
     Reduction reduction = new Reduction(state, header);
     changes.startBatch(state, reduction, reduction.getEvictionExpiry());
-    updater.getEvents().startBatch(reduction);
+    updater.startBatch(reduction);
     reduction.isSingleChunk = supportsSortedRows && fitsSingleChunk(state, shuffleBlocks);
-    for (int rangeIndex = 0; rangeIndex < shuffleBlocks.size(); rangeIndex++) {
+    if (program.stageIndex > 0) {
+      reduction.readForwardedBlocks(shuffleBlocks);
+    }
+    for (int rangeIndex = 0;
+        program.stageIndex == 0 && rangeIndex < shuffleBlocks.size();
+        rangeIndex++) {
       ByteSlice shuffleBlock = shuffleBlocks.get(rangeIndex);
       if (shuffleBlock.length() > 0) {
         reduction.readShuffleBlock(rangeIndex, shuffleBlock);
@@ -157,7 +163,11 @@ final class ReduceTask {
     state.outputHash = hash;
     state.hasChangelog = reduction.getPlanRules() != PlanRules.VERSION_1;
     output.setStateChanges(recorder.finishBatch(state));
-    return new PendingOutput(output.build(), reduction.summary, reduction.rejects);
+    return new PendingOutput(
+        output.build(),
+        reduction.summary,
+        reduction.rejects,
+        updater.encodeForwardedBlocks(reduction.summary));
   }
 
   /** Ranking reads one word per 64 rows of the table, which a smaller batch does not amortize. */
@@ -253,6 +263,30 @@ final class ReduceTask {
           : expiriesByWaitingSite.getOrDefault(siteIds[origin], expiry);
     }
 
+    /** Appends the previous stage's rows to the chunk, and reduces each full chunk. */
+    void readForwardedBlocks(List<ByteSlice> blocks) {
+      blocks.forEach(
+          block ->
+              summary.shuffleChecksum -=
+                  ShuffleBlockWriter.computeChecksum(state.partition, block));
+      firstRankedRows = RowBatch.ensureLength(firstRankedRows, header.getRangeCount());
+      Arrays.fill(firstRankedRows, -1);
+      ForwardedRows forwarded = new ForwardedRows(program, blocks, header.getRangeCount());
+      while (forwarded.hasRecord()) {
+        int start = input.getRowCount();
+        long recordKey = forwarded.readRecord(input.getColumns());
+        int end = input.getRowCount();
+        rangeIndexes = RowBatch.ensureLength(rangeIndexes, end);
+        recordIndexes = RowBatch.ensureLength(recordIndexes, end);
+        Arrays.fill(rangeIndexes, start, end, (int) (recordKey >>> 32));
+        Arrays.fill(recordIndexes, start, end, recordKey & 0xFFFF_FFFFL);
+        summary.consumedRowCount += end - start;
+        if (end >= TARGET_CHUNK_ROWS) {
+          reduceChunk();
+        }
+      }
+    }
+
     /** Appends a shuffle block, in the layout of {@link ShuffleBlockWriter}, to the chunk. */
     void readShuffleBlock(int rangeIndex, ByteSlice shuffleBlock) {
       ByteReader reader = new ByteReader(shuffleBlock);
@@ -341,7 +375,8 @@ final class ReduceTask {
     private void assignOrigins() {
       input.resetOrigins();
       int[] origins = input.getOrigins();
-      for (int index = 1; program.expandsRecords && index < input.getRowCount(); index++) {
+      boolean mayRepeatRecords = program.expandsRecords || program.stageIndex > 0;
+      for (int index = 1; mayRepeatRecords && index < input.getRowCount(); index++) {
         if (recordIndexes[index] == recordIndexes[index - 1]
             && rangeIndexes[index] == rangeIndexes[index - 1]) {
           origins[index] = origins[index - 1];
@@ -385,7 +420,10 @@ final class ReduceTask {
     }
 
     private void rejectRecord(int origin, String cause) {
-      String reason = cause;
+      String reason =
+          program.stageIndex == 0
+              ? cause
+              : PartialRejects.formatStageReason(program.stageIndex, cause);
       if (isSplit(origin)) {
         appendSplitRecord(
             origin,

@@ -129,6 +129,11 @@ final class SampleTask implements OperatorContext {
   }
 
   @Override
+  public long getRecordKey(int origin) {
+    return origin;
+  }
+
+  @Override
   public void writeRecordId(int origin, Columns target, int firstField, int rowIndex) {
     target.setLong(firstField, rowIndex, 1);
     target.setLong(firstField + 1, rowIndex, 1);

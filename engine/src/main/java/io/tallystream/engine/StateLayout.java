@@ -43,7 +43,7 @@ final class StateLayout {
 
   StateLayout(Pipeline pipeline) {
     stateSchema = pipeline.getStateSchema();
-    outputSchema = pipeline.getSchemas().outputSchema();
+    outputSchema = pipeline.getOutputSchema();
     keyFieldCount = pipeline.keyFields().size();
     hasStatus = needsStatusField(pipeline);
     statusField = stateSchema.getFieldCount();

@@ -6,8 +6,10 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.job.KeyedState;
 import io.tallystream.api.job.MutableRow;
 import io.tallystream.api.job.RecordRejectedException;
+import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.RowView;
 import io.tallystream.table.RowStore;
+import org.jspecify.annotations.Nullable;
 
 /** A movable view of one key's state, which records what a function did to it. */
 final class StateRow extends RowView implements KeyedState {
@@ -20,6 +22,7 @@ final class StateRow extends RowView implements KeyedState {
   private final OverwriteGuard guard;
   private final LostFieldGuard lostFieldGuard;
   private final EventBuffer events;
+  private final @Nullable ForwardBuffer forwarded;
   private RowStore rows;
   private int rowIndex;
   private boolean outputSet;
@@ -43,6 +46,7 @@ final class StateRow extends RowView implements KeyedState {
     guard = new OverwriteGuard(layout, program.pipeline.overwritableFields());
     lostFieldGuard = new LostFieldGuard(program);
     events = new EventBuffer(program.pipeline.eventOutputs());
+    forwarded = program.nextStage == null ? null : new ForwardBuffer(program.nextStage);
     this.rows = rows;
     outputFieldCount = layout.outputSchema.getFieldCount();
   }
@@ -73,8 +77,28 @@ final class StateRow extends RowView implements KeyedState {
     return guard;
   }
 
+  void startBatch(OperatorContext context) {
+    events.startBatch(context);
+    if (forwarded != null) {
+      forwarded.startBatch(context);
+    }
+  }
+
+  /** Drops the events and the forwarded rows of the current record. */
+  void discardPending() {
+    events.discardPending();
+    if (forwarded != null) {
+      forwarded.discardPending();
+    }
+  }
+
   EventBuffer getEvents() {
     return events;
+  }
+
+  /** Returns null in the last stage. */
+  @Nullable ForwardBuffer getForwarded() {
+    return forwarded;
   }
 
   LostFieldGuard getLostFieldGuard() {
@@ -142,6 +166,14 @@ final class StateRow extends RowView implements KeyedState {
   @Override
   public MutableRow emitEvent(EventOutput output) {
     return events.addEvent(output);
+  }
+
+  @Override
+  public MutableRow forwardRow() {
+    if (forwarded == null) {
+      throw new RecordRejectedException("job_error: forwardRow needs a stage that forwardTo adds");
+    }
+    return forwarded.addRow();
   }
 
   @Override

@@ -42,7 +42,7 @@ final class StateTables {
   }
 
   static StateTables createEmpty(Program program, int partition) {
-    Objects.checkIndex(partition, program.partitionCount);
+    Objects.checkIndex(partition, program.jobPartitionCount);
     return new StateTables(
         partition,
         new RowHashTable(program.layout.tableSchema, program.layout.keyFieldCount),
@@ -140,7 +140,7 @@ final class StateTables {
       }
       restoredRows.addAll(GuardedKeys.encodeRestoredRows(keys, definition, present, chunk));
     }
-    applyChange(describeChunk(definition, chunk), changes);
+    applyChange(describeChunk(program, definition, chunk), changes);
     if (chunk.getTracksEvictedKeys() && !chunk.getLast()) {
       applyChange(
           EvictedKeys.createChange(program, definition, new Columns(table.getSchema(), 0)),
@@ -167,14 +167,17 @@ final class StateTables {
   }
 
   /** The coordinator plans only chunks that are valid and that continue the current load. */
-  private LookupChange describeChunk(LookupTable definition, LookupChunk chunk) {
+  private LookupChange describeChunk(Program program, LookupTable definition, LookupChunk chunk) {
     LookupChange.Builder change =
         createChange(definition)
             .setFirst(chunk.getChunkIndex() == 0)
             .setLast(chunk.getLast())
             .setMerge(chunk.getMerge());
     for (LookupChunk.PartitionRows part : chunk.getPartitionsList()) {
-      if (part.getPartition() == partition) {
+      if (program.partitionCount < program.jobPartitionCount) {
+        LookupChunks.selectStageRows(part, definition, program, partition)
+            .ifPresent(change::addRows);
+      } else if (part.getPartition() == partition) {
         change.addRows(part.getRows());
       }
     }

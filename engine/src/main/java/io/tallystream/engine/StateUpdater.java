@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
@@ -22,6 +23,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds chunks of rows into a partition's table. All rows of one origin apply, or none does.
@@ -43,6 +45,7 @@ final class StateUpdater {
   private final ColumnsRow inputRow;
   private final StateRow stateRow;
   private final StateRow probeState;
+  private final @Nullable ForwardBuffer forwarded;
   private final LostFieldGuard lostFieldGuard;
   private final Columns probeRow;
   private final BatchChanges changes;
@@ -80,6 +83,7 @@ final class StateUpdater {
     rows = new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows();
     stateRow = new StateRow(program, rows);
     lostFieldGuard = stateRow.getLostFieldGuard();
+    forwarded = stateRow.getForwarded();
     probeState = new StateRow(program, rows);
     probeRow = new Columns(layout.tableSchema, 1);
     rowWidth = layout.tableSchema.getFieldCount();
@@ -105,6 +109,16 @@ final class StateUpdater {
     }
     changes.storeCopy(state, sortedRows.getSortedRows());
     return true;
+  }
+
+  /** Drops the events and the forwarded rows of the previous batch. */
+  void startBatch(OperatorContext context) {
+    stateRow.startBatch(context);
+  }
+
+  /** Returns one block per partition of the next stage, and adds them to {@code summary}. */
+  List<ByteSlice> encodeForwardedBlocks(BatchSummary summary) {
+    return forwarded == null ? List.of() : forwarded.encodeBlocks(summary);
   }
 
   EventBuffer getEvents() {
@@ -158,7 +172,7 @@ final class StateUpdater {
     stateRow.setRows(rows);
     probeState.setContext(context);
     probeState.setRows(rows);
-    probeState.getEvents().startBatch(context);
+    probeState.startBatch(context);
     rules = context.getPlanRules();
     this.expiryByOrigin = expiryByOrigin;
     mayDeferExpiry = expiry.isActive() && lostFieldGuard.isEnabled(rules);
@@ -182,7 +196,13 @@ final class StateUpdater {
         for (int index = start; index < end; index++) {
           updateRow(index);
         }
+        if (forwarded != null) {
+          forwarded.checkPending();
+        }
         getEvents().acceptPending();
+        if (forwarded != null) {
+          forwarded.acceptPending(context.getRecordKey(origins[start]));
+        }
         for (int index = start; index < end; index++) {
           changes.getTouchedRows().addRow(rowIndexes[index]);
         }
@@ -321,7 +341,7 @@ final class StateUpdater {
     } catch (Exception | AssertionError exception) {
       return false;
     } finally {
-      probeState.getEvents().discardPending();
+      probeState.discardPending();
     }
   }
 
@@ -397,7 +417,7 @@ final class StateUpdater {
 
   private void restoreRows(int start, int end, int resetCount) {
     changes.truncateResets(resetCount);
-    getEvents().discardPending();
+    stateRow.discardPending();
     for (int index = start; index < end; index++) {
       int rowIndex = rowIndexes[index];
       System.arraycopy(

@@ -22,7 +22,7 @@ public final class StatelessSteps {
             .addAllLoadedTableNames(
                 pipeline.getLookupTables().stream().map(LookupTable::name).toList())
             .build();
-    task = new SampleTask(new Program(pipeline, 0, 1), header);
+    task = new SampleTask(new Program(pipeline, 0, pipeline.listStages().size()), header);
   }
 
   /** Returns the buffer to which the caller appends input records. */

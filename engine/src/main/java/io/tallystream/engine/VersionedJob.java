@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.data.StageLayout;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.Window;
 import io.tallystream.api.sink.PartitionHead;
@@ -17,6 +18,7 @@ import io.tallystream.protocol.proto.ImageHeader;
 import io.tallystream.protocol.proto.JobSample;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.PlanRange;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,11 +83,21 @@ final class VersionedJob implements CompiledJob {
   @Override
   public ByteSlice[] mapRange(
       BatchHeader header, PlanRange range, List<ByteSlice> blocks, BitSet partitions) {
-    return callWithProgram(
-        header,
-        program ->
-            program.mapTasks.callWithInstance(
-                task -> task.mapRange(header, range, blocks, partitions)));
+    ByteSlice[] mapped =
+        callWithProgram(
+            header,
+            program ->
+                program.mapTasks.callWithInstance(
+                    task -> task.mapRange(header, range, blocks, partitions)));
+    // The partitions of later stages get no records from a map task.
+    ByteSlice[] shuffleBlocks = Arrays.copyOf(mapped, getPartitionCount());
+    Arrays.fill(shuffleBlocks, mapped.length, shuffleBlocks.length, ByteSlice.EMPTY);
+    return shuffleBlocks;
+  }
+
+  @Override
+  public StageLayout getStageLayout() {
+    return new StageLayout(initial.schemas.getStageCount(), getPartitionCount());
   }
 
   @Override
@@ -114,7 +126,8 @@ final class VersionedJob implements CompiledJob {
 
   @Override
   public PartitionState createState(int partition) {
-    return new KeyedPartition(this, StateTables.createEmpty(initial, partition));
+    return new KeyedPartition(
+        this, StateTables.createEmpty(initial.selectStage(partition), partition));
   }
 
   @Override
@@ -124,12 +137,14 @@ final class VersionedJob implements CompiledJob {
     }
     StateImage image = StateImage.readImage(chunks);
     ImageHeader header = image.header();
-    if (header.getPartitionCount() != initial.partitionCount) {
+    if (header.getPartitionCount() != initial.jobPartitionCount) {
       throw new MalformedDataException(
           "checkpoint has partitionCount=%d, expected %d"
-              .formatted(header.getPartitionCount(), initial.partitionCount));
+              .formatted(header.getPartitionCount(), initial.jobPartitionCount));
     }
-    StateTables state = StateTables.adoptContent(initial, header.getPartition(), image.content());
+    StateTables state =
+        StateTables.adoptContent(
+            initial.selectStage(header.getPartition()), header.getPartition(), image.content());
     state.batch = header.getBatch();
     state.outputHash = header.getOutputHash();
     state.hasChangelog = header.getHasChangelog();
@@ -138,7 +153,9 @@ final class VersionedJob implements CompiledJob {
 
   @Override
   public PartitionState adoptReplica(PartitionHead head, StateReplica replica) {
-    StateTables state = StateTables.adoptContent(initial, head.partition(), replica.getContent());
+    StateTables state =
+        StateTables.adoptContent(
+            initial.selectStage(head.partition()), head.partition(), replica.getContent());
     state.batch = head.batch();
     state.outputHash = head.outputHash();
     return new KeyedPartition(this, state);
@@ -174,7 +191,7 @@ final class VersionedJob implements CompiledJob {
 
   @Override
   public int getPartitionCount() {
-    return initial.partitionCount;
+    return initial.jobPartitionCount;
   }
 
   @Override
@@ -247,7 +264,7 @@ final class VersionedJob implements CompiledJob {
     JobSchemas schemas = pipeline.getSchemas();
     JobSchemas stored =
         initial.schemas.evolveSchemas(schemas.inputSchema(), schemas.outputSchema());
-    Program program = new Program(pipeline, stored, version.getNumber(), initial.partitionCount);
+    Program program = new Program(pipeline, stored, version.getNumber(), initial.jobPartitionCount);
     if (!program.layout.getShape().equals(initial.layout.getShape())
         || schemas.inputSchema().getFieldCount() < getInputSchema().getFieldCount()) {
       throw new IllegalStateException(

@@ -15,11 +15,7 @@ public record EventOutput(String name, Schema schema) {
           Field.ofInteger("event_index"));
 
   public EventOutput {
-    if (!name.matches("[a-z][a-z0-9_]{0,62}")) {
-      throw new IllegalArgumentException(
-          "output name=\"%s\" must be 1 to 63 lower-case letters, digits and underscores, starting with a letter"
-              .formatted(name));
-    }
+    checkName(name);
     List<String> reservedNames = ID_SCHEMA.fields().stream().map(Field::name).toList();
     if (schema.getFieldCount() == 0
         || schema.fields().stream().map(Field::name).anyMatch(reservedNames::contains)) {
@@ -36,5 +32,14 @@ public record EventOutput(String name, Schema schema) {
   /** Returns the id fields followed by the event's own. */
   public Schema getReadSchema() {
     return ID_SCHEMA.appendFields(schema.fields());
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@code name} can name an output. */
+  public static void checkName(String name) {
+    if (!name.matches("[a-z][a-z0-9_]{0,62}")) {
+      throw new IllegalArgumentException(
+          "output name=\"%s\" must be 1 to 63 lower-case letters, digits and underscores, starting with a letter"
+              .formatted(name));
+    }
   }
 }

@@ -94,7 +94,7 @@ public record JobSchemas(
 
   /** Returns these schemas with the output of the stage that {@code partition} belongs to. */
   public JobSchemas selectPartition(int partition, int partitionCount) {
-    return selectStage(((partition + 1) * getStageCount() - 1) / partitionCount);
+    return selectStage(new StageLayout(getStageCount(), partitionCount).getStageIndex(partition));
   }
 
   /** Returns these schemas with the table output {@code name}, if a stage has that name. */
@@ -112,12 +112,12 @@ public record JobSchemas(
 
   /** Returns the first partition of the selected stage. */
   public int getFirstPartition(int partitionCount) {
-    return stageIndex * partitionCount / getStageCount();
+    return new StageLayout(getStageCount(), partitionCount).getFirstPartition(stageIndex);
   }
 
   /** Returns the partition after the last one of the selected stage. */
   public int getEndPartition(int partitionCount) {
-    return (stageIndex + 1) * partitionCount / getStageCount();
+    return new StageLayout(getStageCount(), partitionCount).getFirstPartition(stageIndex + 1);
   }
 
   public Optional<EventOutput> findEventOutput(String name) {

@@ -16,6 +16,7 @@ public final class PartialRejects {
 
   private static final String PART_PREFIX = REASON_PREFIX + " 1/";
   private static final String WINDOWS_PREFIX = REASON_PREFIX + ": late for ";
+  private static final String STAGE_PREFIX = REASON_PREFIX + ": refused by stage ";
   private static final Pattern MISSED_WINDOWS =
       Pattern.compile("(?:%s[0-9]+: )?%s([0-9]{1,9}) ".formatted(PART_PREFIX, WINDOWS_PREFIX));
   private static final Pattern LATE_PART = Pattern.compile(PART_PREFIX + "[0-9]+: late");
@@ -28,7 +29,7 @@ public final class PartialRejects {
   }
 
   public static boolean isPartial(String reason) {
-    return isPart(reason) || reason.startsWith(WINDOWS_PREFIX);
+    return isPart(reason) || reason.startsWith(WINDOWS_PREFIX) || reason.startsWith(STAGE_PREFIX);
   }
 
   /**
@@ -51,5 +52,10 @@ public final class PartialRejects {
   /** Returns the reason of a record that counts only in those of its windows that are open. */
   public static String formatMissedWindowsReason(int missedCount) {
     return WINDOWS_PREFIX + missedCount + " of its windows, counted in the others";
+  }
+
+  /** Returns the reason of a record that counts only in the stages before {@code stageIndex}. */
+  public static String formatStageReason(int stageIndex, String reason) {
+    return STAGE_PREFIX + (stageIndex + 1) + ": " + reason;
   }
 }

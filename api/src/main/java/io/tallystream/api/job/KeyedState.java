@@ -40,4 +40,15 @@ public interface KeyedState extends MutableRow {
   default MutableRow emitEvent(EventOutput output) {
     throw new UnsupportedOperationException(getClass().getName() + " does not implement emitEvent");
   }
+
+  /**
+   * Appends a row to the input of the stage that {@link Pipeline#forwardTo} adds, and returns a
+   * view of it, which is valid until the next call. A rejected record forwards nothing. All rows of
+   * one record must have equal values in the fields that partition that stage: its join key, or
+   * without a join its whole key.
+   */
+  default MutableRow forwardRow() {
+    throw new UnsupportedOperationException(
+        getClass().getName() + " does not implement forwardRow");
+  }
 }

@@ -75,7 +75,9 @@ public final class KeyedStream {
         List.of(),
         Optional.empty(),
         Optional.empty(),
-        List.of());
+        List.of(),
+        "",
+        Optional.empty());
   }
 
   private void checkInputField(Aggregate.Operation operation, Field field) {

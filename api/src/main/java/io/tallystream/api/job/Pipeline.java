@@ -5,6 +5,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.data.StageOutput;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -12,8 +13,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * A complete computation: stateless transforms followed by one keyed stage. Build it from {@link
- * #readFrom}; the components are for the engine.
+ * A complete computation: stateless transforms followed by a keyed stage, and any later stages.
+ * Build it from {@link #readFrom}; the components are for the engine.
  *
  * @param explicitOutput whether a key's row is written only when a function sets an output field
  * @param restartsOutput whether expiry also drops output fields
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
  * @param resettableFields the private fields that {@link #allowReset} has declared
  * @param fieldExpiry an expiry that names its fields; it excludes {@code timeToLive}
  * @param keyBound empty until {@link #closeBy} finds a bound in the job's options
+ * @param outputName empty for the job's default output
  */
 public record Pipeline(
     RecordStream source,
@@ -38,7 +40,9 @@ public record Pipeline(
     List<Field> resettableFields,
     Optional<FieldExpiry> fieldExpiry,
     Optional<KeyBound> keyBound,
-    List<EventOutput> eventOutputs) {
+    List<EventOutput> eventOutputs,
+    String outputName,
+    Optional<Pipeline> nextStage) {
   private static final Duration MAX_TIME_TO_LIVE = Duration.ofDays(36_500);
 
   /** Starts a pipeline whose input records have the fields of {@code inputSchema} and an id. */
@@ -153,7 +157,7 @@ public record Pipeline(
    * field and sets the same value.
    */
   public Pipeline allowOverwrite(Field... outputFields) {
-    Schema outputSchema = getSchemas().outputSchema();
+    Schema outputSchema = getOutputSchema();
     for (Field field : outputFields) {
       if (outputSchema.findFieldIndex(field.name()) < keyFields.size()) {
         throw new IllegalArgumentException(
@@ -201,18 +205,77 @@ public record Pipeline(
     return withDeclarations(overwritableFields, resettableFields, keyBound, declared);
   }
 
+  /** Names this stage's output. Exactly one stage of a job has no name: its default output. */
+  public Pipeline nameOutput(String name) {
+    EventOutput.checkName(name);
+    return withStages(name, nextStage);
+  }
+
+  /**
+   * Appends {@code stage}, whose input is the rows that the last stage passes to {@link
+   * KeyedState#forwardRow}. It receives them in the same batch, in the plan order of their records.
+   * Other methods of the returned pipeline configure its first stage.
+   */
+  public Pipeline forwardTo(Pipeline stage) {
+    return withStages(
+        outputName, Optional.of(nextStage.map(next -> next.forwardTo(stage)).orElse(stage)));
+  }
+
+  /** Returns this stage and the later ones. */
+  public List<Pipeline> listStages() {
+    return Stream.concat(
+            Stream.of(this), nextStage.stream().flatMap(next -> next.listStages().stream()))
+        .toList();
+  }
+
+  /** Returns the schemas of all stages, with the default output selected. */
   public JobSchemas getSchemas() {
+    List<Pipeline> stages = listStages();
+    List<StageOutput> outputs =
+        stages.stream()
+            .map(
+                stage ->
+                    new StageOutput(
+                        stage.outputName,
+                        stage.getOutputSchema(),
+                        stage.keyFields.size(),
+                        stage.partitionFieldCount))
+            .toList();
+    List<EventOutput> events =
+        stages.stream().flatMap(stage -> stage.eventOutputs.stream()).toList();
+    List<String> names =
+        Stream.concat(
+                outputs.stream().map(StageOutput::name), events.stream().map(EventOutput::name))
+            .toList();
+    int defaultIndex = names.indexOf("");
+    if (defaultIndex < 0 || names.stream().distinct().count() != names.size()) {
+      throw new IllegalArgumentException(
+          "output names=%s must be distinct, and every stage except one must call nameOutput"
+              .formatted(names));
+    }
+    StageOutput output = outputs.get(defaultIndex);
+    return new JobSchemas(
+        source.getInputSchema(),
+        output.schema(),
+        output.keyFieldCount(),
+        output.partitionFieldCount(),
+        events,
+        nextStage.isPresent() ? outputs : List.of(),
+        defaultIndex);
+  }
+
+  /** Returns the key fields and the output fields of this stage. */
+  public Schema getOutputSchema() {
     Schema outputSchema = new Schema(keyFields);
     for (Aggregate aggregate : aggregates) {
       outputSchema = outputSchema.appendFields(aggregate.getOutputFields());
     }
-    return new JobSchemas(
-        source.getInputSchema(), outputSchema, keyFields.size(), partitionFieldCount, eventOutputs);
+    return outputSchema;
   }
 
   /** Returns the output fields followed by the private fields. */
   public Schema getStateSchema() {
-    return getSchemas().outputSchema().appendFields(getPrivateFields());
+    return getOutputSchema().appendFields(getPrivateFields());
   }
 
   /** Returns the state fields that are not part of the output. */
@@ -223,8 +286,13 @@ public record Pipeline(
         .toList();
   }
 
-  /** Returns the joined tables, each once, in pipeline order. */
+  /** Returns the tables that any stage joins, each once, in pipeline order. */
   public List<LookupTable> getLookupTables() {
+    return listStages().stream().flatMap(stage -> stage.getJoinedTables().stream()).toList();
+  }
+
+  /** Returns the tables that this stage joins. */
+  public List<LookupTable> getJoinedTables() {
     return source.getTransforms().stream()
         .filter(Transform.Join.class::isInstance)
         .map(transform -> ((Transform.Join) transform).table())
@@ -284,7 +352,9 @@ public record Pipeline(
         resettableFields,
         expiry,
         keyBound,
-        eventOutputs);
+        eventOutputs,
+        outputName,
+        nextStage);
   }
 
   private Pipeline withDeclarations(
@@ -307,6 +377,29 @@ public record Pipeline(
         resettable,
         fieldExpiry,
         bound,
-        events);
+        events,
+        outputName,
+        nextStage);
+  }
+
+  private Pipeline withStages(String name, Optional<Pipeline> next) {
+    return new Pipeline(
+        source,
+        keyFields,
+        partitionFieldCount,
+        aggregates,
+        window,
+        explicitOutput,
+        timeToLive,
+        restartsOutput,
+        finalPredicate,
+        restartsFinalKeys,
+        overwritableFields,
+        resettableFields,
+        fieldExpiry,
+        keyBound,
+        eventOutputs,
+        name,
+        next);
   }
 }

@@ -22,7 +22,7 @@ final class ShuffleGuard extends Operator {
 
   ShuffleGuard(RowBatch input, Pipeline pipeline) {
     super("window", input, input);
-    firstTable = pipeline.getLookupTables().stream().findFirst();
+    firstTable = pipeline.getJoinedTables().stream().findFirst();
     window = pipeline.window();
     boolean filtersAfterJoin =
         pipeline.source().getTransforms().stream()

@@ -63,14 +63,15 @@ public final class JobTester {
     }
   }
 
-  private static final int PARTITION_COUNT = 3;
+  private static final int PARTITIONS_PER_STAGE = 3;
   private static final int FRAME_RECORD_COUNT = 50;
 
   private JobSchemas schemas;
+  private final int partitionCount;
   private final LocalRunner runner;
   private Columns pendingRecords;
   private final List<Pipeline> versions = new ArrayList<>();
-  private final Map<List<Object>, List<Object>> rowsByKey = new LinkedHashMap<>();
+  private final Map<Integer, Map<List<Object>, List<Object>>> rowsByStage = new LinkedHashMap<>();
   private final BatchHeader.Builder nextHeader =
       BatchHeader.newBuilder().setBatch(1).setPlanVersion(4);
   private final List<EventChunk> eventChunks = new ArrayList<>();
@@ -94,14 +95,15 @@ public final class JobTester {
     Pipeline pipeline = job.definePipeline(parameters);
     versions.add(pipeline);
     schemas = pipeline.getSchemas();
+    partitionCount = PARTITIONS_PER_STAGE * schemas.getStageCount();
     pendingRecords = new Columns(schemas.inputSchema(), 0);
     runner =
         new LocalRunner(
             JobCompiler.compileVersions(
                 pipeline,
                 (version, jar) -> versions.get((int) version.getNumber()),
-                PARTITION_COUNT),
-            PARTITION_COUNT);
+                partitionCount),
+            partitionCount);
     nextHeader.setCutTimeMillis(startTime.toEpochMilli());
   }
 
@@ -132,7 +134,7 @@ public final class JobTester {
     Columns columns = new Columns(table.getSchema(), 0);
     rows.forEach(row -> RowValues.appendRow(row, columns));
     LookupChunk chunk =
-        LookupChunks.encodeChunk(table, columns, PARTITION_COUNT).setLast(true).build();
+        LookupChunks.encodeChunk(table, columns, partitionCount).setLast(true).build();
     nextHeader.addCommands(JobCommands.createLookupChunk(chunk));
     if (!nextHeader.getLoadedTableNamesList().contains(table.name())) {
       nextHeader.addLoadedTableNames(table.name());
@@ -185,13 +187,11 @@ public final class JobTester {
       eventChunks.addAll(output.getEventsList());
       processedCount += output.getTotals().getProcessed();
       filteredCount += output.getTotals().getFiltered();
-      changedRows.addAll(RowValues.decodeRows(schemas.outputSchema(), output.getRows()));
-      finalRows.addAll(RowValues.decodeRows(schemas.outputSchema(), output.getFinalRows()));
+      changedRows.addAll(storeRows(output.getPartition(), output.getRows()));
+      finalRows.addAll(storeRows(output.getPartition(), output.getFinalRows()));
       rejects.addAll(RowValues.decodeRows(schemas.getRejectSchema(), output.getRejects()));
     }
-    for (List<List<Object>> rows : List.of(changedRows, finalRows)) {
-      rows.forEach(row -> rowsByKey.put(row.subList(0, schemas.keyFieldCount()), row));
-    }
+
     for (SplitOutcomes.Site site : SplitRecords.settleRecords(splitRecords).getSitesList()) {
       processedCount -= site.getRejectedCount() + site.getFilteredCount();
       filteredCount += site.getFilteredCount();
@@ -201,7 +201,17 @@ public final class JobTester {
 
   /** Returns the latest row of every key, as the ledger would, in no particular order. */
   public List<List<Object>> getLedgerRows() {
-    return List.copyOf(rowsByKey.values());
+    return List.copyOf(getRowsByKey(schemas).values());
+  }
+
+  /** Returns {@link #getLedgerRows()} of the stage that {@link Pipeline#nameOutput} has named. */
+  public List<List<Object>> getLedgerRows(String outputName) {
+    JobSchemas stage =
+        schemas
+            .findTableOutput(outputName)
+            .orElseThrow(
+                () -> new IllegalArgumentException("no stage has outputName=" + outputName));
+    return List.copyOf(getRowsByKey(stage).values());
   }
 
   /** Returns the events of all batches so far, without their ids, in the order of those ids. */
@@ -259,5 +269,17 @@ public final class JobTester {
       runs.addRun(0, 0, nextSequence + index, 1, pendingRecords.getLong(timeField, index));
     }
     return runs;
+  }
+
+  private Map<List<Object>, List<Object>> getRowsByKey(JobSchemas stage) {
+    return rowsByStage.computeIfAbsent(stage.stageIndex(), index -> new LinkedHashMap<>());
+  }
+
+  /** Stores a partition's rows, and returns them if they belong to the default output. */
+  private List<List<Object>> storeRows(int partition, EncodedRows encoded) {
+    JobSchemas stage = schemas.selectPartition(partition, partitionCount);
+    List<List<Object>> rows = RowValues.decodeRows(stage.outputSchema(), encoded);
+    rows.forEach(row -> getRowsByKey(stage).put(row.subList(0, stage.keyFieldCount()), row));
+    return stage.stageIndex() == schemas.stageIndex() ? rows : List.of();
   }
 }

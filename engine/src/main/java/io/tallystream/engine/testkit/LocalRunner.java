@@ -1,6 +1,7 @@
 package io.tallystream.engine.testkit;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.StageLayout;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.PartitionState;
 import io.tallystream.engine.ReduceResult;
@@ -39,10 +40,21 @@ public final class LocalRunner {
   public List<PartitionOutput> runBatch(BatchHeader header, List<TestRange> ranges) {
     List<ByteSlice[]> shuffleBlocks = mapRanges(header, ranges, 0, states.size());
     List<PartitionOutput> outputs = new ArrayList<>();
+    List<List<ByteSlice>> forwardedBlocks = new ArrayList<>();
+    StageLayout stages = job.getStageLayout();
     for (int partition = 0; partition < states.size(); partition++) {
       PartitionState recovered = job.readCheckpoint(states.get(partition).writeCheckpoint());
-      ReduceResult result =
-          states.get(partition).applyBatch(header, select(shuffleBlocks, partition));
+      int stageIndex = stages.getStageIndex(partition);
+      int blockIndex = partition - stages.getFirstPartition(stageIndex);
+      List<ByteSlice> input =
+          stageIndex == 0
+              ? select(shuffleBlocks, partition)
+              : stages
+                  .listPartitions(stageIndex - 1)
+                  .mapToObj(source -> forwardedBlocks.get(source).get(blockIndex))
+                  .toList();
+      ReduceResult result = states.get(partition).applyBatch(header, input);
+      forwardedBlocks.add(result.getForwardedBlocks());
       Map<Integer, ByteSlice> records = new TreeMap<>();
       result
           .getRejectedRecordIndexes()
@@ -53,7 +65,10 @@ public final class LocalRunner {
                       job.extractRecords(ranges.get(rangeIndex).blocks(), recordIndexes)));
       outputs.add(result.completeOutput(records));
       recovered.replayBatch(
-          header, select(mapRanges(header, ranges, partition, partition + 1), partition));
+          header,
+          stageIndex == 0
+              ? select(mapRanges(header, ranges, partition, partition + 1), partition)
+              : input);
       if (recovered.getOutputHash() != states.get(partition).getOutputHash()) {
         throw new IllegalStateException(
             "the job is nondeterministic: recomputing partition=%d of batch=%d gave another output"

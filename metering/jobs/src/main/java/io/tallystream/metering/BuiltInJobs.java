@@ -6,7 +6,8 @@ import java.util.Optional;
 
 /** The jobs that need no JAR, by name. */
 public final class BuiltInJobs {
-  public static final List<String> NAMES = List.of(UsageTotalsJob.NAME, PeriodTotalsJob.NAME);
+  public static final List<String> NAMES =
+      List.of(UsageTotalsJob.NAME, PeriodTotalsJob.NAME, SessionTotalsJob.NAME);
 
   private BuiltInJobs() {}
 
@@ -14,6 +15,7 @@ public final class BuiltInJobs {
     return switch (name) {
       case UsageTotalsJob.NAME -> Optional.of(new UsageTotalsJob());
       case PeriodTotalsJob.NAME -> Optional.of(new PeriodTotalsJob());
+      case SessionTotalsJob.NAME -> Optional.of(new SessionTotalsJob());
       default -> Optional.empty();
     };
   }

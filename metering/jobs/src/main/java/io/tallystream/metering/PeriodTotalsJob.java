@@ -5,6 +5,7 @@ import static io.tallystream.metering.UsageRecord.RATING_GROUP;
 import static io.tallystream.metering.UsageRecord.SUBSCRIBER_ID;
 
 import io.tallystream.api.data.Field;
+import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.KeyBound;
@@ -37,7 +38,7 @@ public final class PeriodTotalsJob implements Job {
   private static final String MAX_RECORD_AGE = "max_record_age";
 
   private static final Field CYCLE_DAY = Field.ofInteger("cycle_day", 0, 31);
-  private static final Field BILLING_PERIOD = Field.ofDate("billing_period");
+  static final Field BILLING_PERIOD = Field.ofDate("billing_period");
   private static final Field ADJUSTMENT_BATCH =
       Field.ofInteger("adjustment_batch", 0, Long.MAX_VALUE);
 
@@ -52,20 +53,29 @@ public final class PeriodTotalsJob implements Job {
   public Pipeline definePipeline(JobParameters parameters) {
     parameters.checkNames(TIME_ZONE, MAX_RECORD_AGE, CLOSED_THROUGH);
     ZoneRules localRules = getTimeZone(parameters).getRules();
-    long lastClosedDay = getLastClosedDay(parameters);
-    Pipeline totals =
+    RecordStream records =
         rejectOutsideLimits(UsageRecord.readBillableRecords(), parameters)
             .join(CYCLE_DAYS)
             .join(CycleDayChanges.TABLE)
-            .withLong(BILLING_PERIOD, row -> getPeriodStart(row, localRules))
-            .withLong(
+            .withLong(BILLING_PERIOD, row -> getPeriodStart(row, localRules));
+    return aggregateByPeriod(records, parameters, UsageRecord.createTotals());
+  }
+
+  /**
+   * Aggregates rows that have a {@link #BILLING_PERIOD}, those of a closed period as adjustments.
+   */
+  static Pipeline aggregateByPeriod(
+      RecordStream rows, JobParameters parameters, Aggregate... aggregates) {
+    long lastClosedDay = getLastClosedDay(parameters);
+    Pipeline totals =
+        rows.withLong(
                 ADJUSTMENT_BATCH,
                 row ->
                     row.getLong(BILLING_PERIOD) <= lastClosedDay
                         ? row.getBatchContext().batch()
                         : 0)
             .keyBy(SUBSCRIBER_ID, BILLING_PERIOD, RATING_GROUP, ADJUSTMENT_BATCH)
-            .aggregate(UsageRecord.createTotals());
+            .aggregate(aggregates);
     // A later record for a closed period has another adjustment_batch, and so replaces no row.
     return lastClosedDay == Long.MIN_VALUE
         ? totals

@@ -25,12 +25,15 @@ public final class UsageRecord {
 
   /** Returns the usage records, with those above {@link #MAX_VOLUME_BYTES} rejected. */
   static RecordStream readBillableRecords() {
-    return Pipeline.readFrom(SCHEMA)
-        .rejectIf(
-            row ->
-                row.getLong(UPLINK_BYTES) > MAX_VOLUME_BYTES
-                    || row.getLong(DOWNLINK_BYTES) > MAX_VOLUME_BYTES,
-            "volume_too_large");
+    return rejectLargeVolumes(Pipeline.readFrom(SCHEMA));
+  }
+
+  static RecordStream rejectLargeVolumes(RecordStream records) {
+    return records.rejectIf(
+        row ->
+            row.getLong(UPLINK_BYTES) > MAX_VOLUME_BYTES
+                || row.getLong(DOWNLINK_BYTES) > MAX_VOLUME_BYTES,
+        "volume_too_large");
   }
 
   static Aggregate[] createTotals() {

@@ -35,6 +35,7 @@ import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.StateImageHeader;
 import io.tallystream.protocol.proto.TableLayout;
 import io.tallystream.runtime.Checksums;
+import io.tallystream.simulation.model.SessionTotalsModel;
 import io.tallystream.simulation.runtime.ByteMutator;
 import io.tallystream.table.RowStore;
 import java.io.ByteArrayInputStream;
@@ -91,6 +92,18 @@ class DecoderFuzzTest {
     fuzzDecoder(
         mapBlock(block, RECORD_COUNT),
         input -> job.createState(0).applyBatch(HEADER, List.of(input)));
+  }
+
+  @Test
+  void fuzzesForwardedBlocks() {
+    CompiledJob stagedJob = JobCompiler.compileJob(new SessionTotalsModel().getJob(), 3);
+    BitSet partitions = new BitSet();
+    partitions.set(0);
+    PlanRange range = PlanRange.newBuilder().setRecordCount(RECORD_COUNT).build();
+    ByteSlice mapped = stagedJob.mapRange(HEADER, range, List.of(block), partitions)[0];
+    fuzzDecoder(
+        stagedJob.createState(0).replayBatch(HEADER, List.of(mapped)).get(0),
+        input -> stagedJob.createState(1).applyBatch(HEADER, List.of(input)));
   }
 
   @Test

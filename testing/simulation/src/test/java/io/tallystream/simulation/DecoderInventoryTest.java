@@ -46,6 +46,7 @@ class DecoderInventoryTest {
               "FrameValidator",
               "FrameValidatorTest.acceptsMutatedBodyOnlyIfItDecodesToValidValues"),
           entry("IdLayer", "PackedIdSetTest.readsOrRefusesMutatedLayer"),
+          entry("ForwardedRows", "DecoderFuzzTest.fuzzesForwardedBlocks"),
           entry("IndexLog", FILES),
           entry("JsonRowReader", TEXT),
           entry("AcceptedIdsRoute", "DecoderFuzzTest.fuzzesRunLists"),

@@ -18,6 +18,7 @@ import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.model.FaultyJobModel;
 import io.tallystream.simulation.model.PeriodTotalsModel;
+import io.tallystream.simulation.model.SessionTotalsModel;
 import io.tallystream.simulation.model.SharedChargesModel;
 import io.tallystream.simulation.model.WindowedUsageModel;
 import io.tallystream.simulation.workload.TrafficProfile;
@@ -214,5 +215,13 @@ class RestoreTest extends ScenarioTestBase {
 
   private static RestoredCluster copyArchive(SimulatedCluster former) throws IOException {
     return new RestoredCluster(former);
+  }
+
+  @SeededTest
+  void restoresJobWithSeveralStages(long seed) throws IOException {
+    model = new SessionTotalsModel();
+    startWithBackup(seed);
+    simulator.runFor(simulator.drawLogUniform(100, 10_000));
+    copyArchive(cluster).checkRestore(run);
   }
 }

@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.engine.CompiledJob;
@@ -226,5 +227,24 @@ public final class JobLoader implements JobResolver {
     } catch (MalformedURLException impossible) {
       throw new IllegalStateException(impossible);
     }
+  }
+
+  /**
+   * Loads the job of {@code config}, and refuses it if the cluster cannot run all of its stages.
+   */
+  public static LoadedJob loadClusterJob(ClusterConfig config) {
+    LoadedJob job = loadJob(config.job());
+    int stageCount = job.getSchemas().getStageCount();
+    if (stageCount > config.spec().partitionCount()) {
+      throw new ConfigurationException(
+          "partitions=%d must be at least the job's stage count=%d"
+              .formatted(config.spec().partitionCount(), stageCount));
+    }
+    if (stageCount > 1 && config.ledgerDatabase() != null) {
+      throw new ConfigurationException(
+          "a job with %d stages needs the built-in ledger; remove ledger.url"
+              .formatted(stageCount));
+    }
+    return job;
   }
 }

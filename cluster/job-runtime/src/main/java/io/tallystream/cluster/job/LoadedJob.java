@@ -27,9 +27,10 @@ public record LoadedJob(String name, Job job, JobParameters parameters, Pipeline
 
   /** Refuses a {@link KeyBound} that is a time in the future, because no upgrade can lower it. */
   public void checkBoundHasPassed() {
-    pipeline
-        .keyBound()
+    pipeline.listStages().stream()
+        .flatMap(stage -> stage.keyBound().stream())
         .filter(LoadedJob::isInFuture)
+        .findFirst()
         .ifPresent(
             bound -> {
               throw new ConfigurationException(

@@ -5,6 +5,7 @@ import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.RecordStream;
 import io.tallystream.api.job.Transform;
 import io.tallystream.engine.operator.EngineError;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -19,23 +20,33 @@ final class ReloadableFunctions {
   private final Supplier<Pipeline> loadPipeline;
   private final Runnable afterCall;
   private @Nullable Pipeline current;
+  private final Optional<ReloadableFunctions> nextStage;
 
   /** {@code afterCall} runs whenever a function returns or throws, and may throw in its place. */
   ReloadableFunctions(Supplier<Pipeline> loadPipeline, Runnable afterCall) {
     this.loadPipeline = loadPipeline;
     this.afterCall = afterCall;
     current = loadPipeline.get();
+    nextStage =
+        current
+            .nextStage()
+            .map(
+                unused ->
+                    new ReloadableFunctions(
+                        () -> getPipeline().nextStage().orElseThrow(), afterCall));
   }
 
   /** Releases the previous pipeline first, since the heap may not hold its tables twice. */
   void reloadFunctions() {
     releaseFunctions();
     current = loadPipeline.get();
+    nextStage.ifPresent(ReloadableFunctions::reloadFunctions);
   }
 
   /** Drops the pipeline. A later call of a function ends the task, and makes no record poison. */
   void releaseFunctions() {
     current = null;
+    nextStage.ifPresent(ReloadableFunctions::releaseFunctions);
   }
 
   private Pipeline getPipeline() {
@@ -70,7 +81,9 @@ final class ReloadableFunctions {
         getPipeline().resettableFields(),
         getPipeline().fieldExpiry(),
         getPipeline().keyBound(),
-        getPipeline().eventOutputs());
+        getPipeline().eventOutputs(),
+        getPipeline().outputName(),
+        nextStage.map(ReloadableFunctions::createPipeline));
   }
 
   private RecordStream appendStep(RecordStream stream, int index) {

@@ -117,7 +117,7 @@ final class RoleAssembly {
     ClusterSpec spec = context.config().spec();
     String name = context.node().name();
     new MembershipTracker(environment, spec, name, context.messenger()).start();
-    JobSchemas schemas = JobLoader.loadJob(context.config().job()).getSchemas();
+    JobSchemas schemas = JobLoader.loadClusterJob(context.config()).getSchemas();
     Database database = context.config().ledgerDatabase();
     LedgerNode shard =
         database == null

@@ -16,6 +16,8 @@ final class MessagePolicy {
           JOB_SAMPLE,
           WORKER_REPORT,
           SHUFFLE_MESSAGE,
+          STAGE_REQUEST,
+          STAGE_ROWS,
           RELAY_MESSAGE,
           RELAY_CREDIT,
           RECORD_LOOKUP_RESULT,

@@ -40,7 +40,8 @@ public enum Priority {
   /** Returns the priority of {@code envelope} if its sender names none. */
   public static Priority getDefault(Envelope envelope) {
     return switch (envelope.getBodyCase()) {
-      case SHUFFLE_MESSAGE, RELAY_MESSAGE, COMMIT_REQUEST, RECORD_LOOKUP_RESULT -> PUBLICATION;
+      case SHUFFLE_MESSAGE, STAGE_ROWS, RELAY_MESSAGE, COMMIT_REQUEST, RECORD_LOOKUP_RESULT ->
+          PUBLICATION;
       default -> CONTROL;
     };
   }

@@ -46,6 +46,7 @@ final class SendQueue {
   boolean addEnvelope(Envelope envelope) {
     long batch =
         switch (envelope.getBodyCase()) {
+          case STAGE_ROWS -> envelope.getStageRows().getBatch();
           case SHUFFLE_MESSAGE -> envelope.getShuffleMessage().getBatch();
           case RELAY_MESSAGE -> envelope.getRelayMessage().getBatch();
           // A probe measures the wait of everything that is queued.

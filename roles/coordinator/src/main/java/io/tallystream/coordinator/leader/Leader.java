@@ -41,6 +41,7 @@ import io.tallystream.coordinator.leader.scheduling.MapPolicy;
 import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
 import io.tallystream.coordinator.leader.scheduling.RecoveryPolicy;
 import io.tallystream.coordinator.leader.scheduling.SpeculationPolicy;
+import io.tallystream.coordinator.leader.scheduling.StagePolicy;
 import io.tallystream.coordinator.leader.scheduling.StartupPolicy;
 import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.leader.sources.SourceController;
@@ -451,6 +452,7 @@ public final class Leader {
     executor.applyPolicy(StartupPolicy::new);
     executor.applyPolicy(EvacuationPolicy::new);
     executor.applyPolicy(AttemptCleanupPolicy::new);
+    executor.applyPolicy(StagePolicy::new);
     executor.applyPolicy(RecoveryPolicy::new);
     executor.applyPolicy(SpeculationPolicy::new);
     poller.sendChangedAssignments();

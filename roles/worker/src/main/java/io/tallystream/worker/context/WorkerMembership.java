@@ -149,4 +149,9 @@ public final class WorkerMembership {
         .map(differences -> "this worker's configuration file has " + differences)
         .orElse(null);
   }
+
+  /** Returns the workers that may run attempts, which include draining ones. */
+  public List<String> listWorkerNames() {
+    return workersByName.keySet().stream().sorted().toList();
+  }
 }

@@ -41,6 +41,7 @@ public final class Executor {
   private final TaskIsolator isolator;
   private final MapRunner mapRunner;
   private final ReduceRunner reduceRunner;
+  private final StageExchange stageExchange;
   private final LedgerWriter ledgerWriter;
   private final WarmStates warmStates;
   private final StateFetcher stateFetcher;
@@ -99,8 +100,11 @@ public final class Executor {
             () -> context.environment().getEventLoop().execute(this::requestReport));
     mapRunner = new MapRunner(context, isolator);
     stageTimer = new StageTimer(context);
+    stageExchange =
+        new StageExchange(context, attempts, inbox, () -> worker.membership().listWorkerNames());
     reduceRunner =
-        new ReduceRunner(context, attempts, inbox, isolator, stageTimer, this::scheduleAdvance);
+        new ReduceRunner(
+            context, attempts, inbox, stageExchange, isolator, stageTimer, this::scheduleAdvance);
     ledgerWriter = new LedgerWriter(context, attempts, this::scheduleAdvance);
     rejectFetcher =
         new RejectFetcher(
@@ -142,6 +146,18 @@ public final class Executor {
           }
         });
     messenger.setHandler(
+        BodyCase.STAGE_REQUEST,
+        (sender, envelope) -> {
+          stageExchange.handleRequest(sender, envelope.getStageRequest());
+          scheduleAdvance();
+        });
+    messenger.setHandler(
+        BodyCase.STAGE_ROWS,
+        (sender, envelope) -> {
+          stageExchange.handleRows(envelope.getStageRows());
+          scheduleAdvance();
+        });
+    messenger.setHandler(
         BodyCase.RECORD_LOOKUP_RESULT,
         (sender, envelope) -> rejectFetcher.handleResult(envelope.getRecordLookupResult()));
     messenger.setHandler(
@@ -171,6 +187,7 @@ public final class Executor {
     }
     ledgerWriter.setStandbyBatch(poll.hasStandbyBatch() ? poll.getStandbyBatch() : Long.MAX_VALUE);
     mapRunner.handlePoll(poll);
+    stageExchange.handlePoll(poll);
     for (CheckpointCommand command : poll.getCheckpointCommandsList()) {
       PartitionAttempt attempt = attempts.findAttempt(command.getPartition());
       if (attempt != null) {
@@ -259,6 +276,7 @@ public final class Executor {
         .stateCache()
         .updateSizes(attempts.getAttempts().stream().map(PartitionAttempt::getState));
     ledgerWriter.sendWrites();
+    stageExchange.sendMessages();
     stateFetcher.sendRequests();
     reduceRunner.startTasks();
     reduceRunner.storeCheckpoints(publishedBatch);
@@ -277,6 +295,7 @@ public final class Executor {
   public void addToReport(WorkerReport.Builder report) {
     report
         .setAssignmentVersion(assignmentVersion)
+        .setLaterStageCount(context.job().getStageLayout().stageCount() - 1)
         .setJobError(context.jobErrors().describeRecentError())
         .addAllJobErrorBatches(context.jobErrors().listRecentBatches())
         .addAllStageTimes(stageTimer.listTimes())

@@ -57,6 +57,7 @@ final class PartitionAttempt {
   final Deque<UncommittedOutput> outputs = new ArrayDeque<>();
 
   final AttemptCheckpoints checkpoints = new AttemptCheckpoints();
+  final StageBuffers stageBuffers;
 
   /** Whether the shard has answered RETRY since it last announced capacity. */
   boolean commitRefused;
@@ -92,6 +93,7 @@ final class PartitionAttempt {
     target = spec;
     partition = spec.getPartition();
     appliedBatch = Math.max(spec.getCheckpoint().getBatch(), spec.getStateSource().getBatch());
+    stageBuffers = new StageBuffers(appliedBatch);
     branchId =
         spec.hasStateSource()
             ? spec.getStateSource().getBranchId()
@@ -249,6 +251,7 @@ final class PartitionAttempt {
         .setGeneration(target.getGeneration())
         .setViewNumber(target.getViewNumber())
         .setAppliedBatch(appliedBatch)
+        .setForwardsAfterBatch(stageBuffers.getForwardsAfterBatch())
         .setCommittedBatch(committedBatch)
         .setLoading(phase != Phase.RUNNING)
         .setAwaitingInput(awaitingInput)

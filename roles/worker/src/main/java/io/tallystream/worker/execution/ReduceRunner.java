@@ -16,7 +16,9 @@ import io.tallystream.worker.storage.WorkerStorage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,16 +41,24 @@ final class ReduceRunner {
   /** No image starts while those that await publication take this fraction of the heap. */
   private static final int IMAGE_HEAP_DIVISOR = 16;
 
-  /** Consecutive batches for one attempt. */
+  /** Consecutive batches for one attempt. Its task fills {@code forwardedBlocks}. */
   private record Work(
       PartitionAttempt attempt,
       List<BatchInput> inputs,
       JobSandbox.Limit limit,
-      int minOmittedRowCount) {}
+      int minOmittedRowCount,
+      Map<StageBuffers.Plan, List<ByteSlice>> forwardedBlocks) {
+    void addForwardedBlocks(BatchHeader header, List<ByteSlice> blocks) {
+      if (!blocks.isEmpty()) {
+        forwardedBlocks.put(new StageBuffers.Plan(header), blocks);
+      }
+    }
+  }
 
   private final ExecutorContext context;
   private final AttemptSet attempts;
   private final ShuffleInbox inbox;
+  private final StageExchange stageExchange;
   private final TaskIsolator isolator;
   private final ImageSender imageSender;
   private final StageTimer stageTimer;
@@ -59,6 +69,7 @@ final class ReduceRunner {
       ExecutorContext context,
       AttemptSet attempts,
       ShuffleInbox inbox,
+      StageExchange stageExchange,
       TaskIsolator isolator,
       StageTimer stageTimer,
       Runnable onProgress) {
@@ -67,6 +78,7 @@ final class ReduceRunner {
     this.context = context;
     this.attempts = attempts;
     this.inbox = inbox;
+    this.stageExchange = stageExchange;
     this.stageTimer = stageTimer;
     this.onProgress = onProgress;
   }
@@ -219,7 +231,8 @@ final class ReduceRunner {
     for (long batch = attempt.getAppliedBatch() + 1;
         batch <= attempt.getCommittedBatch() + (isolatesBatches() ? 1 : MAX_PENDING_OUTPUTS);
         batch++) {
-      BatchInput input = inbox.findInput(attempt.partition, batch);
+      BatchInput input =
+          stageExchange.findInput(attempt, inbox.findInput(attempt.partition, batch));
       if (input == null) {
         break;
       }
@@ -237,7 +250,7 @@ final class ReduceRunner {
     }
     return workLimit == null
         ? null
-        : new Work(attempt, inputs, workLimit, attempt.minOmittedRowCount);
+        : new Work(attempt, inputs, workLimit, attempt.minOmittedRowCount, new LinkedHashMap<>());
   }
 
   private void reduceGroup(List<Work> group) {
@@ -265,6 +278,7 @@ final class ReduceRunner {
             Work work = group.get(index);
             BatchHeader lastHeader = work.inputs().get(work.inputs().size() - 1).header();
             work.attempt().addOutputs(lastHeader, results.get(index));
+            work.attempt().stageBuffers.addOutputs(work.forwardedBlocks());
             stageTimer.recordReduce(lastHeader.getBatch());
             context
                 .getMetric(
@@ -286,13 +300,15 @@ final class ReduceRunner {
       long batch = input.header().getBatch();
       guard.startTask(input.header(), true, work.attempt().partition);
       if (batch <= work.attempt().spec.getCommitAfterBatch()) {
-        state.replayBatch(input.header(), input.shuffleBlocks());
+        work.addForwardedBlocks(
+            input.header(), state.replayBatch(input.header(), input.shuffleBlocks()));
       } else {
         ReduceResult result =
             work.attempt().spec.getSendsChangelog()
                 ? state.applyBatchWithChanges(
                     input.header(), input.shuffleBlocks(), work.minOmittedRowCount())
                 : state.applyBatch(input.header(), input.shuffleBlocks());
+        work.addForwardedBlocks(input.header(), result.getForwardedBlocks());
         outputs.add(new UncommittedOutput(input.header(), result));
       }
     }

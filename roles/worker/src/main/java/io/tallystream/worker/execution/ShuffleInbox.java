@@ -93,6 +93,11 @@ final class ShuffleInbox {
     return completed[0];
   }
 
+  @Nullable BatchHeader findHeader(long batchNumber) {
+    Batch batch = launchedBatches.get(batchNumber);
+    return batch == null ? null : batch.header;
+  }
+
   boolean isComplete(int partition, long batchNumber) {
     Batch batch = launchedBatches.get(batchNumber);
     return batch != null

@@ -2,6 +2,7 @@ package io.tallystream.simulation.invariant;
 
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.simulation.model.BatchHistory;
@@ -29,7 +30,7 @@ final class AttemptsAgree implements Invariant {
   AttemptsAgree(BatchHistory history, JobSchemas schemas, int partitionCount) {
     this.history = history;
     this.schemas = schemas;
-    changelog = new ChangelogModel(schemas.outputSchema());
+    changelog = new ChangelogModel();
     evictions = new EvictedKeysNeverRestart(schemas.keyFieldCount());
     this.partitionCount = partitionCount;
   }
@@ -69,15 +70,23 @@ final class AttemptsAgree implements Invariant {
     List<List<Object>> rows = new ArrayList<>();
     List<List<Object>> evictedRows = new ArrayList<>();
     List<List<Object>> rejects = new ArrayList<>();
+    List<List<Object>> namedRows = new ArrayList<>();
     for (PartitionOutput output : outputs.values()) {
-      rows.addAll(listChangedRows(output));
-      evictedRows.addAll(Rows.decodeRows(schemas.outputSchema(), output.getFinalRows()));
+      int stageIndex = schemas.selectPartition(output.getPartition(), partitionCount).stageIndex();
+      if (stageIndex == schemas.stageIndex()) {
+        rows.addAll(listChangedRows(output));
+        evictedRows.addAll(Rows.decodeRows(schemas.outputSchema(), output.getFinalRows()));
+      } else {
+        listChangedRows(output)
+            .forEach(row -> namedRows.add(List.of(schemas.stages().get(stageIndex).name(), row)));
+      }
       rejects.addAll(Rows.decodeRows(schemas.getRejectSchema(), output.getRejects()));
     }
     rows.addAll(evictedRows);
     evictions.checkOutput(batch, rows, evictedRows);
     ExpectedOutput expected = history.getExpectedOutput(batch);
     Rows.findDifference(rows, expected.listChangedRows())
+        .or(() -> Rows.findDifference(namedRows, expected.listNamedRows()))
         .or(() -> Rows.findDifference(rejects, expected.getRejects()))
         .ifPresent(
             difference -> {
@@ -86,12 +95,14 @@ final class AttemptsAgree implements Invariant {
   }
 
   private List<List<Object>> listChangedRows(PartitionOutput output) {
-    List<List<Object>> rows = Rows.decodeRows(schemas.outputSchema(), output.getRows());
+    Schema outputSchema =
+        schemas.selectPartition(output.getPartition(), partitionCount).outputSchema();
+    List<List<Object>> rows = Rows.decodeRows(outputSchema, output.getRows());
 
     String subject = "batch=%d, partition=%d".formatted(output.getBatch(), output.getPartition());
     List<List<Object>> derivedRows;
     try {
-      derivedRows = changelog.applyOutput(output);
+      derivedRows = changelog.applyOutput(output, outputSchema);
     } catch (MalformedDataException mismatch) {
       throw createViolation(
           "the changelog of %s is wrong: %s".formatted(subject, mismatch.getMessage()));

@@ -18,15 +18,10 @@ import java.util.Map;
 final class ChangelogModel {
   private record StateKey(long planHash, int partition) {}
 
-  private final Schema outputSchema;
   private final Map<StateKey, List<ByteSlice>> images = new HashMap<>();
 
-  ChangelogModel(Schema outputSchema) {
-    this.outputSchema = outputSchema;
-  }
-
   /** Applies an output whose predecessor was applied, and returns the rows that it reports. */
-  List<List<Object>> applyOutput(PartitionOutput output) {
+  List<List<Object>> applyOutput(PartitionOutput output, Schema outputSchema) {
     StateReplica replica =
         StateReplica.applyChunks(
             images.getOrDefault(

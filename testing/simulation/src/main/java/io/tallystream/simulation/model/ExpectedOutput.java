@@ -14,6 +14,7 @@ public final class ExpectedOutput {
   private final Map<List<Object>, List<Object>> changedRowsByKey = new HashMap<>();
   private final List<List<Object>> rejects = new ArrayList<>();
   private final List<List<Object>> events = new ArrayList<>();
+  private final Map<List<Object>, List<Object>> namedRowsByKey = new HashMap<>();
   private boolean hasUnfinishedSweep;
 
   ExpectedOutput(@Nullable ExpectedOutput previous) {
@@ -52,6 +53,17 @@ public final class ExpectedOutput {
     List<Object> row = Stream.concat(key.stream(), values.stream()).toList();
     totalsByKey.put(key, row);
     changedRowsByKey.put(key, row);
+  }
+
+  /** Returns the changed rows of the named outputs, each as the output's name and the row. */
+  public List<List<Object>> listNamedRows() {
+    return List.copyOf(namedRowsByKey.values());
+  }
+
+  void putNamedRow(String outputName, List<Object> key, List<?> values) {
+    namedRowsByKey.put(
+        List.of(outputName, key),
+        List.of(outputName, Stream.concat(key.stream(), values.stream()).toList()));
   }
 
   void addReject(SentRecord record, String reason) {

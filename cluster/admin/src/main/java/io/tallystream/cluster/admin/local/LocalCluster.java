@@ -81,7 +81,7 @@ public final class LocalCluster {
     ClusterConfig config = template.createConfig(file);
     checkNoOrphanedData(config);
     // Checked first, so that a cluster that cannot start leaves no configuration behind.
-    DeterminismScanner.checkJob(JobLoader.loadJob(config.job()));
+    DeterminismScanner.checkJob(JobLoader.loadClusterJob(config));
     checkLimits(config);
     config.spec().nodes().forEach(node -> checkPorts(node, launchOptions, Duration.ZERO));
     try {
@@ -196,7 +196,7 @@ public final class LocalCluster {
     // The first start creates a cluster whose configuration was written or edited by hand.
     if (config.spec().nodes().stream()
         .noneMatch(node -> Files.exists(config.getDataDirectory(node.name())))) {
-      DeterminismScanner.checkJob(JobLoader.loadJob(config.job()));
+      DeterminismScanner.checkJob(JobLoader.loadClusterJob(config));
     }
     startNodes(config.spec().nodes());
     List<NodeSpec> pendingNodes = new ArrayList<>(config.spec().nodes());

@@ -11,6 +11,7 @@ import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.LookupChunks;
 import io.tallystream.engine.SealedKeys;
 import io.tallystream.metering.PeriodTotalsJob;
+import io.tallystream.metering.SessionTotalsJob;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.ControlCommand;
@@ -140,7 +141,7 @@ public final class CommandValidator {
     checkTables(upgrade, next.pipeline().getLookupTables(), loadedTables);
     JobVersions.checkCompatible(current.pipeline(), next.pipeline());
     next.job().checkParameterChange(current.parameters(), next.parameters());
-    if (next.job() instanceof PeriodTotalsJob
+    if ((next.job() instanceof PeriodTotalsJob || next.job() instanceof SessionTotalsJob)
         && !upgrade.getClosesPeriod()
         && PeriodTotalsJob.getLastClosedDay(next.parameters())
             != PeriodTotalsJob.getLastClosedDay(current.parameters())) {

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.archive;
 
+import io.tallystream.api.data.StageLayout;
 import io.tallystream.coordinator.leader.state.CheckpointDirectory;
 import io.tallystream.protocol.proto.ArchivedFile;
 import io.tallystream.protocol.proto.BackupDescriptor;
@@ -87,10 +88,15 @@ final class CheckpointBackupPart implements BackupPart {
 
   private void selectSource(int partition) {
     CheckpointDirectory checkpoints = context.state().checkpoints;
+    StageLayout stages = context.state().getStageLayout();
+    // Only a released checkpoint is certain to be no later than those of the following stages.
+    long maxBatch =
+        stages.getStageIndex(partition) < stages.stageCount() - 1
+            ? 0
+            : context.metadata().getArchive().getPosition().getBatch();
     long batch =
         Math.max(
-            checkpoints.findReplicatedBatch(
-                partition, context.metadata().getArchive().getPosition().getBatch(), 1),
+            checkpoints.findReplicatedBatch(partition, maxBatch, 1),
             context.metadata().getPlans().getReleasedCheckpointBatch(partition));
     List<CheckpointDirectory.Copy> copies =
         checkpoints.getCopies(partition).stream()

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.replication;
 
+import io.tallystream.api.data.StageLayout;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.Command.ClearAlarm;
@@ -10,7 +11,10 @@ import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Release;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 
@@ -65,9 +69,16 @@ public record ReleasePolicy(ClusterState state, Metadata metadata, long nowMilli
         Math.min(
             Math.min(state.publication.getPublishedBatch(), state.shards.getStandbyBatch()),
             Math.min(replicatedAuditBatch, state.publication.getArchiveLimits().releaseBatch()));
-    Release.Builder release = Release.newBuilder();
+    StageLayout stages = state.getStageLayout();
+    Deque<Long> checkpointBatches = new ArrayDeque<>();
     boolean advanced = false;
-    for (int partition = 0; partition < state.cluster.partitionCount(); partition++) {
+    for (int partition = stages.partitionCount() - 1; partition >= 0; partition--) {
+      if (!checkpointBatches.isEmpty()
+          && stages.getStageIndex(partition) < stages.getStageIndex(partition + 1)) {
+        // The replay of a later stage needs the rows that this stage forwarded after those
+        // checkpoints.
+        maxBatch = Math.min(maxBatch, Collections.min(checkpointBatches));
+      }
       long namedBatch = metadata.getPlans().getReleasedCheckpointBatch(partition);
       long replicatedBatch = state.checkpoints.findReplicatedBatch(partition, maxBatch, copyCount);
       long batch = Math.max(namedBatch, replicatedBatch);
@@ -75,9 +86,11 @@ public record ReleasePolicy(ClusterState state, Metadata metadata, long nowMilli
         return Optional.empty();
       }
       advanced |= batch > namedBatch;
-      release.addCheckpointBatches(batch);
+      checkpointBatches.addFirst(batch);
     }
-    return advanced ? Optional.of(release.build()) : Optional.empty();
+    return advanced
+        ? Optional.of(Release.newBuilder().addAllCheckpointBatches(checkpointBatches).build())
+        : Optional.empty();
   }
 
   private String describeStall(int copyCount) {

@@ -112,9 +112,11 @@ public final class AttemptPlacer {
         committedBatch < 0
             ? metadata.getPlans().getLatestReleasedCheckpointBatch()
             : committedBatch;
+    long maxStartBatch =
+        Math.min(maxBatch, StagePolicy.findMaxStartBatch(state, metadata, partition));
     Stream<Copy> candidates =
         state.checkpoints.getCopies(partition).stream()
-            .filter(copy -> copy.getBatch() >= minBatch && copy.getBatch() <= maxBatch);
+            .filter(copy -> copy.getBatch() >= minBatch && copy.getBatch() <= maxStartBatch);
     Stream<Copy> withoutCheckpoint =
         state.workers.getWorkers().stream()
             .map(worker -> new Copy(worker, CheckpointRef.getDefaultInstance()));

@@ -27,9 +27,24 @@ public final class StateSources {
    */
   public static List<StateSource> listSources(
       ClusterState state, Metadata metadata, int partition) {
-    return state.attempts.getSourceFailureCount(partition) >= MAX_FAILURE_COUNT
-        ? List.of()
-        : listShardSources(state, metadata, state.shards.getShard(partition));
+    return listSources(
+        state, metadata, partition, StagePolicy.findMaxStartBatch(state, metadata, partition));
+  }
+
+  /** Names the state as of {@code maxBatch} in place of a later one. */
+  static List<StateSource> listSources(
+      ClusterState state, Metadata metadata, int partition, long maxBatch) {
+    if (state.attempts.getSourceFailureCount(partition) >= MAX_FAILURE_COUNT) {
+      return List.of();
+    }
+    return listShardSources(state, metadata, state.shards.getShard(partition)).stream()
+        .filter(source -> source.getBatch() <= maxBatch || metadata.hasPlan(maxBatch))
+        .map(
+            source ->
+                source.getBatch() <= maxBatch
+                    ? source
+                    : describeSource(source.getNode(), metadata.getHeader(maxBatch)))
+        .toList();
   }
 
   static List<StateSource> listShardSources(
@@ -48,7 +63,9 @@ public final class StateSources {
         views.stream().mapToLong(view -> view.getStatus().getPublishedBatch()).max().orElse(0);
     return views.stream()
         .filter(view -> view.getStatus().getPublishedBatch() >= latestBatch - MAX_LAG_BATCHES)
-        .map(view -> describeSource(view, metadata.getHeader(view.getStatus().getPublishedBatch())))
+        .map(
+            view ->
+                describeSource(view.name, metadata.getHeader(view.getStatus().getPublishedBatch())))
         .toList();
   }
 
@@ -56,9 +73,9 @@ public final class StateSources {
     return !listSources(state, metadata, partition).isEmpty();
   }
 
-  private static StateSource describeSource(ShardView view, BatchHeader header) {
+  private static StateSource describeSource(String nodeName, BatchHeader header) {
     return StateSource.newBuilder()
-        .setNode(view.name)
+        .setNode(nodeName)
         .setBatch(header.getBatch())
         .setPlanHash(header.getPlanHash())
         .setBranchId(header.getBranchId())

@@ -81,6 +81,7 @@ public final class AttemptTable {
     AttemptProgress progress =
         AttemptProgress.newBuilder()
             .setAppliedBatch(startBatch)
+            .setForwardsAfterBatch(startBatch)
             .setCommittedBatch(
                 spec.getBootstrap() ? -1 : Math.max(startBatch, spec.getCommitAfterBatch()))
             .setViewNumber(spec.getViewNumber())

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.state;
 
+import io.tallystream.api.data.StageLayout;
 import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -201,5 +202,17 @@ public final class ClusterState {
         .getPlans()
         .countRecords(
             hasStatesInLedger() ? publication.getPublishedBatch() : 0, metadata.getPlannedBatch());
+  }
+
+  /** Returns the stages that workers report. No upgrade changes them. */
+  public StageLayout getStageLayout() {
+    int laterStageCount = 0;
+    for (WorkerView worker : workers.getWorkers()) {
+      if (worker.getReport().hasLaterStageCount()) {
+        laterStageCount = worker.getReport().getLaterStageCount();
+        break;
+      }
+    }
+    return new StageLayout(laterStageCount + 1, cluster.partitionCount());
   }
 }

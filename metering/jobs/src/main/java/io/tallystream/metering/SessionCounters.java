@@ -1,0 +1,136 @@
+package io.tallystream.metering;
+
+import static io.tallystream.metering.UsageRecord.DOWNLINK_BYTES;
+import static io.tallystream.metering.UsageRecord.RATING_GROUP;
+import static io.tallystream.metering.UsageRecord.SUBSCRIBER_ID;
+import static io.tallystream.metering.UsageRecord.UPLINK_BYTES;
+
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.KeyedState;
+import io.tallystream.api.job.KeyedStream;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.Row;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Turns the cumulative counters of a session into usage by billing period.
+ *
+ * <p>The usage up to a period's end is the greatest counter with an event time before it. That does
+ * not depend on the order of updates: a delayed one moves usage from later periods to its own.
+ */
+final class SessionCounters {
+  static final Field BILLING_PERIOD = PeriodTotalsJob.BILLING_PERIOD;
+  static final Field UPLINK_DELTA = Field.ofInteger(UPLINK_BYTES.name());
+  static final Field DOWNLINK_DELTA = Field.ofInteger(DOWNLINK_BYTES.name());
+  static final Field RECORD_COUNT = Field.ofInteger("record_count");
+
+  /** The forwarded rows. */
+  static final Schema DELTAS =
+      Schema.of(
+          SUBSCRIBER_ID, BILLING_PERIOD, RATING_GROUP, UPLINK_DELTA, DOWNLINK_DELTA, RECORD_COUNT);
+
+  private static final Field LATEST_PERIOD = Field.ofDate("latest_period");
+
+  /**
+   * The epoch day and the two counters of each earlier period with an update, each followed by a
+   * space.
+   */
+  private static final Field EARLIER_PERIODS = Field.ofString("earlier_periods");
+
+  private record Counters(long uplinkBytes, long downlinkBytes) {
+    static final Counters ZERO = new Counters(0, 0);
+
+    Counters takeMaximum(Counters other) {
+      return new Counters(
+          Math.max(uplinkBytes, other.uplinkBytes), Math.max(downlinkBytes, other.downlinkBytes));
+    }
+
+    Counters subtractCounters(Counters other) {
+      return new Counters(uplinkBytes - other.uplinkBytes, downlinkBytes - other.downlinkBytes);
+    }
+  }
+
+  private SessionCounters() {}
+
+  static Pipeline defineStage(KeyedStream sessions) {
+    return sessions.process(
+        List.of(UPLINK_BYTES, DOWNLINK_BYTES),
+        List.of(LATEST_PERIOD, EARLIER_PERIODS),
+        SessionCounters::applyUpdate);
+  }
+
+  private static void applyUpdate(Row update, KeyedState session) {
+    long period = update.getLong(BILLING_PERIOD);
+    Counters previous = readCounters(session);
+    Counters latest = previous.takeMaximum(readCounters(update));
+    if (session.isNew() || period == session.getLong(LATEST_PERIOD)) {
+      session.setLong(LATEST_PERIOD, period);
+      forwardDelta(update, session, period, latest.subtractCounters(previous));
+    } else {
+      applyAcrossPeriods(update, session);
+    }
+    session
+        .setLong(UPLINK_BYTES, latest.uplinkBytes())
+        .setLong(DOWNLINK_BYTES, latest.downlinkBytes());
+  }
+
+  private static void applyAcrossPeriods(Row update, KeyedState session) {
+    long period = update.getLong(BILLING_PERIOD);
+    NavigableMap<Long, Counters> countersByPeriod = readPeriods(session);
+    Map.Entry<Long, Counters> floor = countersByPeriod.floorEntry(period);
+    countersByPeriod.put(period, floor == null ? Counters.ZERO : floor.getValue());
+    Counters earlierIncrease = Counters.ZERO;
+    for (Map.Entry<Long, Counters> entry : countersByPeriod.tailMap(period, true).entrySet()) {
+      Counters raised = entry.getValue().takeMaximum(readCounters(update));
+      Counters increase = raised.subtractCounters(entry.setValue(raised));
+      if (entry.getKey() == period || !increase.equals(earlierIncrease)) {
+        forwardDelta(update, session, entry.getKey(), increase.subtractCounters(earlierIncrease));
+      }
+      earlierIncrease = increase;
+    }
+    StringBuilder text = new StringBuilder();
+    countersByPeriod
+        .headMap(countersByPeriod.lastKey())
+        .forEach(
+            (start, counters) ->
+                text.append(
+                    start + " " + counters.uplinkBytes() + " " + counters.downlinkBytes() + " "));
+    session
+        .setLong(LATEST_PERIOD, countersByPeriod.lastKey())
+        .setString(EARLIER_PERIODS, text.toString());
+  }
+
+  private static NavigableMap<Long, Counters> readPeriods(Row session) {
+    NavigableMap<Long, Counters> countersByPeriod = new TreeMap<>();
+    long[] values =
+        Arrays.stream(session.getString(EARLIER_PERIODS).split(" ", -1))
+            .filter(value -> !value.isEmpty())
+            .mapToLong(Long::parseLong)
+            .toArray();
+    for (int index = 0; index < values.length; index += 3) {
+      countersByPeriod.put(values[index], new Counters(values[index + 1], values[index + 2]));
+    }
+    countersByPeriod.put(session.getLong(LATEST_PERIOD), readCounters(session));
+    return countersByPeriod;
+  }
+
+  private static Counters readCounters(Row row) {
+    return new Counters(row.getLong(UPLINK_BYTES), row.getLong(DOWNLINK_BYTES));
+  }
+
+  private static void forwardDelta(Row update, KeyedState session, long period, Counters delta) {
+    session
+        .forwardRow()
+        .setLong(SUBSCRIBER_ID, update.getLong(SUBSCRIBER_ID))
+        .setLong(BILLING_PERIOD, period)
+        .setLong(RATING_GROUP, update.getLong(RATING_GROUP))
+        .setLong(UPLINK_DELTA, delta.uplinkBytes())
+        .setLong(DOWNLINK_DELTA, delta.downlinkBytes())
+        .setLong(RECORD_COUNT, period == update.getLong(BILLING_PERIOD) ? 1 : 0);
+  }
+}

@@ -1,0 +1,174 @@
+package io.tallystream.metering;
+
+import static io.tallystream.metering.SessionCounters.BILLING_PERIOD;
+import static io.tallystream.metering.SessionCounters.DOWNLINK_DELTA;
+import static io.tallystream.metering.SessionCounters.RECORD_COUNT;
+import static io.tallystream.metering.SessionCounters.UPLINK_DELTA;
+import static io.tallystream.metering.UsageRecord.EVENT_TIME;
+import static io.tallystream.metering.UsageRecord.RATING_GROUP;
+import static io.tallystream.metering.UsageRecord.SUBSCRIBER_ID;
+
+import io.tallystream.api.data.EventOutput;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Aggregate;
+import io.tallystream.api.job.Job;
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.KeyBound;
+import io.tallystream.api.job.KeyedState;
+import io.tallystream.api.job.KeyedStream;
+import io.tallystream.api.job.LookupTable;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.RecordStream;
+import io.tallystream.api.job.Row;
+import java.time.LocalDate;
+import java.time.zone.ZoneRules;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Bills cumulative counters in three stages: by session, by subscriber and month, and by account
+ * and month.
+ */
+public final class SessionTotalsJob implements Job {
+  public static final String NAME = "session-totals";
+
+  /** The parameter that evicts every session that started on or before its date. */
+  public static final String SESSIONS_CLOSED_THROUGH = "sessions_closed_through";
+
+  public static final Field SESSION_ID = Field.ofString("session_id");
+  public static final Field SESSION_START_DATE = Field.ofDate("session_start_date").asOptional();
+  public static final Schema SCHEMA =
+      UsageRecord.SCHEMA.appendFields(List.of(SESSION_ID, SESSION_START_DATE));
+
+  /** The start date or, for a session without one, the greatest date, which no bound reaches. */
+  private static final Field CLOSING_DATE = Field.ofDate("closing_date");
+
+  private static final Field ACCOUNT_ID = Field.ofString("account_id");
+  private static final Field ALLOWANCE_BYTES =
+      Field.ofInteger("allowance_bytes", 0, Long.MAX_VALUE);
+  private static final Field THRESHOLD_PERCENT = Field.ofInteger("threshold_percent", 0, 100);
+
+  public static final LookupTable ACCOUNTS =
+      LookupTable.of("accounts", SUBSCRIBER_ID, ACCOUNT_ID)
+          .withDefault(ACCOUNT_ID, "")
+          .asOptional();
+
+  /** An allowance of 0 raises no alert. */
+  public static final LookupTable ALLOWANCES =
+      LookupTable.of("allowances", ACCOUNT_ID, ALLOWANCE_BYTES)
+          .withDefault(ALLOWANCE_BYTES, 0)
+          .asOptional();
+
+  private static final EventOutput ALERTS =
+      EventOutput.of("alerts", ACCOUNT_ID, THRESHOLD_PERCENT, BILLING_PERIOD);
+
+  @Override
+  public Pipeline definePipeline(JobParameters parameters) {
+    return defineStages(Pipeline.readFrom(SCHEMA), parameters);
+  }
+
+  /** Returns this job for {@code updates}, which have the fields of {@link #SCHEMA}. */
+  public static Pipeline defineStages(RecordStream updates, JobParameters parameters) {
+    parameters.checkNames(PeriodTotalsJob.CLOSED_THROUGH, SESSIONS_CLOSED_THROUGH);
+    return defineSessions(updates, parameters)
+        .forwardTo(defineSubscribers(parameters))
+        .forwardTo(defineAccounts());
+  }
+
+  @Override
+  public void checkParameterChange(JobParameters current, JobParameters next) {
+    new PeriodTotalsJob().checkParameterChange(current, next);
+  }
+
+  private static Pipeline defineSessions(RecordStream updates, JobParameters parameters) {
+    ZoneRules localRules = PeriodTotalsJob.getTimeZone(parameters).getRules();
+    JobParameters bound =
+        new JobParameters(
+            parameters
+                .findValue(
+                    SESSIONS_CLOSED_THROUGH,
+                    text -> Map.of(KeyBound.CLOSED_THROUGH, LocalDate.parse(text).toString()))
+                .orElse(Map.of()));
+    KeyedStream sessions =
+        UsageRecord.rejectLargeVolumes(updates)
+            .rejectIf(row -> row.getString(SESSION_ID).isEmpty(), "session_id_empty")
+            .withLong(
+                BILLING_PERIOD,
+                row ->
+                    BillingCalendar.getPeriodStart(
+                        BillingCalendar.getEpochDay(
+                            row.getLong(EVENT_TIME),
+                            row.getBatchContext().zoneRules().orElse(localRules)),
+                        1))
+            .withLong(
+                CLOSING_DATE,
+                row ->
+                    row.getLong(SESSION_START_DATE) == 0
+                        ? CLOSING_DATE.maximum()
+                        : row.getLong(SESSION_START_DATE))
+            .keyBy(SUBSCRIBER_ID, SESSION_ID, RATING_GROUP, CLOSING_DATE);
+    return SessionCounters.defineStage(sessions)
+        .closeBy(CLOSING_DATE, bound)
+        .nameOutput("sessions");
+  }
+
+  private static Pipeline defineSubscribers(JobParameters parameters) {
+    return PeriodTotalsJob.aggregateByPeriod(
+        Pipeline.readFrom(SessionCounters.DELTAS).join(ACCOUNTS),
+        parameters,
+        Aggregate.sum(UPLINK_DELTA),
+        Aggregate.sum(DOWNLINK_DELTA),
+        Aggregate.sum(RECORD_COUNT),
+        Aggregate.ofFunction(List.of(), List.of(), SessionTotalsJob::forwardToAccount));
+  }
+
+  private static void forwardToAccount(Row delta, KeyedState subscriber) {
+    subscriber
+        .forwardRow()
+        .setString(ACCOUNT_ID, delta.getString(ACCOUNT_ID))
+        .setLong(BILLING_PERIOD, delta.getLong(BILLING_PERIOD))
+        .setLong(UPLINK_DELTA, delta.getLong(UPLINK_DELTA))
+        .setLong(DOWNLINK_DELTA, delta.getLong(DOWNLINK_DELTA))
+        .setLong(RECORD_COUNT, delta.getLong(RECORD_COUNT));
+  }
+
+  private static Pipeline defineAccounts() {
+    return Pipeline.readFrom(
+            Schema.of(ACCOUNT_ID, BILLING_PERIOD, UPLINK_DELTA, DOWNLINK_DELTA, RECORD_COUNT))
+        .join(ALLOWANCES)
+        .keyBy(ACCOUNT_ID, BILLING_PERIOD)
+        .process(
+            List.of(UPLINK_DELTA, DOWNLINK_DELTA, RECORD_COUNT),
+            List.of(THRESHOLD_PERCENT),
+            SessionTotalsJob::addToAccount)
+        .emitTo(ALERTS)
+        .nameOutput("accounts");
+  }
+
+  private static void addToAccount(Row delta, KeyedState account) {
+    long usedBytes =
+        Math.addExact(
+            account.addLong(UPLINK_DELTA, delta.getLong(UPLINK_DELTA)),
+            account.addLong(DOWNLINK_DELTA, delta.getLong(DOWNLINK_DELTA)));
+    account.addLong(RECORD_COUNT, delta.getLong(RECORD_COUNT));
+    long allowanceBytes = delta.getLong(ALLOWANCE_BYTES);
+    if (allowanceBytes > 0 && usedBytes >= allowanceBytes - allowanceBytes / 5) {
+      emitAlertOnce(account, 80);
+      if (usedBytes >= allowanceBytes) {
+        emitAlertOnce(account, 100);
+      }
+    }
+  }
+
+  private static void emitAlertOnce(KeyedState account, int thresholdPercent) {
+    if (account.getLong(THRESHOLD_PERCENT) < thresholdPercent) {
+      account.setLong(THRESHOLD_PERCENT, thresholdPercent);
+      account
+          .emitEvent(ALERTS)
+          .setString(ACCOUNT_ID, account.getString(ACCOUNT_ID))
+          .setLong(THRESHOLD_PERCENT, thresholdPercent)
+          .setLong(BILLING_PERIOD, account.getLong(BILLING_PERIOD));
+    }
+  }
+}
