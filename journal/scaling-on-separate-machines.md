@@ -33,7 +33,7 @@ the offered one for 4 workers, and 6% for 32. Every run was exact, with all tota
 
 ### 300 workers
 
-`5fd7d15`, one run; [scaling.md](../docs/scaling.md#300-workers) has the figures. A rehearsal on 30 workers, with a domain of three paused instead of destroyed, was exact, with stalls of 1,844 ms for the leader and 2,565 ms for the domain.
+`5fd7d15`, one run; [scaling.md](scaling-figures.md#300-workers) has the figures. A rehearsal on 30 workers, with a domain of three paused instead of destroyed, was exact, with stalls of 1,844 ms for the leader and 2,565 ms for the domain.
 
 - The next cut came 0.6 s after the leader's kill. The stall was not among the run's ten longest.
 - All 30 workers of the destroyed domain were suspected within one second, with 3 false suspicions after them. The batch in flight took 2.7 s from its cut, most of it until the last map output of about 28 replayed batches
