@@ -273,6 +273,12 @@ class LeaderFaultsTest {
   }
 
   @Test
+  void countsLongUnpublishedRecordsByTheirBytes() {
+    // The limit is 768 MiB, and a block of 1 MiB adds 3 MiB to each of 3 windows.
+    assertThat(countUnpublishedBlocks(300 << 20, 3, 1 << 20)).isEqualTo(86);
+  }
+
+  @Test
   void limitsUnpublishedBlockBytes() {
     assertThat(countUnpublishedBlocks(0, 0, 8 << 20)).isEqualTo(16);
   }
