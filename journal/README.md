@@ -128,3 +128,4 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [The archive on the publication path](archive-publication.md) | Ledger nodes upload blocks, and a conditional manifest precedes publication; it costs about 11% more CPU, and misses its latency target. |
 | [The reducer's image is the checkpoint and the ledger's state](one-image.md) | One format replaces increments and most merges; the ledger's CPU falls, and disk bytes do not. |
 | [Scaling figures of 0.1.0 to 0.3.0](scaling-figures.md) | Runs with 4 to 1,000 nodes, and the stalls while workers are added, removed and restarted. |
+| [Other figures of releases before 0.4](earlier-figures.md) | The cost of jobs, and of one ledger shard. |
