@@ -56,7 +56,7 @@ class AssignedIdsIT {
   }
 
   @Test
-  void auditReportsNoSilentSiteForMarkers(@TempDir Path directory) throws Exception {
+  void auditReportsSilentSitesButNoFiles(@TempDir Path directory) throws Exception {
     Path file =
         Files.writeString(
             directory.resolve("usage.csv"),
@@ -64,13 +64,29 @@ class AssignedIdsIT {
     try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
       cluster.createClusterWithDefaults("--partitions=8", "--coordinators=1", "--workers=2");
       cluster.sendFile(file, "--assign-ids").requireSuccess();
-      cluster.waitForTotals("01", 1, 1, 1);
+      cluster.postCsvRows("worker-0", "68719476735,1,0,01,1767225600000,1,1\n");
+      cluster.waitForTotals("01", 2, 2, 2);
 
       assertThat(
               Tally.runTally(
                       "audit", "gaps", "--silent-after=24h", "--directory", cluster.directory)
                   .requireSuccess())
           .doesNotContain("silent_site");
+      assertThat(
+              Tally.runTally(
+                      "audit",
+                      "gaps",
+                      "--silent-after=1ms",
+                      "--format=csv",
+                      "--directory",
+                      cluster.directory)
+                  .requireSuccess()
+                  .lines()
+                  .skip(1))
+          .singleElement()
+          .asString()
+          .startsWith("68719476735,")
+          .endsWith("silent_site");
     }
   }
 }

@@ -1,17 +1,23 @@
 package io.tallystream.cli.audit;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.cli.common.ExitCode;
+import io.tallystream.cluster.routes.SourceRoutes;
 import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.protocol.HashedSites;
+import io.tallystream.protocol.config.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -82,10 +88,14 @@ final class AuditGapsCommand extends ReadCommand {
     long gapCount = printer.getRowCount() + findings.getRowCount();
     long nowMillis = System.currentTimeMillis();
     long unknownCount = 0;
+    Set<Long> fileSiteIds =
+        lastMillisBySite.keySet().stream().anyMatch(siteId -> HashedSites.isHashedSite(siteId, 0))
+            ? readFileSiteIds(ledger)
+            : Set.of();
     for (int row = 0; row < sites.rows().getRowCount(); row++) {
       long timeMillis = sites.getLong("last_batch_time", row);
       Optional<String> finding = classifySilence(timeMillis, nowMillis, silentAfter);
-      if (finding.isPresent()) {
+      if (finding.isPresent() && !fileSiteIds.contains(sites.getLong("site_id", row))) {
         unknownCount += finding.get().equals(UNKNOWN_SILENCE) ? 1 : 0;
         addFinding(
             findings,
@@ -108,6 +118,21 @@ final class AuditGapsCommand extends ReadCommand {
               .formatted(unknownCount));
     }
     return ExitCode.SUCCESS;
+  }
+
+  /** Returns the ids that {@code send --assign-ids} has derived, which belong to no real site. */
+  private static Set<Long> readFileSiteIds(LedgerConnection ledger)
+      throws IOException, InterruptedException {
+    Set<Long> siteIds = new HashSet<>();
+    String afterKey = "";
+    do {
+      JsonNode page =
+          ledger.readJson(
+              Role.COORDINATOR, SourceRoutes.FILE_SITES_PATH + "?after_key=" + afterKey);
+      page.path("site_ids").forEach(siteId -> siteIds.add(siteId.asLong()));
+      afterKey = page.path("next_after_key").asText();
+    } while (!afterKey.isEmpty());
+    return siteIds;
   }
 
   static Optional<String> classifySilence(

@@ -3,6 +3,7 @@ package io.tallystream.cluster.routes;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cluster.context.NodeContext;
+import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.leader.sources.SourceController;
 import io.tallystream.http.Access;
@@ -10,10 +11,14 @@ import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.SourceEntry;
 import io.tallystream.protocol.proto.SourcePage;
 import io.tallystream.protocol.proto.SourceQuery;
 import io.tallystream.protocol.proto.SourceUpdate;
+import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.protocol.sources.SourceCommands;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Serves the source registry on the leader. */
@@ -23,6 +28,12 @@ public final class SourceRoutes {
 
   /** Is followed by a request id, takes a {@link SourceUpdate}, and answers with 200 or 409. */
   public static final String UPDATES_PATH = "/v1/source-registry/updates/";
+
+  /**
+   * Answers a reader with a page of the registered files' {@code site_ids}. Its {@code
+   * next_after_key}, unless empty, is the parameter {@code after_key} of the next page.
+   */
+  public static final String FILE_SITES_PATH = "/v1/source-registry/file-sites";
 
   public static final String MEDIA_TYPE = "application/x-protobuf";
 
@@ -41,6 +52,41 @@ public final class SourceRoutes {
   public static void addRoutes(NodeContext context, Coordinator coordinator) {
     addRoute(context, coordinator, QUERY_PATH, SourceRoutes::handleQuery);
     addRoute(context, coordinator, UPDATES_PATH + "{request_id}", SourceRoutes::handleUpdate);
+    context
+        .routes()
+        .addRoute(
+            "GET",
+            FILE_SITES_PATH,
+            Access.READ,
+            LeaderHandlers.runOnLeader(
+                context.environment().getEventLoop(),
+                coordinator,
+                (request, responder) ->
+                    handleFileSites(coordinator.findSources().orElseThrow(), request, responder)));
+  }
+
+  private static void handleFileSites(
+      SourceController sources, HttpRequest request, HttpResponder responder) {
+    sources.readPage(
+        SourceQuery.newBuilder()
+            .setPrefix(FileKeys.ENTRY_PREFIX)
+            .setAfterKey(request.findQueryParameter("after_key").orElse(""))
+            .build(),
+        page ->
+            responder.sendResponse(page.map(SourceRoutes::encodeFileSites).orElse(UNAVAILABLE)));
+  }
+
+  private static HttpResponse encodeFileSites(SourcePage page) {
+    List<Long> siteIds =
+        page.getEntriesList().stream()
+            .map(SourceEntry::getValue)
+            .filter(value -> !value.isEmpty())
+            .map(value -> FileKeys.parseEntry(value).getSiteId())
+            .toList();
+    String nextAfterKey =
+        page.getTruncated() ? page.getEntries(page.getEntriesCount() - 1).getKey() : "";
+    return HttpResponse.createJson(
+        200, Json.formatJson(Map.of("site_ids", siteIds, "next_after_key", nextAfterKey)));
   }
 
   private static void addRoute(
