@@ -46,6 +46,12 @@ final class RunNodeCommand implements Callable<Integer> {
           "Bind this address, such as 0.0.0.0, instead of the node's host, which peers and clients still use.")
   private @Nullable String listenAddress;
 
+  @Option(
+      names = "--own-cgroup",
+      description =
+          "No other node runs in this cgroup, as in a systemd unit or a container, so do not divide its memory limit among the host's nodes.")
+  private boolean hasOwnCgroup;
+
   @Override
   public Integer call() throws IOException {
     String execFile = System.getProperty(EXEC_FILE_PROPERTY);
@@ -60,6 +66,7 @@ final class RunNodeCommand implements Callable<Integer> {
           NodeCommand.createForHost(
               ClusterConfig.readFile(configFile),
               nodeName,
+              hasOwnCgroup,
               properties.entrySet().stream()
                   .map(entry -> "-D" + entry.getKey() + "=" + entry.getValue())
                   .toList()));

@@ -5,6 +5,7 @@ import io.tallystream.cluster.node.NodeMain;
 import io.tallystream.cluster.process.JvmDefaults;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.process.Cgroup;
 import io.tallystream.runtime.security.OwnerOnlyFiles;
 import java.io.File;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,15 +27,29 @@ public final class NodeCommand {
 
   private NodeCommand() {}
 
-  /** Returns the command for {@code nodeName}, which shares this machine with its host's nodes. */
+  /**
+   * Returns the command for {@code nodeName}, which shares this machine with its host's nodes.
+   *
+   * @param hasOwnCgroup whether no other node shares the memory limit of this process's cgroup
+   */
   public static List<String> createForHost(
-      ClusterConfig config, String nodeName, List<String> extraOptions) {
+      ClusterConfig config, String nodeName, boolean hasOwnCgroup, List<String> extraOptions) {
     NodeSpec node = config.getNode(nodeName);
     List<NodeSpec> localNodes =
-        config.spec().nodes().stream().filter(other -> other.host().equals(node.host())).toList();
+        listNodesSharingMemory(
+            config.spec().nodes(),
+            node,
+            hasOwnCgroup ? Cgroup.listGroups().stream().findFirst() : Optional.empty());
     JvmSizing sizing = new JvmSizing(MachineLimits.readLimits(), localNodes);
     sizing.checkLimits(config.spec().nodes().size());
     return createCommand(config, node, sizing, extraOptions);
+  }
+
+  static List<NodeSpec> listNodesSharingMemory(
+      List<NodeSpec> nodes, NodeSpec node, Optional<Cgroup> ownGroup) {
+    return ownGroup.filter(group -> group.readMemoryLimitBytes() < Long.MAX_VALUE).isPresent()
+        ? List.of(node)
+        : nodes.stream().filter(other -> other.host().equals(node.host())).toList();
   }
 
   static List<String> createCommand(
