@@ -1,6 +1,7 @@
 package io.tallystream.cli;
 
 import io.tallystream.cli.common.DirectoryOption;
+import io.tallystream.cluster.admin.credentials.AuthorityRotation;
 import io.tallystream.cluster.admin.credentials.RevocationPublisher;
 import io.tallystream.cluster.admin.credentials.SecureClusterSetup;
 import io.tallystream.cluster.config.ClusterConfig;
@@ -20,12 +21,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code tally credentials}. */
 @Command(
     name = "credentials",
-    description = "Issue and revoke the credentials of a cluster that uses TLS.",
+    description =
+        "Issue and revoke the credentials of a cluster that uses TLS, and rotate its authority.",
     footer = {
       "  tally credentials issue --directory my-cluster --site 1-40000",
       "  tally credentials revoke --directory my-cluster --site 17"
@@ -146,6 +149,37 @@ final class CredentialsCommand {
             "tally: not confirmed by %s; repeat this command if no coordinator confirmed%n",
             String.join(", ", result.unconfirmedNodes()));
     return 1;
+  }
+
+  @Command(
+      name = "rotate-authority",
+      description =
+          "Replace the certificate authority of a running cluster in three steps. Each can be repeated.",
+      footer = "  tally credentials rotate-authority start --directory my-cluster")
+  void rotateAuthority(
+      @Mixin DirectoryOption directoryOption,
+      @Parameters(paramLabel = "STEP", description = "start, switch or finish.")
+          AuthorityRotation.Step step)
+      throws IOException {
+    AuthorityRotation.runStep(directoryOption.openCluster().getConfig(), step);
+    String nodeStep = "Copy hosts/HOST/credentials to each host";
+    String rotateCommand = "tally credentials rotate-authority";
+    String directory = directoryOption.getDirectory().toString();
+    command
+        .commandLine()
+        .getOut()
+        .println(
+            switch (step) {
+              case START ->
+                  "The credential files now also trust the new authority.%n1. %s.%n2. Run: %s switch --directory %s"
+                      .formatted(nodeStep, rotateCommand, directory);
+              case SWITCH ->
+                  "The new authority has issued every credential again.%n1. Give every client its new file and ca.crt.%n2. %s.%n3. Run: %s finish --directory %s"
+                      .formatted(nodeStep, rotateCommand, directory);
+              case FINISH ->
+                  "The credential files now trust one authority.%n1. %s.%n2. Back up the credentials directory."
+                      .formatted(nodeStep);
+            });
   }
 
   /** The credential file of a removed worker or ledger node stays. */

@@ -292,7 +292,7 @@ class SecurityIT {
       Principal removed = new Principal(Principal.Kind.WORKER, "worker-2");
       assertThat(
               store
-                  .readRevocations(store.readCredential(removed).authorityCertificate())
+                  .readRevocations(store.readCredential(removed))
                   .isRevoked(new Identity(removed, 0)))
           .isTrue();
       assertThat(

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -72,15 +73,35 @@ public record CredentialStore(Path directory) {
 
   public void createAuthority(String clusterId) throws IOException {
     try {
-      CertificateAuthority authority = CertificateAuthority.createAuthority(clusterId);
-      OwnerOnlyFiles.writeText(
-          directory.resolve(AUTHORITY_FILE_NAME), authority.credential().formatPem());
-      OwnerOnlyFiles.writeText(
-          directory.resolve(CERTIFICATE_FILE_NAME), authority.formatCertificatePem());
+      writeAuthority(CertificateAuthority.createAuthority(clusterId).credential());
     } catch (GeneralSecurityException failure) {
       throw new IOException("cannot create the authority: " + failure.getMessage(), failure);
     }
     revokePrincipals(List.of());
+  }
+
+  /** Makes {@code authority} the issuer of later credentials and revocation lists. */
+  public void writeAuthority(Credential authority) throws IOException {
+    OwnerOnlyFiles.rewriteText(
+        directory.resolve(CERTIFICATE_FILE_NAME), authority.formatAuthorities());
+    OwnerOnlyFiles.rewriteText(directory.resolve(AUTHORITY_FILE_NAME), authority.formatPem());
+  }
+
+  /** Reads the credentials of all holders that have a file here, including unusable ones. */
+  public List<Credential> readHolderCredentials() throws IOException {
+    List<Credential> credentials = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(directory, 2, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path file :
+          files
+              .filter(
+                  path ->
+                      directory.relativize(path).getNameCount() == 2
+                          && path.toString().endsWith(".pem"))
+              .toList()) {
+        credentials.add(Credential.readFile(file));
+      }
+    }
+    return credentials;
   }
 
   /**
@@ -89,7 +110,7 @@ public record CredentialStore(Path directory) {
    */
   public void issueInitialCredentials(List<Principal> principals, ClusterSpec spec)
       throws IOException {
-    RevocationList revocations = readRevocations(readAuthority().credential().certificate());
+    RevocationList revocations = readRevocations(readAuthority().credential());
     List<Principal> missing = new ArrayList<>();
     for (Principal principal : principals) {
       NodeSpec node =
@@ -142,14 +163,17 @@ public record CredentialStore(Path directory) {
     }
   }
 
-  /** Copies the authority and its lists to {@code target}, and returns its certificate. */
-  public X509Certificate copyAuthority(CredentialStore target) throws IOException {
+  /**
+   * Copies the authority and its lists to {@code target}, and returns the certificates that it
+   * trusts.
+   */
+  public List<X509Certificate> copyAuthority(CredentialStore target) throws IOException {
     for (String name : List.of(AUTHORITY_FILE_NAME, CERTIFICATE_FILE_NAME, REVOCATIONS_FILE_NAME)) {
       OwnerOnlyFiles.writeBytes(
           target.directory.resolve(name), Files.readAllBytes(directory.resolve(name)));
     }
     target.addTlsNames(readTlsNames());
-    return readAuthority().credential().certificate();
+    return readAuthority().credential().listAuthorities();
   }
 
   /** Writes a credential in the format that browsers import, and returns its random password. */
@@ -218,7 +242,7 @@ public record CredentialStore(Path directory) {
   public void issueCredentials(List<Principal> principals, ClusterSpec spec, Duration validity)
       throws IOException {
     CertificateAuthority authority = readAuthority();
-    long generation = readRevocations(authority.credential().certificate()).getVersion();
+    long generation = readRevocations(authority.credential()).getVersion();
     List<String> tlsNames = readTlsNames();
     Function<Principal, List<String>> findHosts =
         principal ->
@@ -255,8 +279,7 @@ public record CredentialStore(Path directory) {
     try (FileChannel lockFile = openLockFile()) {
       lockFile.lock();
       RevocationList list =
-          authority.revokePrincipals(
-              readRevocations(authority.credential().certificate()), principals);
+          authority.revokePrincipals(readRevocations(authority.credential()), principals);
       if (principals.size() > MAX_UNCHECKED_REVOCATION_COUNT
           && list.getText().length() > MAX_BULK_LIST_BYTES) {
         throw new ConfigurationException(
@@ -276,7 +299,7 @@ public record CredentialStore(Path directory) {
 
   /** Merges the signed list {@code text} into this directory's, which may be an old copy. */
   public void adoptRevocations(String text) throws IOException {
-    X509Certificate authority = readAuthority().credential().certificate();
+    Credential authority = readAuthority().credential();
     try (FileChannel lockFile = openLockFile()) {
       lockFile.lock();
       OwnerOnlyFiles.rewriteText(
@@ -303,18 +326,18 @@ public record CredentialStore(Path directory) {
   }
 
   /** Returns this directory's list, which is empty if there is no file. */
-  public RevocationList readRevocations(X509Certificate authority) throws IOException {
+  public RevocationList readRevocations(Credential verifier) throws IOException {
     Path file = directory.resolve(REVOCATIONS_FILE_NAME);
     try {
       return Files.exists(file)
-          ? RevocationList.parseList(Files.readString(file, ISO_8859_1), authority)
+          ? RevocationList.parseList(Files.readString(file, ISO_8859_1), verifier)
           : RevocationList.EMPTY;
     } catch (MalformedDataException invalid) {
       throw new IOException(file + ": " + invalid.getMessage(), invalid);
     }
   }
 
-  private CertificateAuthority readAuthority() throws IOException {
+  public CertificateAuthority readAuthority() throws IOException {
     return new CertificateAuthority(Credential.readFile(directory.resolve(AUTHORITY_FILE_NAME)));
   }
 }

@@ -164,6 +164,7 @@ public final class NodeMain {
     TlsContext tls = environment.getTlsContext();
     if (tls != null) {
       CredentialReloader reloader = new CredentialReloader(node, tls);
+      reloader.addRoute(routes);
       NodeAlarmReporter.startChecks(
           context,
           () ->

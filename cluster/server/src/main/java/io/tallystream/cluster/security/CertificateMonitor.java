@@ -23,7 +23,7 @@ public record CertificateMonitor(String nodeName, Credential credential, Expirin
   private static final AlarmType AUTHORITY_EXPIRY =
       new AlarmType(
           "authority_expiring",
-          "Stop the cluster, move its credentials directory away, run 'tally cluster init', and replace every credential.");
+          "Run 'tally credentials rotate-authority start', and follow the steps that it prints.");
   private static final AlarmType CLIENT_EXPIRY =
       new AlarmType(
           "client_certificate_expiring",

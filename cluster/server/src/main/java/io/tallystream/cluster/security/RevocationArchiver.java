@@ -27,12 +27,12 @@ public final class RevocationArchiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(RevocationArchiver.class);
   private static final ObjectKey LISTS = new ObjectKey("revocations");
 
-  private record Copy(String url, String text) {}
+  private record Copy(String url, String keyPrefix, String text) {}
 
   private final NodeEnvironment environment;
   private final TlsContext tls;
   private final Supplier<String> url;
-  private Copy stored = new Copy("", "");
+  private Copy stored = new Copy("", "", "");
   private boolean writing;
 
   private RevocationArchiver(NodeEnvironment environment, TlsContext tls, Supplier<String> url) {
@@ -61,12 +61,14 @@ public final class RevocationArchiver {
     return !store.listObjects(LISTS).isEmpty();
   }
 
-  /** Returns the text of each archived list of {@code authority}. */
-  public static List<String> readLists(ObjectStore store, X509Certificate authority)
+  /** Returns the text of each archived list of {@code authorities}. */
+  public static List<String> readLists(ObjectStore store, List<X509Certificate> authorities)
       throws IOException {
     List<String> texts = new ArrayList<>();
     for (ObjectKey key : store.listObjects(LISTS)) {
-      if (key.path().startsWith(getKeyPrefix(authority))) {
+      if (authorities.stream()
+          .map(RevocationArchiver::getKeyPrefix)
+          .anyMatch(key.path()::startsWith)) {
         ArchiveObjects.findMessage(store, key, Revocations.parser())
             .ifPresent(list -> texts.add(list.getText()));
       }
@@ -75,7 +77,8 @@ public final class RevocationArchiver {
   }
 
   private Copy getCurrentCopy() {
-    return new Copy(url.get(), tls.getRevocations().getText());
+    return new Copy(
+        url.get(), getKeyPrefix(tls.getAuthorityCertificate()), tls.getRevocations().getText());
   }
 
   private void writeIfChanged() {
@@ -85,9 +88,7 @@ public final class RevocationArchiver {
     }
     writing = true;
     ObjectKey key =
-        new ObjectKey(
-            getKeyPrefix(tls.getAuthorityCertificate())
-                + formatHash(copy.text().getBytes(StandardCharsets.UTF_8)));
+        new ObjectKey(copy.keyPrefix() + formatHash(copy.text().getBytes(StandardCharsets.UTF_8)));
     environment
         .getObjectStores()
         .submitTask(

@@ -62,8 +62,7 @@ public final class RevocationService {
       NodeEnvironment environment, TlsContext tls, ClusterConfig config, Messenger messenger)
       throws IOException {
     RevocationService service = new RevocationService(environment, tls, messenger);
-    RevocationList installed =
-        config.getCredentialStore().readRevocations(tls.getAuthorityCertificate());
+    RevocationList installed = config.getCredentialStore().readRevocations(tls.getCredential());
     if (installed.getVersion() > 0) {
       tls.updateRevocations(installed.getText());
     }

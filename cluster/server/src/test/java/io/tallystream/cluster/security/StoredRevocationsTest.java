@@ -78,7 +78,7 @@ class StoredRevocationsTest {
 
     RevocationList nodeList = tls.getRevocations();
     checkList(nodeList, 3);
-    checkList(new CredentialStore(storedFiles).readRevocations(storedAuthority), 3);
+    checkList(new CredentialStore(storedFiles).readRevocations(tls.getCredential()), 3);
     checkList(newAuthority.revokePrincipals(nodeList, List.of(new Principal(Kind.SITE, "18"))), 4);
   }
 

@@ -97,18 +97,14 @@ public record CertificateAuthority(Credential credential) {
       builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
     }
     return new Credential(
-        keys.getPrivate(), signCertificate(builder, credential.privateKey()), issuer);
+            keys.getPrivate(), signCertificate(builder, credential.privateKey()), issuer)
+        .withAuthorities(credential.listAuthorities());
   }
 
   /** Returns the successor of {@code current} that also revokes {@code principals}. */
   public RevocationList revokePrincipals(RevocationList current, Collection<Principal> principals)
       throws GeneralSecurityException {
     return current.addPrincipals(principals, credential.privateKey());
-  }
-
-  /** Returns the authority's certificate alone, which is not secret. */
-  public String formatCertificatePem() throws GeneralSecurityException {
-    return Pem.formatBlock(Credential.CERTIFICATE_LABEL, credential.certificate().getEncoded());
   }
 
   private static GeneralName toGeneralName(String host) {

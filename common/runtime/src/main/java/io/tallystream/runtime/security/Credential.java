@@ -11,10 +11,14 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.cert.CertificateEncodingException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -23,19 +27,34 @@ import org.jspecify.annotations.Nullable;
 /**
  * A private key, its certificate and the cluster authority's certificate, from one PEM file.
  *
+ * @param authorityCertificate the issuer of {@code certificate}
+ * @param otherAuthorities also trusted, while the authority is rotated
  * @param file where it was read from, and where a site looks for its successor; null if nowhere
  */
 public record Credential(
     PrivateKey privateKey,
     X509Certificate certificate,
     X509Certificate authorityCertificate,
+    List<X509Certificate> otherAuthorities,
     @Nullable Path file) {
   private static final String KEY_LABEL = "PRIVATE KEY";
-  static final String CERTIFICATE_LABEL = "CERTIFICATE";
+  private static final String CERTIFICATE_LABEL = "CERTIFICATE";
 
   public Credential(
       PrivateKey privateKey, X509Certificate certificate, X509Certificate authorityCertificate) {
-    this(privateKey, certificate, authorityCertificate, null);
+    this(privateKey, certificate, authorityCertificate, List.of(), null);
+  }
+
+  /** Returns every trusted authority, starting with the issuer. */
+  public List<X509Certificate> listAuthorities() {
+    return Stream.concat(Stream.of(authorityCertificate), otherAuthorities.stream()).toList();
+  }
+
+  /** Returns a copy that trusts exactly its issuer and {@code authorities}. */
+  public Credential withAuthorities(List<X509Certificate> authorities) {
+    List<X509Certificate> others =
+        authorities.stream().filter(other -> !other.equals(authorityCertificate)).toList();
+    return new Credential(privateKey, certificate, authorityCertificate, others, file);
   }
 
   /** Reads a file that {@code tally cluster init} or {@code tally credentials issue} wrote. */
@@ -47,14 +66,24 @@ public record Credential(
       String text = Files.readString(file, ISO_8859_1);
       List<byte[]> keys = Pem.parseBlocks(text, KEY_LABEL);
       List<byte[]> certificates = Pem.parseBlocks(text, CERTIFICATE_LABEL);
-      if (keys.size() != 1 || certificates.size() != 2) {
-        throw new GeneralSecurityException("expected one private key and two certificates");
+      if (keys.size() != 1 || certificates.size() < 2) {
+        throw new GeneralSecurityException(
+            "expected one private key and at least two certificates");
       }
       X509Certificate certificate = parseCertificate(certificates.get(0));
       PrivateKey privateKey =
           KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
               .generatePrivate(new PKCS8EncodedKeySpec(keys.get(0)));
-      return new Credential(privateKey, certificate, parseCertificate(certificates.get(1)), file);
+      List<X509Certificate> otherAuthorities = new ArrayList<>();
+      for (byte[] encoded : certificates.subList(2, certificates.size())) {
+        otherAuthorities.add(parseCertificate(encoded));
+      }
+      return new Credential(
+          privateKey,
+          certificate,
+          parseCertificate(certificates.get(1)),
+          List.copyOf(otherAuthorities),
+          file);
     } catch (GeneralSecurityException | IllegalArgumentException invalid) {
       throw new IOException(
           "%s is not a credential file: %s".formatted(file, invalid.getMessage()), invalid);
@@ -68,10 +97,26 @@ public record Credential(
   }
 
   /** Returns the content of the credential's file, which includes the private key. */
-  public String formatPem() throws GeneralSecurityException {
+  public String formatPem() {
     return Pem.formatBlock(KEY_LABEL, privateKey.getEncoded())
-        + Pem.formatBlock(CERTIFICATE_LABEL, certificate.getEncoded())
-        + Pem.formatBlock(CERTIFICATE_LABEL, authorityCertificate.getEncoded());
+        + formatCertificate(certificate)
+        + formatAuthorities();
+  }
+
+  /** Returns {@link #listAuthorities} as PEM text, which is not secret. */
+  public String formatAuthorities() {
+    return listAuthorities().stream()
+        .map(Credential::formatCertificate)
+        .collect(Collectors.joining());
+  }
+
+  public static String formatCertificate(X509Certificate certificate) {
+    try {
+      return Pem.formatBlock(CERTIFICATE_LABEL, certificate.getEncoded());
+    } catch (CertificateEncodingException failure) {
+      throw new IllegalStateException(
+          "cannot encode the certificate of " + certificate.getSubjectX500Principal(), failure);
+    }
   }
 
   public Principal getPrincipal() throws GeneralSecurityException {
@@ -108,7 +153,9 @@ public record Credential(
   TrustManagerFactory createTrustManagerFactory() throws GeneralSecurityException, IOException {
     KeyStore anchors = KeyStore.getInstance("JKS");
     anchors.load(null, null);
-    anchors.setCertificateEntry("authority", authorityCertificate);
+    for (X509Certificate authority : listAuthorities()) {
+      anchors.setCertificateEntry("authority-" + anchors.size(), authority);
+    }
     TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
     factory.init(anchors);
     return factory;

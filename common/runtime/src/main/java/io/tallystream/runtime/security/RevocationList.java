@@ -45,21 +45,21 @@ public final class RevocationList {
     digest = new TreeMap<>(minimumGenerations).toString().hashCode();
   }
 
-  /** Throws {@link MalformedDataException} unless {@code authority} signed {@code text}. */
-  public static RevocationList parseList(String text, X509Certificate authority) {
+  /**
+   * Throws {@link MalformedDataException} unless an authority that {@code verifier} trusts signed
+   * {@code text}.
+   */
+  public static RevocationList parseList(String text, Credential verifier) {
     return Arrays.stream(text.split("(?<=-----\n)(?=" + FORMAT_LINE + ")", -1))
-        .map(part -> parseSignedPart(part, authority))
+        .map(part -> parseSignedPart(part, verifier.listAuthorities()))
         .reduce(EMPTY, RevocationList::mergeList);
   }
 
-  private static RevocationList parseSignedPart(String text, X509Certificate authority) {
+  private static RevocationList parseSignedPart(String text, List<X509Certificate> authorities) {
     String body = text.substring(0, Math.max(0, text.indexOf("-----BEGIN")));
     try {
-      Signature signature = Signature.getInstance(CertificateAuthority.SIGNATURE_ALGORITHM);
-      signature.initVerify(authority.getPublicKey());
-      signature.update(body.getBytes(UTF_8));
       List<byte[]> blocks = Pem.parseBlocks(text, SIGNATURE_LABEL);
-      if (blocks.size() != 1 || !signature.verify(blocks.get(0))) {
+      if (blocks.size() != 1 || !verifySignature(body, blocks.get(0), authorities)) {
         throw new GeneralSecurityException("signature mismatch");
       }
     } catch (GeneralSecurityException | IllegalArgumentException invalid) {
@@ -75,6 +75,20 @@ public final class RevocationList {
       minimumGenerations.put(line.substring(0, line.indexOf(' ')), parseNumber(line));
     }
     return new RevocationList(parseNumber(lines.get(1)), minimumGenerations, text);
+  }
+
+  private static boolean verifySignature(
+      String body, byte[] signatureBytes, List<X509Certificate> authorities)
+      throws GeneralSecurityException {
+    Signature signature = Signature.getInstance(CertificateAuthority.SIGNATURE_ALGORITHM);
+    for (X509Certificate authority : authorities) {
+      signature.initVerify(authority.getPublicKey());
+      signature.update(body.getBytes(UTF_8));
+      if (signature.verify(signatureBytes)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static long parseNumber(String line) {

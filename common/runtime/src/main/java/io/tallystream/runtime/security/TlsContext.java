@@ -91,7 +91,7 @@ public final class TlsContext {
    * @throws io.tallystream.api.data.MalformedDataException if the signature does not match
    */
   public synchronized boolean updateRevocations(String text) {
-    RevocationList received = RevocationList.parseList(text, credential.authorityCertificate());
+    RevocationList received = RevocationList.parseList(text, credential);
     if (revocations.includesList(received)) {
       return false;
     }

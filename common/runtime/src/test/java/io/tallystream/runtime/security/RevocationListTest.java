@@ -47,8 +47,7 @@ class RevocationListTest {
         OWN.authority().revokePrincipals(firstAttempt, List.of(reader)).getText());
 
     RevocationList stored =
-        RevocationList.parseList(
-            context.getRevocations().getText(), context.getAuthorityCertificate());
+        RevocationList.parseList(context.getRevocations().getText(), context.getCredential());
     assertThat(stored.isRevoked(new Identity(SITE, 0))).isTrue();
     assertThat(stored.isRevoked(new Identity(reader, 0))).isTrue();
   }

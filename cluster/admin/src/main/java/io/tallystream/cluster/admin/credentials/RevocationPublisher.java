@@ -10,7 +10,6 @@ import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Credential;
 import io.tallystream.runtime.security.RevocationList;
 import java.io.IOException;
-import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,14 +85,13 @@ public final class RevocationPublisher {
     if (textsByNode.isEmpty()) {
       return List.of();
     }
-    X509Certificate authority =
-        config.getCredentialStore().readCredential(ADMINISTRATOR).authorityCertificate();
-    RevocationList expected = config.getCredentialStore().readRevocations(authority);
+    Credential verifier = config.getCredentialStore().readCredential(ADMINISTRATOR);
+    RevocationList expected = config.getCredentialStore().readRevocations(verifier);
     textsByNode
         .values()
         .removeIf(
             text ->
-                (text.isEmpty() ? RevocationList.EMPTY : RevocationList.parseList(text, authority))
+                (text.isEmpty() ? RevocationList.EMPTY : RevocationList.parseList(text, verifier))
                     .includesList(expected));
     return List.copyOf(textsByNode.keySet());
   }
