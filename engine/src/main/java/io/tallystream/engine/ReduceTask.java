@@ -59,6 +59,7 @@ final class ReduceTask {
   private final FieldResets fieldResets;
   private final BatchChanges changes;
   private final StateUpdater updater;
+  private final ReversalUpdater reversals;
   private final Rejections rejections = new Rejections();
   private int[] rangeIndexes = new int[0];
   private long[] recordIndexes = new long[0];
@@ -94,6 +95,7 @@ final class ReduceTask {
                 .noneMatch(field -> field.type() == FieldType.STRING);
     fieldResets = new FieldResets(program);
     changes = new BatchChanges(program, fieldResets);
+    reversals = new ReversalUpdater(program, changes);
     updater = new StateUpdater(program, chain.getOutput(), changes, fieldResets);
   }
 
@@ -107,7 +109,9 @@ final class ReduceTask {
     Reduction reduction = new Reduction(state, header);
     changes.startBatch(state, reduction, reduction.getEvictionExpiry());
     updater.startBatch(reduction);
-    reduction.isSingleChunk = supportsSortedRows && fitsSingleChunk(state, shuffleBlocks);
+    boolean hasReversals = reversals.applyReversals(state, reduction);
+    reduction.isSingleChunk =
+        !hasReversals && supportsSortedRows && fitsSingleChunk(state, shuffleBlocks);
     if (program.stageIndex > 0) {
       reduction.readForwardedBlocks(shuffleBlocks);
     }
@@ -366,6 +370,9 @@ final class ReduceTask {
       chain.run(this, rejections, this::countFiltered);
       if (!isSingleChunk || !updater.tryUpdateBatch(state, this)) {
         updater.updateState(state, this, expiry, this::getRecordExpiry, rejections);
+      }
+      if (state.billedRecords != null) {
+        state.billedRecords.addRows(chain.getOutput(), rejections, this);
       }
       rejections.addPartialReasons();
       rejections.visitRejections(this::rejectRecord);

@@ -35,6 +35,9 @@ final class StateTables {
   /** False until a batch with a plan version, whose changes start with an image, is applied. */
   boolean hasChangelog;
 
+  /** Present while a {@link BatchItemizer} applies a batch. */
+  @Nullable BilledRecordCollector billedRecords;
+
   StateTables(int partition, RowHashTable table, LookupTables lookups) {
     this.partition = partition;
     this.table = table;

@@ -37,6 +37,23 @@ public final class RecordIdSet {
     return ids;
   }
 
+  /** Returns the ids as an encoded {@link RunList}. */
+  public ByteString encodeRuns() {
+    RunList runs = new RunList();
+    intervalsByStream.forEach(
+        (stream, intervals) -> {
+          for (IntervalSet.Interval interval : intervals.listIntervals()) {
+            runs.addRun(
+                stream.siteId(),
+                stream.streamId(),
+                interval.start() + 1,
+                interval.end() - interval.start(),
+                0);
+          }
+        });
+    return runs.encodeRuns();
+  }
+
   public List<StreamKey> listStreams() {
     return List.copyOf(intervalsByStream.keySet());
   }

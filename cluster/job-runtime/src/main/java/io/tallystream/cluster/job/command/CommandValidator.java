@@ -9,11 +9,13 @@ import io.tallystream.cluster.job.LoadedJob;
 import io.tallystream.cluster.job.analysis.DeterminismScanner;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.LookupChunks;
+import io.tallystream.engine.ReversalRules;
 import io.tallystream.engine.SealedKeys;
 import io.tallystream.metering.PeriodTotalsJob;
 import io.tallystream.metering.SessionTotalsJob;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.ReversalCommands;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
@@ -51,11 +53,15 @@ public final class CommandValidator {
       case JobCommands.UPGRADE -> JobCommands.parseUpgrade(command).getVersion().getNumber() - 1;
       case JobCommands.LOOKUP_TABLE, SealedKeys.COMMAND_TYPE ->
           JobCommands.parseLookupChunk(command).getJobVersionNumber();
+      case ReversalCommands.TYPE -> ReversalCommands.parseReversal(command).getJobVersionNumber();
       default ->
           throw new MalformedDataException(
-              "type must be %s, %s or %s"
+              "type must be %s, %s, %s or %s"
                   .formatted(
-                      JobCommands.UPGRADE, JobCommands.LOOKUP_TABLE, SealedKeys.COMMAND_TYPE));
+                      JobCommands.UPGRADE,
+                      JobCommands.LOOKUP_TABLE,
+                      ReversalCommands.TYPE,
+                      SealedKeys.COMMAND_TYPE));
     };
   }
 
@@ -75,6 +81,10 @@ public final class CommandValidator {
       return command.toBuilder()
           .setPayload(validateUpgrade(upgrade, version, current, jar, loadedTables).toByteString())
           .build();
+    }
+    if (ReversalCommands.isReversal(command)) {
+      ReversalRules.checkCommand(command, current.pipeline());
+      return command;
     }
     if (command.getType().equals(SealedKeys.COMMAND_TYPE)) {
       SealedKeys.checkCommand(command, current.pipeline());

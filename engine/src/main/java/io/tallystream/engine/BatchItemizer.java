@@ -1,0 +1,74 @@
+package io.tallystream.engine;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchPlan;
+import io.tallystream.protocol.proto.JobVersion;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Replays batches outside a cluster, and yields the records that they billed. Not thread-safe. */
+public final class BatchItemizer {
+  private final VersionedJob job;
+  private @Nullable BilledRecordCollector collector;
+  private JobVersion collectorVersion = JobVersion.getDefaultInstance();
+
+  /** {@code job} must come from {@link JobCompiler}. */
+  public BatchItemizer(CompiledJob job) {
+    this.job = (VersionedJob) job;
+  }
+
+  public Pipeline getInitialPipeline() {
+    return job.getInitialProgram().pipeline;
+  }
+
+  /**
+   * Applies a batch to {@code states}, and returns the sum of their row digests.
+   *
+   * @param consumer receives each partition's rows of {@link BilledLayout}, valid during the call
+   */
+  public long replayBatch(
+      BatchPlan plan,
+      List<List<ByteSlice>> blocksByRange,
+      List<PartitionState> states,
+      Consumer<Columns> consumer) {
+    BatchHeader header = plan.getManifest().getHeader();
+    BilledRecordCollector billedRecords = getCollector(header);
+    billedRecords.startBatch(blocksByRange);
+    BitSet partitions = new BitSet();
+    states.forEach(state -> partitions.set(((KeyedPartition) state).getTables().partition));
+    List<ByteSlice[]> mapOutputs =
+        plan.getRangesList().stream()
+            .map(
+                range ->
+                    job.mapRange(
+                        header, range, blocksByRange.get(range.getRangeIndex()), partitions))
+            .toList();
+    long rowDigest = 0;
+    for (PartitionState state : states) {
+      KeyedPartition partition = (KeyedPartition) state;
+      StateTables tables = partition.getTables();
+      List<ByteSlice> shuffleBlocks =
+          mapOutputs.stream().map(output -> output[tables.partition]).toList();
+      billedRecords.getRecords().clear();
+      tables.billedRecords = billedRecords;
+      rowDigest +=
+          partition.reduceBatch(header, shuffleBlocks, OutputForm.NONE).summary().rowDigest;
+      tables.billedRecords = null;
+      consumer.accept(billedRecords.getRecords());
+    }
+    return rowDigest;
+  }
+
+  private BilledRecordCollector getCollector(BatchHeader header) {
+    if (collector == null || !collectorVersion.equals(header.getJobVersion())) {
+      collectorVersion = header.getJobVersion();
+      collector = job.callWithProgram(header, BilledRecordCollector::new);
+    }
+    return collector;
+  }
+}

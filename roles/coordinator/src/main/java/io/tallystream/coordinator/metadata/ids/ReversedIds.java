@@ -1,0 +1,54 @@
+package io.tallystream.coordinator.metadata.ids;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.Columns;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.ReversalCommands;
+import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.MetadataSnapshot;
+import io.tallystream.protocol.proto.Reversal;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** The ids of the reversed records, so that no record is reversed twice. */
+public final class ReversedIds {
+  private RecordIdSet ids = new RecordIdSet();
+
+  /** The encoding of {@link #ids}, or null after a change. */
+  private @Nullable ByteString encodedIds = ByteString.EMPTY;
+
+  /** Returns {@code command} for a batch's header; in a reversal, it marks the repeated ids. */
+  public ControlCommand planCommand(ControlCommand command) {
+    if (!ReversalCommands.isReversal(command)) {
+      return command;
+    }
+    Reversal reversal = ReversalCommands.parseReversal(command);
+    Columns records = ReversalCommands.decodeRecords(reversal);
+    BitSet repeatedRows = new BitSet();
+    for (int row = 0; row < records.getRowCount(); row++) {
+      StreamKey stream = StreamKey.fromRow(records, row);
+      long sequence = records.getLong(RecordIdSet.SEQUENCE_FIELD, row);
+      repeatedRows.set(row, ids.containsId(stream, sequence));
+      ids.addIds(stream, sequence, 1);
+    }
+    encodedIds = null;
+    Reversal planned =
+        reversal.toBuilder()
+            .setRepeatedRows(ByteString.copyFrom(repeatedRows.toByteArray()))
+            .build();
+    return command.toBuilder().setPayload(planned.toByteString()).build();
+  }
+
+  public void writeSnapshot(MetadataSnapshot.Builder snapshot) {
+    if (encodedIds == null) {
+      encodedIds = ids.encodeRuns();
+    }
+    snapshot.setReversedRuns(encodedIds);
+  }
+
+  public void readSnapshot(MetadataSnapshot snapshot) {
+    encodedIds = snapshot.getReversedRuns();
+    ids = RecordIdSet.decodeRuns(snapshot.getReversedRuns());
+  }
+}
