@@ -30,6 +30,7 @@
     <module>testing/sink-conformance</module>
     <module>roles/ledger</module>
     <module>archive/object-store</module>
+    <module>archive/records</module>
     <module>archive/restore</module>
     <module>archive/parquet</module>
     <module>connectors/postgresql</module>

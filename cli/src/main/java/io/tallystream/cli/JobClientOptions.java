@@ -36,6 +36,10 @@ final class JobClientOptions {
     return directoryOption.openRunningCluster().getConfig();
   }
 
+  Duration getTimeout() {
+    return timeout;
+  }
+
   JobClient createClient() {
     return new JobClient(getConfig(), timeout);
   }

@@ -58,6 +58,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       LedgerCommand.class,
       AuditCommand.class,
       ArchiveCommand.class,
+      RecordsCommand.class,
       JobCommand.class,
       PeriodCommand.class,
       TimeCommand.class,

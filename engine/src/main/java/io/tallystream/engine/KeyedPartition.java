@@ -143,8 +143,11 @@ final class KeyedPartition implements PartitionState {
     return chunks;
   }
 
-  private ReduceResult reduceBatch(
-      BatchHeader header, List<ByteSlice> shuffleBlocks, OutputForm form) {
+  StateTables getTables() {
+    return state;
+  }
+
+  PendingOutput reduceBatch(BatchHeader header, List<ByteSlice> shuffleBlocks, OutputForm form) {
     StageLayout stages = job.getStageLayout();
     int stageIndex = stages.getStageIndex(state.partition);
     long blockCount =

@@ -25,15 +25,7 @@ public final class RecordIdSet {
   /** Returns the union of encoded {@link RunList}s. */
   public static RecordIdSet decodeRunLists(List<ByteString> encodedRunLists) {
     RecordIdSet ids = new RecordIdSet();
-    for (ByteString encodedRuns : encodedRunLists) {
-      RunList runs = RunList.decodeRuns(encodedRuns);
-      for (int index = 0; index < runs.getRunCount(); index++) {
-        ids.addIds(
-            new StreamKey(runs.getSiteId(index), runs.getStreamId(index)),
-            runs.getFirstSequence(index),
-            runs.getCount(index));
-      }
-    }
+    encodedRunLists.forEach(ids::addRuns);
     return ids;
   }
 
@@ -103,6 +95,17 @@ public final class RecordIdSet {
           }
         });
     return runs;
+  }
+
+  /** Adds the ids of an encoded {@link RunList}. */
+  public void addRuns(ByteString encodedRuns) {
+    RunList runs = RunList.decodeRuns(encodedRuns);
+    for (int index = 0; index < runs.getRunCount(); index++) {
+      addIds(
+          new StreamKey(runs.getSiteId(index), runs.getStreamId(index)),
+          runs.getFirstSequence(index),
+          runs.getCount(index));
+    }
   }
 
   /** Adds rows of site id, stream id, first sequence and count. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.column.ParquetProperties;
 import org.apache.parquet.conf.ParquetConfiguration;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.api.WriteSupport;
@@ -46,11 +47,25 @@ public final class ParquetRowWriter {
   /** {@code metadata} goes into the file's footer. The caller closes {@code output}. */
   public ParquetRowWriter(Schema schema, Map<String, String> metadata, OutputStream output)
       throws IOException {
+    this(new Builder(output, new RowWriteSupport(schema, metadata)));
+  }
+
+  private ParquetRowWriter(Builder builder) throws IOException {
     writer =
-        new Builder(output, new RowWriteSupport(schema, metadata))
+        builder
             .withCompressionCodec(CompressionCodecName.ZSTD)
             .withRowGroupSize(ROW_GROUP_BYTES)
             .build();
+  }
+
+  /** Returns a writer with delta encodings, for rows in the order of {@code sortFieldName}. */
+  public static ParquetRowWriter createSortedWriter(
+      Schema schema, String sortFieldName, Map<String, String> metadata, OutputStream output)
+      throws IOException {
+    return new ParquetRowWriter(
+        new Builder(output, new RowWriteSupport(schema, metadata))
+            .withWriterVersion(ParquetProperties.WriterVersion.PARQUET_2_0)
+            .withDictionaryEncoding(sortFieldName, false));
   }
 
   public void writeRows(Columns rows) throws IOException {

@@ -98,10 +98,7 @@ public final class ArchiveRestorer {
           ArchiveLayout.getManifestKey(getFirstIndex()),
           "does not have the hash that %s names".formatted(key.path()));
     }
-    List<LogPage> pages = new ArrayList<>();
-    for (ArchivedFile file : backup.getLogFilesList()) {
-      pages.addAll(catalog.readFile(file).getLogPagesList());
-    }
+    List<LogPage> pages = catalog.readLogPages(backup);
     replay = new MetadataReplay(store, url, ReplicatedMetadata.replayPages(pages).getMetadata());
     maxTimeline = replay.getMetadata().getTimeline().getResolution().getHistoryNumber();
     reader.readChain(

@@ -14,6 +14,7 @@ import io.tallystream.ledger.store.Resources;
 import io.tallystream.protocol.archive.ArchiveObjects;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.proto.ArchiveClaim;
 import io.tallystream.protocol.proto.ArchivedFile;
 import io.tallystream.protocol.proto.BackupDescriptor;
 import io.tallystream.runtime.Disk;
@@ -61,9 +62,10 @@ public final class ClusterRestorer {
     return RevocationArchiver.hasLists(store);
   }
 
-  /** Gives {@code template} the values that the data depends on, and returns its configuration. */
-  public ClusterConfig createConfig(ClusterTemplate template) throws IOException {
-    Map<String, String> definition = restorer.getFirstClaim().getDefinitionMap();
+  /** Returns the job of {@code claim}, after writing its JAR files to {@code directory}. */
+  public static JobConfig extractJob(ObjectStore store, ArchiveClaim claim, Path directory)
+      throws IOException {
+    Map<String, String> definition = claim.getDefinitionMap();
     Map<String, String> jobOptions = new TreeMap<>();
     definition.forEach(
         (name, value) -> {
@@ -72,20 +74,24 @@ public final class ClusterRestorer {
           }
         });
     List<Path> jars = new ArrayList<>();
-    for (ArchivedFile file : restorer.getFirstClaim().getJobFilesList()) {
+    for (ArchivedFile file : claim.getJobFilesList()) {
       jars.add(
           Files.write(
               directory.resolve("job-%d.jar".formatted(jars.size())),
               ArchiveObjects.readFile(store, file).toByteArray()));
     }
+    return new JobConfig(claim.getDefinitionOrThrow("job"), jobOptions, jars);
+  }
+
+  /** Gives {@code template} the values that the data depends on, and returns its configuration. */
+  public ClusterConfig createConfig(ClusterTemplate template) throws IOException {
     long shardsPerNode = getBackup().getSettingsOrDefault(ClusterSpec.SHARDS_PER_NODE.name(), 1);
     template
         .setClusterId(getBackup().getClusterId())
         .setPartitionCount(
             Integer.parseInt(restorer.getFirstClaim().getDefinitionOrThrow("partitions")))
         .setLedgerShardCount((int) (getBackup().getAuditTrailsCount() / shardsPerNode))
-        .setJob(
-            new JobConfig(restorer.getFirstClaim().getDefinitionOrThrow("job"), jobOptions, jars));
+        .setJob(extractJob(store, restorer.getFirstClaim(), directory));
     Path file = directory.resolve(ClusterConfig.FILE_NAME);
     SecureClusterSetup.copyInputFiles(template.createConfig(file), template);
     ClusterConfig config = template.createConfig(file);

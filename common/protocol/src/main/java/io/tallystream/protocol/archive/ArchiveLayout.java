@@ -13,6 +13,9 @@ public final class ArchiveLayout {
   /** Markers of the first manifest that retention has kept. The greatest one counts. */
   public static final ObjectKey RETENTION = new ObjectKey("retention");
 
+  /** The states from which the export of records continues, by manifest index. */
+  public static final ObjectKey RECORD_CHECKPOINTS = new ObjectKey("record-checkpoints");
+
   /** Bounds the objects of a directory. */
   public static final long GROUP_SIZE = 1_000;
 
@@ -79,7 +82,7 @@ public final class ArchiveLayout {
     return new ObjectKey(parent).resolveChild(formatNumber(number - number % GROUP_SIZE));
   }
 
-  private static String formatNumber(long number) {
+  public static String formatNumber(long number) {
     return String.format(Locale.ROOT, "%0" + DIGIT_COUNT + "d", number);
   }
 }

@@ -14,15 +14,20 @@ import java.util.Optional;
 public record ArchiveRetention(ObjectStore store) {
   /**
    * Deletes what precedes the latest backup whose first manifest is no later than {@code
-   * expiryTimeMillis} and {@code maxIndex}. Blocks.
+   * expiryTimeMillis} and {@code maxIndex}, nor than a started export of records. Blocks.
    */
   public void deleteExpired(long expiryTimeMillis, long maxIndex) throws IOException {
     ArchiveReader reader = new ArchiveReader(store);
     long firstIndex = reader.findFirstIndex();
     long nextFirstIndex = firstIndex;
+    long exportedIndex =
+        reader.listNumbers(ArchiveLayout.RECORD_CHECKPOINTS).stream()
+            .reduce(Math::max)
+            .orElse(maxIndex);
     for (long index : reader.listNumbers(ArchiveLayout.BACKUPS)) {
       if (index > firstIndex) {
-        if (index > maxIndex || reader.readManifest(index).getTimeMillis() > expiryTimeMillis) {
+        if (index > Math.min(maxIndex, exportedIndex)
+            || reader.readManifest(index).getTimeMillis() > expiryTimeMillis) {
           break;
         }
         nextFirstIndex = index;

@@ -4,6 +4,7 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.ArchivedFile;
 import io.tallystream.protocol.proto.BackupDescriptor;
 import io.tallystream.protocol.proto.BackupFile;
+import io.tallystream.protocol.proto.LogPage;
 import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
@@ -133,7 +134,16 @@ public record BackupCatalog(ObjectStore store) {
     return files;
   }
 
-  private List<ObjectKey> listDescriptorKeys() throws IOException {
+  public List<LogPage> readLogPages(BackupDescriptor backup) throws IOException {
+    List<LogPage> pages = new ArrayList<>();
+    for (ArchivedFile file : backup.getLogFilesList()) {
+      pages.addAll(readFile(file).getLogPagesList());
+    }
+    return pages;
+  }
+
+  /** Returns the keys of the descriptors, oldest first. */
+  public List<ObjectKey> listDescriptorKeys() throws IOException {
     return store.listObjects(ArchiveLayout.BACKUPS).stream()
         .filter(key -> ArchiveLayout.parseNumber(key).isPresent())
         .toList();

@@ -5,6 +5,7 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.coordinator.metadata.archive.ArchiveState;
 import io.tallystream.coordinator.metadata.disks.WorkerDiskState;
 import io.tallystream.coordinator.metadata.ids.AcceptedIdState;
+import io.tallystream.coordinator.metadata.ids.ReversedIds;
 import io.tallystream.coordinator.metadata.ids.SequenceIndex;
 import io.tallystream.coordinator.metadata.jobs.JobRegistry;
 import io.tallystream.coordinator.metadata.jobs.PlannedCommands;
@@ -64,6 +65,7 @@ public final class Metadata {
   private final TimeState time = new TimeState();
   private final JobRegistry jobRegistry = new JobRegistry();
   private final PlannedCommands commands = new PlannedCommands();
+  private final ReversedIds reversedIds = new ReversedIds();
   private final MembershipState members = new MembershipState();
   private final WorkerDiskState disks = new WorkerDiskState();
   private final ArchiveState archive = new ArchiveState(plans);
@@ -269,6 +271,7 @@ public final class Metadata {
     time.writeSnapshot(snapshot);
     snapshot.setJobRegistry(jobRegistry.writeSnapshot());
     commands.writeSnapshot(snapshot);
+    reversedIds.writeSnapshot(snapshot);
     members.writeSnapshot(snapshot);
     disks.writeSnapshot(snapshot);
     placement.writeSnapshot(snapshot);
@@ -308,6 +311,7 @@ public final class Metadata {
     time.readSnapshot(snapshot);
     jobRegistry.readSnapshot(snapshot.getJobRegistry());
     commands.readSnapshot(snapshot);
+    reversedIds.readSnapshot(snapshot);
     members.readSnapshot(snapshot);
     disks.readSnapshot(snapshot);
     placement.readSnapshot(snapshot);
@@ -413,7 +417,7 @@ public final class Metadata {
     boolean accepted =
         SourceCommands.isUpdate(command)
             ? sources.applyUpdate(SourceCommands.parseUpdate(command), header.getBatch())
-            : jobRegistry.planCommand(command, header);
+            : jobRegistry.planCommand(reversedIds.planCommand(command), header);
     commands.addCommand(command, accepted, header.getBatch());
   }
 

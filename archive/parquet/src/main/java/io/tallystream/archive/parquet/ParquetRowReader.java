@@ -1,0 +1,103 @@
+package io.tallystream.archive.parquet;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Digits;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
+import java.io.IOException;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.parquet.ParquetReadOptions;
+import org.apache.parquet.ParquetRuntimeException;
+import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.filter2.compat.FilterCompat;
+import org.apache.parquet.filter2.predicate.FilterApi;
+import org.apache.parquet.filter2.predicate.FilterPredicate;
+import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.io.ColumnIOFactory;
+import org.apache.parquet.io.MessageColumnIO;
+import org.apache.parquet.io.RecordReader;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.MessageType;
+
+/** Reads the files that {@link ParquetRowWriter} writes, and verifies their page checksums. */
+public final class ParquetRowReader {
+  private static final int CHUNK_ROW_COUNT = 4096;
+
+  private ParquetRowReader() {}
+
+  public static Map<String, String> readMetadata(RangeInputFile file) throws IOException {
+    try (ParquetFileReader reader = openReader(file, FilterCompat.NOOP)) {
+      return reader.getFileMetaData().getKeyValueMetaData();
+    }
+  }
+
+  /**
+   * Passes chunks of rows of {@code schema} to {@code consumer}.
+   *
+   * @param key one row; if it has a field, the pages without the first field's value are skipped
+   */
+  public static void readRows(
+      RangeInputFile file, Schema schema, Columns key, Consumer<Columns> consumer)
+      throws IOException {
+    try (ParquetFileReader reader =
+        openReader(
+            file,
+            key.getSchema().getFieldCount() == 0
+                ? FilterCompat.NOOP
+                : FilterCompat.get(createPredicate(key)))) {
+      MessageType fileSchema = reader.getFileMetaData().getSchema();
+      MessageType projection =
+          new MessageType(
+              fileSchema.getName(),
+              fileSchema.getFields().stream()
+                  .filter(type -> schema.findFieldIndex(type.getName()) >= 0)
+                  .toList());
+      Columns rows = new Columns(schema, CHUNK_ROW_COUNT);
+      MessageColumnIO columns =
+          new ColumnIOFactory(reader.getFileMetaData().getCreatedBy()).getColumnIO(projection);
+      for (PageReadStore pages = reader.readNextFilteredRowGroup();
+          pages != null;
+          pages = reader.readNextFilteredRowGroup()) {
+        RecordReader<Columns> records =
+            columns.getRecordReader(pages, new RowMaterializer(projection, rows));
+        for (long remainingCount = pages.getRowCount(); remainingCount > 0; remainingCount--) {
+          if (records.read().getRowCount() == CHUNK_ROW_COUNT || remainingCount == 1) {
+            consumer.accept(rows);
+            rows.clear();
+          }
+        }
+      }
+    } catch (ParquetRuntimeException damaged) {
+      throw new IOException(damaged.getMessage(), damaged);
+    }
+  }
+
+  private static ParquetFileReader openReader(RangeInputFile file, FilterCompat.Filter filter)
+      throws IOException {
+    return ParquetFileReader.open(
+        file,
+        ParquetReadOptions.builder(new PlainParquetConfiguration())
+            .withRecordFilter(filter)
+            .useDictionaryFilter(false)
+            .useBloomFilter(false)
+            .usePageChecksumVerification()
+            .build());
+  }
+
+  private static FilterPredicate createPredicate(Columns key) {
+    Field field = key.getSchema().getField(0);
+    long value = key.getLong(0, 0);
+    return switch (field.type()) {
+      case INTEGER, TIMESTAMP -> FilterApi.eq(FilterApi.longColumn(field.name()), value);
+      case DATE -> FilterApi.eq(FilterApi.intColumn(field.name()), (int) value);
+      case DIGITS ->
+          FilterApi.eq(
+              FilterApi.binaryColumn(field.name()), Binary.fromString(Digits.decodeDigits(value)));
+      case STRING ->
+          FilterApi.eq(
+              FilterApi.binaryColumn(field.name()), Binary.fromString(key.getString(0, 0)));
+    };
+  }
+}

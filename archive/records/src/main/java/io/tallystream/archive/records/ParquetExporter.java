@@ -1,0 +1,186 @@
+package io.tallystream.archive.records;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Schema;
+import io.tallystream.archive.parquet.ParquetRowWriter;
+import io.tallystream.engine.BatchItemizer;
+import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.operator.RowBatch;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.proto.ArchiveManifest;
+import io.tallystream.protocol.proto.ArchivePosition;
+import io.tallystream.protocol.proto.RecordFile;
+import io.tallystream.runtime.store.ObjectStore;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+
+/** Writes the billed records of an archive's batches to Parquet files. Not thread-safe. */
+public final class ParquetExporter {
+  private static final int CHUNK_ROW_COUNT = 4096;
+
+  /** A checkpoint is due once the records since the last one are this many times the keys. */
+  private static final int CHECKPOINT_RECORDS_PER_KEY = 2;
+
+  private final RecordFiles files;
+  private final ArchiveReplay replay;
+  private final String sortFieldName;
+  private final long maxBufferBytes;
+  private Columns buffer = new Columns(Schema.of(), 0);
+  private RecordIdSet bufferedIds = new RecordIdSet();
+  private long firstBufferedBatch;
+  private ArchivePosition bufferedEnd;
+  private ArchivePosition exportedEnd;
+  private long exportedRowCount;
+  private long checkpointRowCount;
+
+  /**
+   * Continues after the last file. A file ends with the batch that fills {@code maxBufferBytes}.
+   */
+  public ParquetExporter(ObjectStore store, CompiledJob job, long maxBufferBytes)
+      throws IOException {
+    this.maxBufferBytes = maxBufferBytes;
+    files = new RecordFiles(store);
+    exportedEnd = RecordFiles.getEnd(files.listFiles());
+    bufferedEnd = exportedEnd;
+    replay = new ArchiveReplay(store, job, OptionalInt.empty(), exportedEnd);
+    sortFieldName = new BatchItemizer(job).getInitialPipeline().keyFields().get(0).name();
+  }
+
+  /** Returns the last batch that is in a file. */
+  public long getExportedBatch() {
+    return exportedEnd.getBatch();
+  }
+
+  /** Returns the number of rows that this instance has written. */
+  public long getExportedRowCount() {
+    return exportedRowCount;
+  }
+
+  /**
+   * Replays the archived manifests through {@code lastIndex}, and writes each file that is full.
+   */
+  public void exportManifests(long lastIndex) throws IOException {
+    while (replay.getPosition().getIndex() < lastIndex) {
+      Optional<ArchiveManifest> manifest = replay.findNextManifest();
+      if (manifest.isEmpty()) {
+        return;
+      }
+      bufferManifest(manifest.get());
+      if ((long) buffer.getRowCount() * buffer.getSchema().getFieldCount() * Long.BYTES
+              + buffer.getStringByteCount()
+          >= maxBufferBytes) {
+        writeFile();
+        if (exportedRowCount - checkpointRowCount
+            >= CHECKPOINT_RECORDS_PER_KEY * replay.countKeys()) {
+          writeCheckpoint();
+        }
+      }
+    }
+  }
+
+  /** Writes the buffered batches, and the checkpoint from which a later replay starts. */
+  public void flushFile() throws IOException {
+    writeFile();
+    if (exportedRowCount > checkpointRowCount && replay.getPosition().equals(exportedEnd)) {
+      writeCheckpoint();
+    }
+  }
+
+  private void writeCheckpoint() throws IOException {
+    replay.writeCheckpoint();
+    checkpointRowCount = exportedRowCount;
+  }
+
+  private void bufferManifest(ArchiveManifest manifest) throws IOException {
+    if (manifest.getBatch() > bufferedEnd.getBatch() + 1) {
+      writeFile();
+    }
+    boolean yieldsRecords = replay.prepareManifest(manifest);
+    try {
+      replay.applyManifest(manifest, this::bufferRecords);
+    } catch (UncheckedIOException failure) {
+      throw Objects.requireNonNull(failure.getCause());
+    }
+    if (!yieldsRecords) {
+      return;
+    }
+    if (bufferedEnd.equals(exportedEnd)) {
+      firstBufferedBatch = manifest.getBatch();
+    }
+    bufferedEnd = replay.getPosition();
+    bufferedIds.addRuns(manifest.getArchivedBatch().getPlan().getManifest().getAcceptedRuns());
+  }
+
+  private void bufferRecords(Columns records) {
+    int fieldCount = records.getSchema().getFieldCount();
+    if (!records.getSchema().equals(buffer.getSchema())) {
+      try {
+        writeFile();
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+      buffer = new Columns(records.getSchema(), 0);
+    }
+    RowBatch.appendProjection(records, IntStream.range(0, fieldCount).toArray(), buffer);
+    // A partition's reversals come first, and no plan lists their ids as accepted.
+    for (int row = 0;
+        row < records.getRowCount() && records.getLong(fieldCount - 1, row) < 0;
+        row++) {
+      bufferedIds.addIds(
+          StreamKey.fromRow(records, row), records.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1);
+    }
+  }
+
+  private void writeFile() throws IOException {
+    if (bufferedEnd.equals(exportedEnd)) {
+      return;
+    }
+    RecordFile descriptor =
+        RecordFile.newBuilder()
+            .setFirstBatch(firstBufferedBatch)
+            .setEnd(bufferedEnd)
+            .setIdRuns(bufferedIds.encodeRuns())
+            .setRowCount(buffer.getRowCount())
+            .build();
+    files.createFile(exportedEnd.getBatch(), descriptor, encodeFile(descriptor));
+    exportedEnd = bufferedEnd;
+    exportedRowCount += buffer.getRowCount();
+    buffer.clear();
+    bufferedIds = new RecordIdSet();
+  }
+
+  private byte[] encodeFile(RecordFile descriptor) throws IOException {
+    Schema schema = buffer.getSchema();
+    int[] order = RowSorter.sortRows(buffer, schema.getFieldIndex(sortFieldName));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    ParquetRowWriter writer =
+        ParquetRowWriter.createSortedWriter(
+            schema,
+            sortFieldName,
+            Map.of(
+                RecordFiles.DESCRIPTOR_PROPERTY,
+                Base64.getEncoder().encodeToString(descriptor.toByteArray())),
+            output);
+    Columns chunk = new Columns(schema, CHUNK_ROW_COUNT);
+    for (int start = 0; start < order.length; start += CHUNK_ROW_COUNT) {
+      chunk.clear();
+      chunk.addRows(Math.min(CHUNK_ROW_COUNT, order.length - start));
+      for (int field = 0; field < schema.getFieldCount(); field++) {
+        for (int row = 0; row < chunk.getRowCount(); row++) {
+          chunk.copyCell(field, row, buffer, field, order[start + row]);
+        }
+      }
+      writer.writeRows(chunk);
+    }
+    writer.finishFile();
+    return output.toByteArray();
+  }
+}

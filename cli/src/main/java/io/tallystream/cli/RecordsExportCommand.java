@@ -1,0 +1,115 @@
+package io.tallystream.cli;
+
+import io.tallystream.archive.records.ParquetExporter;
+import io.tallystream.cli.common.ExitCode;
+import io.tallystream.cli.records.ArchivedJob;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.process.Json;
+import io.tallystream.protocol.archive.ArchiveReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code tally records export}. */
+@Command(
+    name = "export",
+    description =
+        "Write the billed records of the archived batches to Parquet files in the archive. It continues after the last file.",
+    footer = {
+      "  tally records export --directory my-cluster",
+      "  tally records export --archive /mnt/archive --follow"
+    })
+final class RecordsExportCommand implements Callable<Integer> {
+  private static final long MAX_BUFFER_BYTES = 1L << 30;
+
+  /** The buffer doubles as it grows, and shares the heap with the job's state. */
+  private static final int HEAP_DIVISOR = 12;
+
+  private static final long POLL_INTERVAL_MILLIS = 1_000;
+
+  /** The output of {@code --json}. */
+  record Result(long records, long batch) {}
+
+  @Spec private CommandSpec command;
+
+  @Option(
+      names = {"-d", "--directory"},
+      paramLabel = "DIR",
+      description = "A running cluster, which names the archive.")
+  private @Nullable Path directory;
+
+  @Option(
+      names = "--archive",
+      paramLabel = "URL",
+      description = "The archive. No cluster is needed.")
+  private @Nullable String url;
+
+  @Option(names = "--follow", description = "Keep exporting new batches until interrupted.")
+  private boolean follow;
+
+  @Option(
+      names = "--file-interval",
+      paramLabel = "DURATION",
+      description = "With --follow, write a file at least this often. Default: 10m.")
+  private Duration fileInterval = Duration.ofMinutes(10);
+
+  @Option(names = "--json", description = "Print the result as JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (ArchivedJob archive = openArchive()) {
+      ParquetExporter exporter =
+          new ParquetExporter(
+              archive.store(),
+              archive.job(),
+              Math.min(MAX_BUFFER_BYTES, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR));
+      exporter.exportManifests(new ArchiveReader(archive.store()).findLastIndex());
+      flushFile(exporter);
+      while (follow) {
+        long startNanos = System.nanoTime();
+        do {
+          Thread.sleep(POLL_INTERVAL_MILLIS);
+          exporter.exportManifests(Long.MAX_VALUE);
+        } while (System.nanoTime() - startNanos < fileInterval.toNanos());
+        flushFile(exporter);
+      }
+    }
+    return ExitCode.SUCCESS;
+  }
+
+  private ArchivedJob openArchive() throws IOException {
+    if (url != null) {
+      return ArchivedJob.openUrl(ArchiveCommand.parseUrl(url));
+    }
+    if (directory == null) {
+      throw new ConfigurationException("give --archive or --directory");
+    }
+    return ArchivedJob.openCluster(
+        ClusterConfig.readFile(directory.resolve(ClusterConfig.FILE_NAME)), Duration.ofMinutes(1));
+  }
+
+  private void flushFile(ParquetExporter exporter) throws IOException {
+    exporter.flushFile();
+    Result result = new Result(exporter.getExportedRowCount(), exporter.getExportedBatch());
+    command
+        .commandLine()
+        .getOut()
+        .println(
+            json
+                ? Json.formatJson(result)
+                : String.format(
+                    Locale.ROOT,
+                    "Exported %,d records. The Parquet files reach batch %d.",
+                    result.records(),
+                    result.batch()));
+  }
+}

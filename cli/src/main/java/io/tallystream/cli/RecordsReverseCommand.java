@@ -1,0 +1,111 @@
+package io.tallystream.cli;
+
+import io.tallystream.api.data.JobSchemas;
+import io.tallystream.cli.common.ExitCode;
+import io.tallystream.cli.records.ArchivedJob;
+import io.tallystream.cli.records.RecordReverser;
+import io.tallystream.cli.send.SentFile;
+import io.tallystream.cluster.admin.ClusterException;
+import io.tallystream.cluster.admin.archive.ArchiveClient;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.coordinator.status.ArchiveStatus;
+import io.tallystream.engine.ReversalRules;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.StreamKey;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tally records reverse}. */
+@Command(
+    name = "reverse",
+    description =
+        "Subtract a billed record, or all records of a file, from the totals. Repeating the command changes nothing.",
+    footer = {
+      "  tally records reverse 17 1 42 --directory my-cluster",
+      "  tally records reverse --file usage.csv --directory my-cluster"
+    })
+final class RecordsReverseCommand implements Callable<Integer> {
+  @Mixin private JobClientOptions options;
+
+  @Parameters(
+      arity = "0..3",
+      paramLabel = "ID",
+      description = "The record's site, stream and sequence.")
+  private List<Long> id = List.of();
+
+  @Option(
+      names = "--file",
+      paramLabel = "FILE",
+      description = "A file as it was sent, with or without ids.")
+  private @Nullable Path file;
+
+  @Option(
+      names = "--source-name",
+      paramLabel = "NAME",
+      description = "The name under which --file was sent.")
+  private @Nullable String sourceName;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (id.size() != (file == null ? JobSchemas.RECORD_ID_FIELDS.size() : 0)
+        || id.stream().anyMatch(value -> value < 0)) {
+      throw new ConfigurationException(
+          "give either SITE STREAM SEQUENCE, each at least 0, or --file");
+    }
+    ClusterConfig config = options.getConfig();
+    try (ArchivedJob archive = ArchivedJob.openCluster(config, options.getTimeout())) {
+      ReversalRules.checkReversible(archive.pipeline());
+      ArchiveStatus status = new ArchiveClient(config, options.getTimeout()).fetchStatus();
+      if (status.state() == ArchiveStatus.State.PAUSED) {
+        throw new ClusterException(
+            "the archive is paused; first run 'tally archive resume' (nothing was reversed)");
+      }
+      RecordReverser.Result result =
+          reverseRecords(archive, Math.max(status.archivedBatch(), status.publishedBatch()));
+      options.printResult(
+          result,
+          String.format(
+              Locale.ROOT,
+              "%,d reversed, %,d reversed before, %,d not billed, as of batch %d.",
+              result.reversed(),
+              result.reversedBefore(),
+              result.notBilled(),
+              result.batch()));
+      if (result.refused() > 0) {
+        options.printNote(
+            "%d records were not reversed, because their totals are final or would overflow."
+                .formatted(result.refused()));
+      }
+      return result.refused() > 0 || result.reversed() + result.reversedBefore() == 0
+          ? ExitCode.FAILURE
+          : ExitCode.SUCCESS;
+    }
+  }
+
+  private RecordReverser.Result reverseRecords(ArchivedJob archive, long lastBatch)
+      throws IOException, InterruptedException {
+    RecordReverser reverser =
+        new RecordReverser(archive, options.createClient(), options::printNote);
+    if (file != null) {
+      SentFile sent =
+          SentFile.readFile(
+              file,
+              archive.pipeline().source().getInputSchema(),
+              sourceName,
+              options.createSourceStore());
+      return reverser.reverseRecords(sent.getIds(), lastBatch, sent::checkValues);
+    }
+    RecordIdSet ids = new RecordIdSet();
+    ids.addIds(new StreamKey(id.get(0), id.get(1)), id.get(2), 1);
+    return reverser.reverseRecords(ids, lastBatch, records -> {});
+  }
+}

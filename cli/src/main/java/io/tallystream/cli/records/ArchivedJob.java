@@ -1,0 +1,73 @@
+package io.tallystream.cli.records;
+
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.archive.records.RecordFinder;
+import io.tallystream.archive.store.ObjectStores;
+import io.tallystream.cluster.admin.archive.ArchiveClient;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.config.JobConfig;
+import io.tallystream.cluster.job.JobLoader;
+import io.tallystream.cluster.recovery.ClusterRestorer;
+import io.tallystream.engine.CompiledJob;
+import io.tallystream.protocol.archive.ArchiveReader;
+import io.tallystream.protocol.proto.ArchiveClaim;
+import io.tallystream.runtime.store.ObjectStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+
+/** An open archive, and the job that its first claim defines. */
+public record ArchivedJob(ObjectStore store, CompiledJob job, Pipeline pipeline)
+    implements Closeable {
+
+  /** Returns the URL of a running cluster's archive. */
+  public static String fetchUrl(ClusterConfig config, Duration timeout) {
+    String url = new ArchiveClient(config, timeout).fetchStatus().url();
+    if (url.isEmpty()) {
+      throw new ConfigurationException(
+          "the cluster has no archive, which holds the billed records; see 'tally archive enable'");
+    }
+    return url;
+  }
+
+  public static ArchivedJob openCluster(ClusterConfig config, Duration timeout) throws IOException {
+    ArchivedJob archive = openUrl(fetchUrl(config, timeout));
+    new ArchiveReader(archive.store()).checkOwner(config.spec().clusterId());
+    return archive;
+  }
+
+  public static ArchivedJob openUrl(String url) throws IOException {
+    ObjectStore store = ObjectStores.openStore(url);
+    Path directory = Files.createTempDirectory("tally-job");
+    directory.toFile().deleteOnExit();
+    ArchiveClaim claim = new ArchiveReader(store).readManifest(0).getClaim();
+    JobConfig config = ClusterRestorer.extractJob(store, claim, directory);
+    config.classpath().forEach(jar -> jar.toFile().deleteOnExit());
+    JobLoader loader = new JobLoader(config);
+    return new ArchivedJob(
+        store,
+        loader.compileJob(Integer.parseInt(claim.getDefinitionOrThrow("partitions"))),
+        loader.getConfiguredJob().pipeline());
+  }
+
+  /** Returns a sentence about the batches that {@code result} lacks, if there are any. */
+  public static Optional<String> describeMissingBatches(RecordFinder.Result result) {
+    return result.missingBatches().stream()
+        .map(batches -> batches.start() + " to " + (batches.end() - 1))
+        .reduce((earlier, later) -> earlier + ", " + later)
+        .map("The archive lacks the records of batches %s, which the totals include."::formatted);
+  }
+
+  public RecordFinder createFinder() {
+    return new RecordFinder(store, job, pipeline);
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}

@@ -1,0 +1,125 @@
+package io.tallystream.cli.send;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.KeyHash;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.api.data.Schema;
+import io.tallystream.engine.operator.RowBatch;
+import io.tallystream.formats.RecordReader;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.proto.FileEntry;
+import io.tallystream.protocol.sources.FileKeys;
+import io.tallystream.protocol.sources.SourceStore;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The ids under which {@code tally send} bills a file, with a hash of each record's values. */
+public final class SentFile {
+  private static final int CHUNK_ROW_COUNT = 1 << 16;
+
+  private final Schema schema;
+  private final RecordIdSet ids = new RecordIdSet();
+  private final Map<StreamKey, Long2LongMap> hashesByStream = new HashMap<>();
+
+  private SentFile(Schema schema) {
+    this.schema = schema;
+  }
+
+  /** Records without an id get those of the file's entry in {@code registry}. */
+  public static SentFile readFile(
+      Path path, Schema schema, @Nullable String sourceName, SourceStore registry)
+      throws IOException, InterruptedException {
+    try (ChunkSpool spool = new ChunkSpool(schema);
+        FileRows rows = new FileRows(spool)) {
+      try (InputFile input = new InputFile(path);
+          SpoolWriter writer = new SpoolWriter(spool, schema)) {
+        RecordReader reader = new RecordReader(input.detectFormat(), input.getContent(), schema);
+        reader.allowMissingIds(rows::addRow);
+        for (RecordReader.Lines lines = reader.readLines(CHUNK_ROW_COUNT);
+            lines.rows().getRowCount() > 0;
+            lines = reader.readLines(CHUNK_ROW_COUNT)) {
+          writer.submitLines(lines);
+        }
+        writer.awaitWrite();
+      }
+      if (rows.getRowCount() > 0) {
+        StreamKey source =
+            sourceName == null
+                ? rows.deriveFirstRowStream()
+                : FileRows.deriveNameStream(sourceName);
+        ByteString value = registry.readValue(FileKeys.formatEntryKey(source.siteId()));
+        if (value.isEmpty()) {
+          throw new MalformedDataException(
+              "%s has records without an id, and is not registered; give the --source-name with which it was sent"
+                  .formatted(path));
+        }
+        FileEntry entry = FileKeys.parseEntry(value);
+        spool.startReading(
+            new ChunkSpool.AssignedIds(new StreamKey(entry.getSiteId(), entry.getStreamId()), 0));
+      }
+      SentFile file = new SentFile(schema);
+      while (spool.hasNextChunk()) {
+        file.addChunk(spool.readChunk());
+      }
+      return file;
+    }
+  }
+
+  public RecordIdSet getIds() {
+    return ids;
+  }
+
+  /**
+   * Throws {@link MalformedDataException} if one of the file's ids was billed with other values.
+   */
+  public void checkValues(Columns billedRecords) {
+    Columns inputs = new Columns(schema, 0);
+    RowBatch.appendProjection(
+        billedRecords,
+        schema.fields().stream()
+            .map(Field::name)
+            .mapToInt(billedRecords.getSchema()::getFieldIndex)
+            .toArray(),
+        inputs);
+    long[] hashes = hashRows(inputs);
+    for (int row = 0; row < hashes.length; row++) {
+      StreamKey stream = StreamKey.fromRow(billedRecords, row);
+      long sequence = billedRecords.getLong(RecordIdSet.SEQUENCE_FIELD, row);
+      if (getHashes(stream).get(sequence) != hashes[row]) {
+        throw new MalformedDataException(
+            "the record with site_id=%d, stream_id=%d, sequence=%d was billed with other values than the file has (nothing was reversed)"
+                .formatted(stream.siteId(), stream.streamId(), sequence));
+      }
+    }
+  }
+
+  private void addChunk(RecordReader.Chunk chunk) {
+    long[] hashes = hashRows(chunk.records());
+    for (RecordReader.Run run : chunk.runs()) {
+      StreamKey stream = new StreamKey(run.siteId(), run.streamId());
+      ids.addIds(stream, run.firstSequence(), run.rowCount());
+      for (int index = 0; index < run.rowCount(); index++) {
+        getHashes(stream).putIfAbsent(run.firstSequence() + index, hashes[run.firstRow() + index]);
+      }
+    }
+  }
+
+  private Long2LongMap getHashes(StreamKey stream) {
+    return hashesByStream.computeIfAbsent(stream, absent -> new Long2LongOpenHashMap());
+  }
+
+  private long[] hashRows(Columns records) {
+    long[] hashes = new long[records.getRowCount()];
+    KeyHash.hashRows(
+        records, schema.getFieldCount(), 0, hashes.length, KeyHash.PARTITION_SEED, hashes);
+    return hashes;
+  }
+}
