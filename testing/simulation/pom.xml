@@ -18,6 +18,12 @@
   <dependencies>
     <dependency>
       <groupId>io.tallystream</groupId>
+      <artifactId>tallystream-records</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tallystream</groupId>
       <artifactId>tallystream-restore</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -244,6 +244,10 @@ public final class SimulationRun {
     checker.checkLedgerRead(read);
   }
 
+  boolean hasStoppedCommands() {
+    return operator.isStopped();
+  }
+
   public long getPublishedBatch() {
     return checker.getPublishedBatch();
   }

@@ -57,6 +57,7 @@ public final class InvariantChecker {
             new LineageIsRetained(history, partitionCount),
             new RepairRestoresAllCopies(cluster, history),
             new SavedRecordsAreBilledOnce(history),
+            new RecordsAreReversedOnce(history),
             new OnlyAdmittedOffsetsAreBilled(history),
             new FilesAreBilledAsRegistered(cluster, history, publications::getPublishedBatch),
             new SendersForgetOnlyPublishedRecords(

@@ -22,9 +22,20 @@ final class FinalizingSums {
 
   void addRecord(List<Object> key, SentRecord record, ExpectedOutput output) {
     if (sums.addRecord(key, record, output)) {
-      boolean isNew = !sweepsByKey.containsKey(key);
-      sweepsByKey.computeIfAbsent(key, this::findSweep).touchKey(key, isNew);
+      touchKey(key);
     }
+  }
+
+  BilledKeys getBilledKeys() { return sums.getBilledKeys(); }
+
+  void subtractUsage(List<Object> key, SentRecord.Usage usage, ExpectedOutput output) {
+    sums.subtractUsage(key, usage, output);
+    touchKey(key);
+  }
+
+  private void touchKey(List<Object> key) {
+    boolean isNew = !sweepsByKey.containsKey(key);
+    sweepsByKey.computeIfAbsent(key, this::findSweep).touchKey(key, isNew);
   }
 
   /** Ends a batch; see {@link KeySweep#removeFinalKeys}. */

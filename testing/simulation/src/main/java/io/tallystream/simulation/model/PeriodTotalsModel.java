@@ -1,5 +1,6 @@
 package io.tallystream.simulation.model;
 
+import java.util.ArrayList;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
@@ -58,6 +59,13 @@ public final class PeriodTotalsModel implements JobModel {
         .forEach(command -> applyChunk(JobCommands.parseLookupChunk(command)));
     long lastClosedDay =
         PeriodTotalsJob.getLastClosedDay(JobVersions.getParameters(header.getJobVersion()));
+    for (BilledKeys.BilledRecord record : sums.getBilledKeys().takeReversedRecords(header)) {
+      List<Object> key = new ArrayList<>(record.key());
+      if ((long) key.get(1) <= lastClosedDay) {
+        key.set(3, header.getBatch());
+      }
+      sums.subtractUsage(key, record.usage(), output);
+    }
     for (SentRecord record : records) {
       if (!UsageSums.rejectIfTooLarge(record, output)) {
         SentRecord.Usage usage = record.getUsage();

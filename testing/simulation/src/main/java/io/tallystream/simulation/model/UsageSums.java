@@ -11,6 +11,7 @@ final class UsageSums {
   private static final long MAX_VOLUME_BYTES = 1L << 50;
 
   private final Map<List<Object>, List<Long>> sumsByKey = new HashMap<>();
+  private final BilledKeys billedKeys = new BilledKeys();
 
   /** Rejects {@code record} if a volume is too large, and returns whether it did. */
   static boolean rejectIfTooLarge(SentRecord record, ExpectedOutput output) {
@@ -39,6 +40,16 @@ final class UsageSums {
     List<Long> newSums = List.of(uplinkBytes, downlinkBytes, sums.get(2) + 1);
     sumsByKey.put(key, newSums);
     output.putRow(key, newSums);
+    billedKeys.addRecord(key, record);
     return true;
+  }
+
+  BilledKeys getBilledKeys() { return billedKeys; }
+
+  void subtractUsage(List<Object> key, SentRecord.Usage usage, ExpectedOutput output) {
+    List<Long> sums = sumsByKey.getOrDefault(key, List.of(0L, 0L, 0L));
+    List<Long> newSums = List.of(sums.get(0) - usage.uplinkBytes(), sums.get(1) - usage.downlinkBytes(), sums.get(2) - 1);
+    sumsByKey.put(key, newSums);
+    output.putRow(key, newSums);
   }
 }

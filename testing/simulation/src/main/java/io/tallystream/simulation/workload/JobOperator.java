@@ -51,6 +51,10 @@ public final class JobOperator {
     stopped = true;
   }
 
+  public boolean isStopped() {
+    return stopped;
+  }
+
   private void scheduleCommand() {
     simulator.schedule(
         simulator.drawLogUniform(20, 10_000),

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** One usage record that a site produced, and what has become of it. */
 public final class SentRecord {
   /** A record's id. */
-  public record Id(long siteId, long streamId, long sequence) {}
+  public record Id(long siteId, long streamId, long sequence) {
+ public static Id readRow(Columns rows, int row) { return new Id(rows.getLong(0, row), rows.getLong(1, row), rows.getLong(2, row)); }
+}
 
   /** The fields of {@link UsageRecord#SCHEMA}, in order and as stored. */
   public record Usage(
