@@ -33,7 +33,7 @@ final class UsageSums {
     List<Long> sums = sumsByKey.getOrDefault(key, List.of(0L, 0L, 0L));
     long uplinkBytes = sums.get(0) + record.getUsage().uplinkBytes();
     long downlinkBytes = sums.get(1) + record.getUsage().downlinkBytes();
-    if (uplinkBytes < 0 || downlinkBytes < 0) {
+    if (uplinkBytes < sums.get(0) || downlinkBytes < sums.get(1)) {
       output.addReject(record, "total_overflow");
       return false;
     }
