@@ -46,7 +46,7 @@ final class BilledRecordCollector {
     inputs.clear();
     firstRowsByRange.clear();
     rankedRowsByRange.clear();
-    RangeReader reader = new RangeReader();
+    RangeReader reader = new RangeReader(program.storedSchemas.inputSchema());
     Columns chunk = new Columns(program.schemas.inputSchema(), 0);
     for (List<ByteSlice> blocks : blocksByRange) {
       firstRowsByRange.add(inputs.getRowCount());
