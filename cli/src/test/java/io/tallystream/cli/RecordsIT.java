@@ -1,22 +1,24 @@
 package io.tallystream.cli;
 
-import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallystream.cluster.admin.local.Ports;
 import io.tallystream.cluster.process.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.sql.Connection;
+
 /** Disputes and credits, with a cluster of processes and DuckDB as the independent reader. */
 class RecordsIT {
   private static final String HEADER = "subscriber_id,event_time,uplink_bytes,downlink_bytes\n";
@@ -27,7 +29,17 @@ class RecordsIT {
   @BeforeEach
   void startCluster() {
     cluster = new ClusterFixture(directory.resolve("cluster"));
-    runCommand("cluster", "start", "--job=period-totals", "--archive", directory.resolve("archive"), "--partitions=8", "--batch-interval=100ms", "--base-port", Ports.findFreeRange(20)).requireSuccess();
+    runCommand(
+            "cluster",
+            "start",
+            "--job=period-totals",
+            "--archive",
+            directory.resolve("archive"),
+            "--partitions=8",
+            "--batch-interval=100ms",
+            "--base-port",
+            Ports.findFreeRange(20))
+        .requireSuccess();
   }
 
   @AfterEach
@@ -37,22 +49,47 @@ class RecordsIT {
 
   @Test
   void reversesRecordsOnceUnderTheirOriginalKeys() throws Exception {
-    runCommand("job", "load", "cycle_days", writeFile("subscriber_id,cycle_day\n007,15\n")).requireSuccess();
+    runCommand("job", "load", "cycle_days", writeFile("subscriber_id,cycle_day\n007,15\n"))
+        .requireSuccess();
     String idHeader = "site_id,stream_id,sequence," + HEADER;
-    runCommand("send", writeFile(idHeader + "1,1,0,007,2026-01-20T00:00:00Z,10,1\n1,1,1,007,2026-01-21T00:00:00Z,20,2\n1,1,2,007,2026-01-22T00:00:00Z,9000000000000000,3\n")).requireSuccess();
+    runCommand(
+            "send",
+            writeFile(
+                idHeader
+                    + "1,1,0,007,2026-01-20T00:00:00Z,10,1\n1,1,1,007,2026-01-21T00:00:00Z,20,2\n1,1,2,007,2026-01-22T00:00:00Z,9000000000000000,3\n"))
+        .requireSuccess();
     assertThat(runCommand("records", "export").requireSuccess()).contains("Exported 2 records");
-    runCommand("job", "load", "cycle_days", writeFile("subscriber_id,cycle_day\n007,3\n"), "--retroactive").requireSuccess();
+    runCommand(
+            "job",
+            "load",
+            "cycle_days",
+            writeFile("subscriber_id,cycle_day\n007,3\n"),
+            "--retroactive")
+        .requireSuccess();
     Path file = writeFile(HEADER + "007,2026-01-23T00:00:00Z,40,4\n8,2026-01-23T00:00:00Z,80,8\n");
     runCommand("send", file, "--assign-ids").requireSuccess();
 
-    assertThat(runCommand("records", "reverse", 1, 1, 0).requireSuccess()).startsWith("1 reversed, 0 reversed before");
-    assertThat(runCommand("records", "reverse", 1, 1, 0).requireSuccess()).startsWith("0 reversed, 1 reversed before");
+    assertThat(runCommand("records", "reverse", 1, 1, 0).requireSuccess())
+        .startsWith("1 reversed, 0 reversed before");
+    assertThat(runCommand("records", "reverse", 1, 1, 0).requireSuccess())
+        .startsWith("0 reversed, 1 reversed before");
     assertThat(runCommand("records", "reverse", 1, 1, 2).output()).contains("1 not billed");
-    assertThat(runCommand("records", "reverse", "--file", writeFile(idHeader + "1,1,1,9,2026-01-21T00:00:00Z,20,2\n")).errors()).contains("other values");
+    assertThat(
+            runCommand(
+                    "records",
+                    "reverse",
+                    "--file",
+                    writeFile(idHeader + "1,1,1,9,2026-01-21T00:00:00Z,20,2\n"))
+                .errors())
+        .contains("other values");
     runCommand("period", "close", "2026-01-02").requireSuccess();
-    assertThat(runCommand("records", "reverse", "--file", file).requireSuccess()).startsWith("2 reversed");
+    assertThat(runCommand("records", "reverse", "--file", file).requireSuccess())
+        .startsWith("2 reversed");
 
-    assertThat(runCommand("records", "get", "007", "--period=2026-01-15", "--format=jsonl").requireSuccess().lines())
+    assertThat(
+            runCommand("records", "get", "007", "--period=2026-01-15", "--format=jsonl")
+                .requireSuccess()
+                .lines())
         .extracting(line -> Json.parseJson(line).path("uplink_bytes").asLong())
         .containsExactly(10L, 20L, -10L);
     runCommand("records", "export").requireSuccess();
@@ -83,6 +120,7 @@ class RecordsIT {
   }
 
   private Tally.Result runCommand(Object... arguments) {
-    return Tally.runTally(Stream.concat(Stream.of(arguments), Stream.of("--directory", cluster.directory)).toArray());
+    return Tally.runTally(
+        Stream.concat(Stream.of(arguments), Stream.of("--directory", cluster.directory)).toArray());
   }
 }

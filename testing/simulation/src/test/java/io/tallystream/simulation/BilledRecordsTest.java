@@ -1,5 +1,7 @@
 package io.tallystream.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.JobParameters;
@@ -21,6 +23,7 @@ import io.tallystream.simulation.model.PeriodTotalsModel;
 import io.tallystream.simulation.model.UsageTotalsModel;
 import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.simulation.workload.TrafficProfile;
+import io.tallystream.simulation.workload.Workload;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -29,8 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.tallystream.simulation.workload.Workload;
+
 /** Exports and reversals under random faults, which end with a restore from the archive. */
 class BilledRecordsTest {
   private static final long MAX_BUFFER_BYTES = 100_000;
@@ -49,7 +51,8 @@ class BilledRecordsTest {
   void billedRecordsAddUpToTheLedger(long seed) {
     Simulator simulator = new Simulator(seed);
     ClusterShape shape = ClusterShape.drawShape(simulator);
-    model = seed % 8 == 0 ? new UsageTotalsModel() : new PeriodTotalsModel(shape.getPartitionCount());
+    model =
+        seed % 8 == 0 ? new UsageTotalsModel() : new PeriodTotalsModel(shape.getPartitionCount());
     pipeline = model.getJob().definePipeline(JobParameters.EMPTY);
     run = new SimulationRun(simulator, shape, TrafficProfile.drawProfile(simulator, shape), model);
     run.getCluster().getArchive().configureArchive();
@@ -59,12 +62,15 @@ class BilledRecordsTest {
   }
 
   private void scheduleStep() {
-    run.getSimulator().schedule(run.getSimulator().drawLogUniform(500, 4_000), () -> {
-      if (!run.hasStoppedCommands()) {
-        runStep();
-        scheduleStep();
-      }
-    });
+    run.getSimulator()
+        .schedule(
+            run.getSimulator().drawLogUniform(500, 4_000),
+            () -> {
+              if (!run.hasStoppedCommands()) {
+                runStep();
+                scheduleStep();
+              }
+            });
   }
 
   private void runStep() {
@@ -77,8 +83,10 @@ class BilledRecordsTest {
         exportRecords(run.getSimulator().drawChance(0.5));
       }
       Columns key = new Columns(Schema.of(UsageRecord.SUBSCRIBER_ID), 1);
-      key.setLong(0, key.addRows(1), Workload.getSubscriberId(run.getSimulator().getRandom().nextInt(4)));
-      submitReversal(createFinder().findByKey(key, manifests.get(manifests.size() - 1).getBatch()).records());
+      key.setLong(
+          0, key.addRows(1), Workload.getSubscriberId(run.getSimulator().getRandom().nextInt(4)));
+      submitReversal(
+          createFinder().findByKey(key, manifests.get(manifests.size() - 1).getBatch()).records());
     } catch (IOException failure) {
       assertThat(failure).hasMessageContaining("no backup follows that gap");
     }
@@ -104,9 +112,18 @@ class BilledRecordsTest {
       }
     }
     if (selection.getRowCount() > 0) {
-      ControlCommand command = ReversalCommands.createCommand("reversal-" + run.getSimulator().getNowMillis(), selection, 0);
-      run.getCluster().findLeader().ifPresent(leader ->
-          leader.node().runOnCoordinator(coordinator -> coordinator.getJobs().submitCommand(command, batch -> {})));
+      ControlCommand command =
+          ReversalCommands.createCommand(
+              "reversal-" + run.getSimulator().getNowMillis(), selection, 0);
+      run.getCluster()
+          .findLeader()
+          .ifPresent(
+              leader ->
+                  leader
+                      .node()
+                      .runOnCoordinator(
+                          coordinator ->
+                              coordinator.getJobs().submitCommand(command, batch -> {})));
     }
   }
 
@@ -130,10 +147,36 @@ class BilledRecordsTest {
     }
     Map<List<Object>, Long> sums = new HashMap<>();
     Columns records = result.records();
-    List<Integer> fields = pipeline.getSchemas().outputSchema().fields().stream().map(field -> records.getSchema().getFieldIndex(field.name())).toList();
+    List<Integer> fields =
+        pipeline.getSchemas().outputSchema().fields().stream()
+            .map(field -> records.getSchema().getFieldIndex(field.name()))
+            .toList();
     IntStream.range(0, records.getRowCount())
-        .forEach(row -> addRow(fields.stream().<Object>map(field -> records.getLong(field, row)).toList(), 1, sums));
-    System.out.println("COVER " + records.getRowCount() + " rev " + IntStream.range(0, records.getRowCount()).filter(r -> records.getLong(records.getSchema().getFieldCount()-1, r) < 0).count() + " adj " + IntStream.range(0, records.getRowCount()).filter(r -> fields.size() > 4 && records.getLong(records.getSchema().getFieldCount()-1, r) < 0 && records.getLong(fields.get(3), r) > 0).count() + " " + result.missingBatches() + " of " + lastBatch);
+        .forEach(
+            row ->
+                addRow(
+                    fields.stream().<Object>map(field -> records.getLong(field, row)).toList(),
+                    1,
+                    sums));
+    System.out.println(
+        "COVER "
+            + records.getRowCount()
+            + " rev "
+            + IntStream.range(0, records.getRowCount())
+                .filter(r -> records.getLong(records.getSchema().getFieldCount() - 1, r) < 0)
+                .count()
+            + " adj "
+            + IntStream.range(0, records.getRowCount())
+                .filter(
+                    r ->
+                        fields.size() > 4
+                            && records.getLong(records.getSchema().getFieldCount() - 1, r) < 0
+                            && records.getLong(fields.get(3), r) > 0)
+                .count()
+            + " "
+            + result.missingBatches()
+            + " of "
+            + lastBatch);
     assertThat(sums).isEqualTo(expectedSums);
   }
 

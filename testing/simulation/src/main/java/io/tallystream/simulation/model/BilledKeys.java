@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+
 /** The key to which each unreversed record was billed. It uses only the ids of a reversal. */
 final class BilledKeys {
   record BilledRecord(List<Object> key, SentRecord.Usage usage) {}
@@ -26,7 +27,8 @@ final class BilledKeys {
     for (Reversal reversal : ReversalCommands.listReversals(header)) {
       Columns rows = ReversalCommands.decodeRecords(reversal);
       for (int row = 0; row < rows.getRowCount(); row++) {
-        Optional.ofNullable(recordsById.remove(SentRecord.Id.readRow(rows, row))).ifPresent(records::add);
+        Optional.ofNullable(recordsById.remove(SentRecord.Id.readRow(rows, row)))
+            .ifPresent(records::add);
       }
     }
     return records;

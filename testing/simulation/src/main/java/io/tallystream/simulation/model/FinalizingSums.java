@@ -26,7 +26,9 @@ final class FinalizingSums {
     }
   }
 
-  BilledKeys getBilledKeys() { return sums.getBilledKeys(); }
+  BilledKeys getBilledKeys() {
+    return sums.getBilledKeys();
+  }
 
   void subtractUsage(List<Object> key, SentRecord.Usage usage, ExpectedOutput output) {
     sums.subtractUsage(key, usage, output);

@@ -1,6 +1,5 @@
 package io.tallystream.simulation.model;
 
-import java.util.ArrayList;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
@@ -20,6 +19,7 @@ import io.tallystream.simulation.workload.Workload;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

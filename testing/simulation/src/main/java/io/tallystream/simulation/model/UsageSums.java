@@ -44,11 +44,17 @@ final class UsageSums {
     return true;
   }
 
-  BilledKeys getBilledKeys() { return billedKeys; }
+  BilledKeys getBilledKeys() {
+    return billedKeys;
+  }
 
   void subtractUsage(List<Object> key, SentRecord.Usage usage, ExpectedOutput output) {
     List<Long> sums = sumsByKey.getOrDefault(key, List.of(0L, 0L, 0L));
-    List<Long> newSums = List.of(sums.get(0) - usage.uplinkBytes(), sums.get(1) - usage.downlinkBytes(), sums.get(2) - 1);
+    List<Long> newSums =
+        List.of(
+            sums.get(0) - usage.uplinkBytes(),
+            sums.get(1) - usage.downlinkBytes(),
+            sums.get(2) - 1);
     sumsByKey.put(key, newSums);
     output.putRow(key, newSums);
   }

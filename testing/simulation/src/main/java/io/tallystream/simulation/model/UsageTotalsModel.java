@@ -17,7 +17,9 @@ public final class UsageTotalsModel implements JobModel {
 
   @Override
   public void applyBatch(BatchHeader header, List<SentRecord> records, ExpectedOutput output) {
-    sums.getBilledKeys().takeReversedRecords(header).forEach(record -> sums.subtractUsage(record.key(), record.usage(), output));
+    sums.getBilledKeys()
+        .takeReversedRecords(header)
+        .forEach(record -> sums.subtractUsage(record.key(), record.usage(), output));
     for (SentRecord record : records) {
       if (!UsageSums.rejectIfTooLarge(record, output)) {
         sums.addRecord(List.of(record.getUsage().subscriberId()), record, output);

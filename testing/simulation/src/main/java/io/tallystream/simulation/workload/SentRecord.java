@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 public final class SentRecord {
   /** A record's id. */
   public record Id(long siteId, long streamId, long sequence) {
- public static Id readRow(Columns rows, int row) { return new Id(rows.getLong(0, row), rows.getLong(1, row), rows.getLong(2, row)); }
-}
+    public static Id readRow(Columns rows, int row) {
+      return new Id(rows.getLong(0, row), rows.getLong(1, row), rows.getLong(2, row));
+    }
+  }
 
   /** The fields of {@link UsageRecord#SCHEMA}, in order and as stored. */
   public record Usage(
