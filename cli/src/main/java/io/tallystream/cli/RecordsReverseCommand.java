@@ -97,11 +97,7 @@ final class RecordsReverseCommand implements Callable<Integer> {
         new RecordReverser(archive, options.createClient(), options::printNote);
     if (file != null) {
       SentFile sent =
-          SentFile.readFile(
-              file,
-              archive.pipeline().source().getInputSchema(),
-              sourceName,
-              options.createSourceStore());
+          SentFile.readFile(file, archive.inputSchema(), sourceName, options.createSourceStore());
       return reverser.reverseRecords(sent.getIds(), lastBatch, sent::checkValues);
     }
     RecordIdSet ids = new RecordIdSet();

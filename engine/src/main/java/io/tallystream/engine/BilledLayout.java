@@ -21,6 +21,11 @@ public final class BilledLayout {
   private final List<Aggregate.BuiltIn> sums;
 
   public BilledLayout(Pipeline pipeline) {
+    this(pipeline, pipeline.source().getInputSchema());
+  }
+
+  /** Creates the layout of a later version of {@code pipeline}, which has {@code inputSchema}. */
+  public BilledLayout(Pipeline pipeline, Schema inputSchema) {
     keyFields = pipeline.keyFields();
     sums =
         pipeline.aggregates().stream()
@@ -30,11 +35,12 @@ public final class BilledLayout {
     Map<String, Field> fieldsByName = new LinkedHashMap<>();
     Stream.of(
             JobSchemas.RECORD_ID_FIELDS,
-            pipeline.source().getInputSchema().fields(),
+            inputSchema.fields(),
             keyFields,
             sums.stream().map(Aggregate.BuiltIn::outputField).toList())
         .flatMap(List::stream)
-        .forEach(field -> fieldsByName.put(field.name(), field));
+        // An added field has another encoding, which a reversal's columns do not declare.
+        .forEach(field -> fieldsByName.put(field.name(), field.withAdded(false)));
     for (String preferredName : List.of("batch", "sign")) {
       String name = preferredName;
       while (fieldsByName.containsKey(name)) {

@@ -53,6 +53,9 @@ public final class ReversalRules {
   }
 
   static Optional<String> findRefusalReason(Pipeline pipeline) {
+    if (pipeline.getSchemas().getStageCount() > 1) {
+      return Optional.of("it has several keyed stages, and the later ones would keep the amounts");
+    }
     if (!pipeline.aggregates().stream().allMatch(BilledLayout::isSum)) {
       return Optional.of("it has an aggregate other than sum and count, which has no inverse");
     }

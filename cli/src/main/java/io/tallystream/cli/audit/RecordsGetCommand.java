@@ -2,6 +2,7 @@ package io.tallystream.cli.audit;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import io.tallystream.archive.records.RecordFinder;
 import io.tallystream.cli.common.ExitCode;
@@ -72,6 +73,9 @@ public final class RecordsGetCommand extends ReadCommand {
       fields.add(keySchema.getField(keySchema.getFieldIndex(PERIOD_FIELD)));
       texts.add(period);
     }
+    // An upgrade may have widened the range that version 0 declares.
+    fields.replaceAll(
+        field -> field.type() == FieldType.INTEGER ? Field.ofInteger(field.name()) : field);
     Columns key = new Columns(new Schema(fields), 1);
     key.addRows(1);
     for (int index = 0; index < texts.size(); index++) {

@@ -1,14 +1,18 @@
 package io.tallystream.cli.records;
 
+import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.archive.records.RecordFinder;
 import io.tallystream.archive.store.ObjectStores;
+import io.tallystream.cli.common.InputSchemas;
+import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.archive.ArchiveClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.recovery.ClusterRestorer;
+import io.tallystream.engine.BilledLayout;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.protocol.archive.ArchiveReader;
 import io.tallystream.protocol.proto.ArchiveClaim;
@@ -20,8 +24,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 
-/** An open archive, and the job that its first claim defines. */
-public record ArchivedJob(ObjectStore store, CompiledJob job, Pipeline pipeline)
+/**
+ * An open archive, and the job that its first claim defines.
+ *
+ * @param pipeline version 0 of the job
+ * @param inputSchema that of the cluster's current version, or of version 0 without a cluster
+ */
+public record ArchivedJob(ObjectStore store, CompiledJob job, Pipeline pipeline, Schema inputSchema)
     implements Closeable {
 
   /** Returns the URL of a running cluster's archive. */
@@ -37,7 +46,14 @@ public record ArchivedJob(ObjectStore store, CompiledJob job, Pipeline pipeline)
   public static ArchivedJob openCluster(ClusterConfig config, Duration timeout) throws IOException {
     ArchivedJob archive = openUrl(fetchUrl(config, timeout));
     new ArchiveReader(archive.store()).checkOwner(config.spec().clusterId());
-    return archive;
+    Schema inputSchema =
+        new InputSchemas(config, null)
+            .findSchema()
+            .orElseThrow(
+                () ->
+                    new ClusterException(
+                        "no node answered with the job's input fields; see 'tally cluster status'"));
+    return new ArchivedJob(archive.store(), archive.job(), archive.pipeline(), inputSchema);
   }
 
   public static ArchivedJob openUrl(String url) throws IOException {
@@ -48,10 +64,18 @@ public record ArchivedJob(ObjectStore store, CompiledJob job, Pipeline pipeline)
     JobConfig config = ClusterRestorer.extractJob(store, claim, directory);
     config.classpath().forEach(jar -> jar.toFile().deleteOnExit());
     JobLoader loader = new JobLoader(config);
+    Pipeline pipeline = loader.getConfiguredJob().pipeline();
+    int stageCount = pipeline.getSchemas().getStageCount();
+    if (stageCount > 1) {
+      throw new ConfigurationException(
+          "job=%s has %d keyed stages; billed records can be listed, exported and reversed only for a job with one"
+              .formatted(config.name(), stageCount));
+    }
     return new ArchivedJob(
         store,
         loader.compileJob(Integer.parseInt(claim.getDefinitionOrThrow("partitions"))),
-        loader.getConfiguredJob().pipeline());
+        pipeline,
+        pipeline.source().getInputSchema());
   }
 
   /** Returns a sentence about the batches that {@code result} lacks, if there are any. */
@@ -62,8 +86,12 @@ public record ArchivedJob(ObjectStore store, CompiledJob job, Pipeline pipeline)
         .map("The archive lacks the records of batches %s, which the totals include."::formatted);
   }
 
+  public BilledLayout createLayout() {
+    return new BilledLayout(pipeline, inputSchema);
+  }
+
   public RecordFinder createFinder() {
-    return new RecordFinder(store, job, pipeline);
+    return new RecordFinder(store, job, pipeline, createLayout());
   }
 
   @Override

@@ -1,10 +1,10 @@
 package io.tallystream.cli.records;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.archive.records.RecordFinder;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.job.JobClient;
-import io.tallystream.engine.BilledLayout;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.ReversalCommands;
@@ -45,6 +45,7 @@ public final class RecordReverser {
     ArchivedJob.describeMissingBatches(found).ifPresent(notes);
     long reversedBefore = listReversedIds(found.records()).countIds();
     Columns originals = selectOriginals(found.records());
+    checkDistinctIds(originals);
     check.accept(originals);
     long notBilled = ids.countIds() - reversedBefore - originals.getRowCount();
     if (originals.getRowCount() == 0) {
@@ -61,6 +62,21 @@ public final class RecordReverser {
     }
     long refused = selectOriginals(verified.records()).getRowCount();
     return new Result(originals.getRowCount() - refused, reversedBefore, notBilled, refused, batch);
+  }
+
+  /** The planner would apply only the first row of an id. */
+  private static void checkDistinctIds(Columns originals) {
+    RecordIdSet ids = new RecordIdSet();
+    for (int row = 0; row < originals.getRowCount(); row++) {
+      StreamKey stream = StreamKey.fromRow(originals, row);
+      long sequence = originals.getLong(RecordIdSet.SEQUENCE_FIELD, row);
+      if (ids.containsId(stream, sequence)) {
+        throw new MalformedDataException(
+            "an earlier job version billed the record with site_id=%d, stream_id=%d, sequence=%d as several rows (nothing was reversed)"
+                .formatted(stream.siteId(), stream.streamId(), sequence));
+      }
+      ids.addIds(stream, sequence, 1);
+    }
   }
 
   /** Returns the batch of the last command. */
@@ -98,7 +114,7 @@ public final class RecordReverser {
   }
 
   private RecordIdSet listReversedIds(Columns records) {
-    int signField = new BilledLayout(archive.pipeline()).getSignFieldIndex();
+    int signField = archive.createLayout().getSignFieldIndex();
     RecordIdSet ids = new RecordIdSet();
     for (int row = 0; row < records.getRowCount(); row++) {
       if (records.getLong(signField, row) < 0) {

@@ -195,7 +195,7 @@ class BilledRecordsTest {
   }
 
   private RecordFinder createFinder() {
-    return new RecordFinder(getStore(), compileJob(), pipeline);
+    return new RecordFinder(getStore(), compileJob(), pipeline, new BilledLayout(pipeline));
   }
 
   private CompiledJob compileJob() {

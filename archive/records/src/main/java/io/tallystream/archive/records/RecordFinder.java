@@ -38,14 +38,16 @@ public final class RecordFinder {
   private final ObjectStore store;
   private final CompiledJob job;
   private final Pipeline pipeline;
+  private final BilledLayout layout;
   private final Schema schema;
 
-  /** {@code pipeline} is the version of {@code job} whose fields the results have. */
-  public RecordFinder(ObjectStore store, CompiledJob job, Pipeline pipeline) {
+  /** {@code pipeline} is any version of {@code job}, and the results have {@code layout}. */
+  public RecordFinder(ObjectStore store, CompiledJob job, Pipeline pipeline, BilledLayout layout) {
     this.store = store;
     this.job = job;
     this.pipeline = pipeline;
-    schema = new BilledLayout(pipeline).getSchema();
+    this.layout = layout;
+    schema = layout.getSchema();
   }
 
   /** {@code key} is one row of some key fields, in their order. */
@@ -54,8 +56,9 @@ public final class RecordFinder {
     OptionalInt partition =
         key.getSchema().fields().stream()
                 .limit(fieldCount)
+                .map(Field::name)
                 .toList()
-                .equals(pipeline.keyFields().subList(0, fieldCount))
+                .equals(pipeline.keyFields().stream().limit(fieldCount).map(Field::name).toList())
             ? OptionalInt.of(pipeline.getSchemas().getPartition(key, 0, job.getPartitionCount()))
             : OptionalInt.empty();
     int[] fields =
@@ -103,7 +106,7 @@ public final class RecordFinder {
               return matches;
             });
     Columns records = new Columns(schema, 0);
-    int batchField = new BilledLayout(pipeline).getBatchFieldIndex();
+    int batchField = layout.getBatchFieldIndex();
     matchesByFile.forEach(
         matches ->
             appendMatches(
