@@ -102,6 +102,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [Brief polls while nothing is wrong](worker-polls.md) | Failure detection needs ten answers a second, but the scheduler needs two full reports; the other polls now get an empty answer. |
 | [Tests that notice small bugs](surviving-mutants.md) | Fifteen one-line bugs, among them a missing `fdatasync`, passed every test; model tests and a trace of system calls now fail on each. |
 | [A history is a list of random branches](forks.md) | Every copy is compared by the random id of the leader that wrote it, so a partial restore stops the cluster instead of changing a bill. |
+| [Billed records and reversals](billed-records.md) | A replay of the archive yields the billed records, and a reversal is a control command whose ids the metadata log holds. |
 | [Backup and restore](backup-and-restore.md) | A restore writes the disks of a cluster that has lost its ledger, so the existing recovery replays and verifies the batches. |
 | [A fork is resolved by rolling forward](roll-forward.md) | Ledger nodes copy the metadata log before they publish, so lost coordinators cost no published batch. |
 | [Checking the wrong-answer fixes from outside](wrong-answers-check.md) | The reported cases passed on real processes; variations of them found the gaps, and one replaced check was weaker than before. |

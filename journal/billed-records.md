@@ -10,3 +10,7 @@ A dispute needs each record's outcome and key, and a manifest has neither. No op
 
 The simulator's model took any negative sum for an overflow, so it rejected a record that followed a credit in one adjustment row, in 4 of 12 seeds.
 Stale rows and the encoding of negative values were wrong guesses. The model now detects an overflow by a decrease of the sum.
+
+A review found three faults. After an upgrade that appended a field, the command built its rows from version 0 of the job and was refused; with the current fields,
+it then encoded the appended ones in their own format, which the leader could not decode (`regressions/reversals_apply_once.py`). A record that an earlier version had billed as
+several rows would have been credited in part, and is now refused.

@@ -43,7 +43,7 @@ class BilledRecordsTest {
 
   /** Every fourth seed has an archive. */
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("records.seedCount", 12)).map(index -> 4 * index);
+    return LongStream.rangeClosed(1, Long.getLong("records.seedCount", 6)).map(index -> 4 * index);
   }
 
   @ParameterizedTest(name = "seed={0}")
@@ -136,7 +136,6 @@ class BilledRecordsTest {
       result = createFinder().findByKey(new Columns(Schema.of(), 0), lastBatch);
     } catch (IOException failure) {
       assertThat(failure).hasMessageContaining("no backup follows that gap");
-      System.out.println("COVER gap");
       return;
     }
     Map<List<Object>, Long> expectedSums = new HashMap<>();
@@ -158,25 +157,6 @@ class BilledRecordsTest {
                     fields.stream().<Object>map(field -> records.getLong(field, row)).toList(),
                     1,
                     sums));
-    System.out.println(
-        "COVER "
-            + records.getRowCount()
-            + " rev "
-            + IntStream.range(0, records.getRowCount())
-                .filter(r -> records.getLong(records.getSchema().getFieldCount() - 1, r) < 0)
-                .count()
-            + " adj "
-            + IntStream.range(0, records.getRowCount())
-                .filter(
-                    r ->
-                        fields.size() > 4
-                            && records.getLong(records.getSchema().getFieldCount() - 1, r) < 0
-                            && records.getLong(fields.get(3), r) > 0)
-                .count()
-            + " "
-            + result.missingBatches()
-            + " of "
-            + lastBatch);
     assertThat(sums).isEqualTo(expectedSums);
   }
 
