@@ -53,7 +53,7 @@ public final class ReversalRules {
   }
 
   static Optional<String> findRefusalReason(Pipeline pipeline) {
-    if (pipeline.getSchemas().getStageCount() > 1) {
+    if (pipeline.nextStage().isPresent()) {
       return Optional.of("it has several keyed stages, and the later ones would keep the amounts");
     }
     if (!pipeline.aggregates().stream().allMatch(BilledLayout::isSum)) {
