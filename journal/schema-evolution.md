@@ -19,8 +19,21 @@ It refuses a commit or a peer's response of a later version until then, because 
 Three hashes must not change: the ids of a file's rows, its registered hash, and the correction id of a conflict. The first two leave out appended fields.
 Hashing their nonzero values would give new ids to a file whose column was ignored before the upgrade. A second hash covers those values, so that a file that differs only in them is refused instead of skipped.
 
+## A worker with an outdated schema
+
+The first version told users to wait until every worker had the schema. A worker that could not store it acknowledged a record with amount 10 and surcharge 5, and billed 10. A running `tally kafka` did the same until its restart.
+Only input with an unknown field or an invalid value can be read differently by a later schema, so only that has to wait.
+
+| Option | Result |
+|---|---|
+| Refuse all input without a recent poll | It ends acknowledgements without a leader. |
+| Ask the leader for each request with an unknown field | An upgrade needs no worker, but a sender with an extra column depends on the leader for ever. |
+| The command returns once all workers have stored the schema | The version is in force, and in `job status`, while the command waits or after it has failed. |
+| **Announce the change, and log it once every worker has answered** | The rare change of fields needs every worker. A confirmed worker needs no leader. |
+
+The announcement is not stored, because a starting worker is unconfirmed anyway. The confirmation names the worker's incarnation, and follows a quorum's confirmation of the leader, so neither a replayed poll nor a deposed leader confirms a new process.
+The leader announces nothing while a worker is silent, since that would only defer input until the command fails.
+
 ## Not built
 
 An appended output, private or table field changes the layout of the state. The changelog would need a step for that, and the ledger's merges and lookups would have to cross it.
-
-A worker that has not heard from the leader since the upgrade still ignores the new field in HTTP input. Refusing all input until the first poll would end acknowledgements without a leader.

@@ -15,6 +15,7 @@ import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ final class ReceiverLink {
   interface Listener {
     /** May close the link, which then sends nothing. */
     void handleSchema(Schema jobSchema);
+
+    /** Returns the optional fields that the client has after all those of {@code jobSchema}. */
+    List<String> listLaterFields(Schema jobSchema);
 
     void handleWorkerList();
 
@@ -550,6 +554,15 @@ final class ReceiverLink {
                     getExpectedClusterId().isEmpty()
                         ? "that of a configured receiver, none of which has answered"
                         : getExpectedClusterId()));
+        return;
+      }
+      if (answer instanceof Welcome welcome
+          && !listener.listLaterFields(welcome.schema()).isEmpty()) {
+        source.close();
+        handleDisconnect(
+            source,
+            "the worker lacks fields=%s; it has not received the job's upgrade, or there was none"
+                .formatted(listener.listLaterFields(welcome.schema())));
         return;
       }
       if (source == fallback || source == slowHello) {

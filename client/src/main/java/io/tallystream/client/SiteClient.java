@@ -1,5 +1,6 @@
 package io.tallystream.client;
 
+import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.site.IdRange;
 import io.tallystream.runtime.Endpoint;
@@ -178,6 +179,20 @@ public final class SiteClient {
                     .formatted(describeLayout(jobSchema), describeLayout(schema))));
       }
       welcomeListener.run();
+    }
+
+    @Override
+    public List<String> listLaterFields(Schema jobSchema) {
+      int fieldCount = jobSchema.getFieldCount();
+      if (schema == null
+          || schema.getFieldCount() <= fieldCount
+          || !describeLayout(schema).subList(0, fieldCount).equals(describeLayout(jobSchema))) {
+        return List.of();
+      }
+      List<Field> laterFields = schema.fields().subList(fieldCount, schema.getFieldCount());
+      return laterFields.stream().allMatch(Field::optional)
+          ? laterFields.stream().map(Field::name).toList()
+          : List.of();
     }
 
     @Override

@@ -13,23 +13,38 @@ import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Credential;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the input schema of the job's current version from the leader, or else from a worker. */
-public record InputSchemas(ClusterConfig config, @Nullable Credential credential) {
+/** Reads the current input schema from the leader, or else from a worker. Thread-safe. */
+public final class InputSchemas {
+  private final NodeHttpClient client;
+  private final List<NodeSpec> nodes = new ArrayList<>();
+  private final Schema initialSchema;
+
+  /** The node that answered last, so that a paused one delays only one call. */
+  private volatile int firstIndex;
+
+  public InputSchemas(ClusterConfig config, @Nullable Credential credential) {
+    client = new NodeHttpClient(config, Principal.Kind.GATEWAY, credential);
+    nodes.addAll(config.spec().getNodes(Role.COORDINATOR));
+    nodes.addAll(config.spec().getNodes(Role.WORKER));
+    initialSchema = JobLoader.loadJob(config.job()).getSchemas().inputSchema();
+  }
+
   public Optional<Schema> findSchema() {
-    NodeHttpClient client = new NodeHttpClient(config, Principal.Kind.GATEWAY, credential);
-    for (Role role : List.of(Role.COORDINATOR, Role.WORKER)) {
-      for (NodeSpec node : config.spec().getNodes(role)) {
-        try (InputStream body = client.openRequest(node, SchemaRoute.PATH).getInputStream()) {
-          Schema initial = JobLoader.loadJob(config.job()).getSchemas().inputSchema();
-          return Optional.of(
-              SchemaVersions.applyInputFields(initial, SchemaVersion.parseFrom(body)));
-        } catch (IOException notLeadingOrUnreachable) {
-          // The next node may answer.
-        }
+    int startIndex = firstIndex;
+    for (int offset = 0; offset < nodes.size(); offset++) {
+      int index = (startIndex + offset) % nodes.size();
+      try (InputStream body =
+          client.openRequest(nodes.get(index), SchemaRoute.PATH).getInputStream()) {
+        SchemaVersion version = SchemaVersion.parseFrom(body);
+        firstIndex = index;
+        return Optional.of(SchemaVersions.applyInputFields(initialSchema, version));
+      } catch (IOException unconfirmedOrUnreachable) {
+        // The next node may answer.
       }
     }
     return Optional.empty();

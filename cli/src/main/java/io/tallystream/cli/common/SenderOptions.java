@@ -3,6 +3,8 @@ package io.tallystream.cli.common;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.ClientOptions;
 import io.tallystream.client.TallyClient;
+import io.tallystream.cluster.admin.ClusterException;
+import io.tallystream.cluster.admin.Polling;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.protocol.config.NodeSpec;
@@ -12,6 +14,8 @@ import io.tallystream.runtime.security.Credential;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +83,24 @@ public final class SenderOptions {
                 .withCredential(options.credential()))) {
       inputSchema = readInputSchema(config).evolveSchema(client.getSchema(timeout));
       schemaConfirmed = true;
+    }
+  }
+
+  /**
+   * Throws unless the leader or a worker confirms that {@link #readInputSchema} is still current.
+   * Call it before an unknown field is left out: a welcome may have an outdated schema.
+   */
+  public void requireCurrentSchema(ClusterConfig config, Duration timeout) throws IOException {
+    InputSchemas schemas = new InputSchemas(config, readCredential(config));
+    List<Schema> answers = new ArrayList<>();
+    if (!Polling.waitUntil(timeout, () -> schemas.findSchema().map(answers::add).isPresent())) {
+      throw new ClusterException(
+          "the file has an unknown field, and within %d ms no node confirmed over HTTP that the job lacks it (nothing was sent)"
+              .formatted(timeout.toMillis()));
+    }
+    if (!answers.get(0).equals(readInputSchema(config))) {
+      throw new ClusterException(
+          "a job upgrade has changed the input fields; run the command again (nothing was sent)");
     }
   }
 

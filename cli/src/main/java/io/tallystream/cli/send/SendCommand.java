@@ -186,8 +186,11 @@ public final class SendCommand implements Callable<Integer> {
         new CorrectionCheck(ids -> OptionalLong.empty()));
   }
 
-  /** Parses the file into {@code spool}, and adds its records without an id to {@code fileRows}. */
-  private void checkFile(
+  /**
+   * Parses the file into {@code spool}, and adds its records without an id to {@code fileRows}.
+   * Returns whether it has an unknown field.
+   */
+  private boolean checkFile(
       Path path,
       Schema schema,
       ChunkSpool spool,
@@ -225,6 +228,7 @@ public final class SendCommand implements Callable<Integer> {
                 "Left out %,d rejects that keep their own ids and stay open. To bill them, export them with --bill-anyway.%n",
                 reader.getSkippedRejectCount());
       }
+      return reader.hasUnknownField();
     } catch (MalformedDataException invalid) {
       throw createRefusal(path, String.valueOf(invalid.getMessage()), invalid);
     }
@@ -240,13 +244,17 @@ public final class SendCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     ClientOptions options = senderOptions.createClientOptions(config);
     AcceptedIds acceptedIds = new AcceptedIds(config, options.credential());
-    checkFile(
-        path,
-        spool.getSchema(),
-        spool,
-        fileRows,
-        job.pipeline().window().isPresent() ? prefixes : null,
-        new CorrectionCheck(ids -> acceptedIds.countIds(ids, Duration.ZERO)));
+    boolean hasUnknownField =
+        checkFile(
+            path,
+            spool.getSchema(),
+            spool,
+            fileRows,
+            job.pipeline().window().isPresent() ? prefixes : null,
+            new CorrectionCheck(ids -> acceptedIds.countIds(ids, Duration.ZERO)));
+    if (hasUnknownField) {
+      senderOptions.requireCurrentSchema(config, timeout);
+    }
 
     NodeHttpClient httpClient =
         new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential());

@@ -28,6 +28,7 @@ final class FieldNames {
   private final Map<String, Integer> indexesByName = new HashMap<>();
   private final RejectedId rejectedId = new RejectedId();
   private boolean rejectExport;
+  private long unknownNameCount;
 
   /** The fields from {@code firstOmissibleField} on may be absent, but not empty. */
   FieldNames(Schema schema, int firstOmissibleField) {
@@ -70,7 +71,12 @@ final class FieldNames {
     return indexesByName.getOrDefault(normalized, UNKNOWN_FIELD);
   }
 
+  long getUnknownNameCount() {
+    return unknownNameCount;
+  }
+
   void markUnknown(String name) {
+    unknownNameCount++;
     rejectExport |=
         name.length() >= FormulaEscape.REJECT_EXPORT_FIELD.length()
             && REJECT_EXPORT_NAME.matcher(name.strip()).matches();

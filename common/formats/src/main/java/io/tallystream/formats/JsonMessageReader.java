@@ -9,12 +9,17 @@ import java.io.UncheckedIOException;
 
 /** Reads many small, independent messages of JSON Lines. Not thread-safe. */
 public final class JsonMessageReader {
+  private final FieldNames names;
   private final JsonRowReader reader;
 
   public JsonMessageReader(Schema inputSchema) throws IOException {
-    FieldNames names =
-        new FieldNames(RecordReader.appendIdFields(inputSchema), inputSchema.getFieldCount());
+    names = new FieldNames(RecordReader.appendIdFields(inputSchema), inputSchema.getFieldCount());
     reader = new JsonRowReader(InputStream.nullInputStream(), names);
+  }
+
+  /** Returns how many fields that the schema lacks all messages so far have had. */
+  public long getUnknownFieldCount() {
+    return names.getUnknownNameCount();
   }
 
   /**

@@ -98,6 +98,11 @@ public final class RecordReader {
     return skippedRejectCount;
   }
 
+  /** Returns whether the input so far has a field that the schema lacks. */
+  public boolean hasUnknownField() {
+    return names.getUnknownNameCount() > 0;
+  }
+
   /** Returns {@code inputSchema} followed by {@link #ID_FIELDS}. */
   public static Schema appendIdFields(Schema inputSchema) {
     return new Schema(Stream.concat(inputSchema.fields().stream(), ID_FIELDS.stream()).toList());

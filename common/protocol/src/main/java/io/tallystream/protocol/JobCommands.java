@@ -72,6 +72,10 @@ public final class JobCommands {
     return command.getType().equals(UPGRADE) && parseUpgrade(command).getClosesPeriod();
   }
 
+  public static boolean changesSchema(ControlCommand command) {
+    return command.getType().equals(UPGRADE) && parseUpgrade(command).hasSchemas();
+  }
+
   public static JobUpgrade parseUpgrade(ControlCommand command) {
     return ByteStrings.parseMessage(JobUpgrade.parser(), ByteStrings.toSlice(command.getPayload()));
   }

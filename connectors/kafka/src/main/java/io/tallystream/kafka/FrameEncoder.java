@@ -62,6 +62,8 @@ final class FrameEncoder {
   private final Columns ids;
   private final int siteField;
   private final List<Frame> placeholders = new ArrayList<>();
+  private Runnable schemaCheck = () -> {};
+  private boolean schemaChecked;
 
   FrameEncoder(Schema inputSchema, KafkaOptions options, Metric undecodableMessages)
       throws IOException {
@@ -73,6 +75,21 @@ final class FrameEncoder {
     rows = new Columns(RecordReader.appendIdFields(inputSchema), 0);
     ids = new Columns(RecordReader.appendIdFields(Schema.of()), 0);
     siteField = inputSchema.getFieldCount();
+  }
+
+  /**
+   * Runs {@code check}, once between two calls of {@link #takeFrames}, when a message has an
+   * unknown field or is invalid. A later schema might read such a message differently.
+   */
+  void setSchemaCheck(Runnable check) {
+    schemaCheck = check;
+  }
+
+  private void checkSchema() {
+    if (!schemaChecked) {
+      schemaCheck.run();
+      schemaChecked = true;
+    }
   }
 
   /**
@@ -92,7 +109,11 @@ final class FrameEncoder {
     int firstPlaceholder = placeholders.size();
     String rejectReason = null;
     try {
+      long unknownFieldCount = reader.getUnknownFieldCount();
       reader.readMessage(value, rows);
+      if (reader.getUnknownFieldCount() > unknownFieldCount) {
+        checkSchema();
+      }
       if (hasOwnIds(rows, firstRow)) {
         return Outcome.ADDED;
       } else if (options.missingIds() == MissingIds.STOP) {
@@ -103,6 +124,7 @@ final class FrameEncoder {
       }
     } catch (MalformedDataException invalid) {
       rows.truncateRows(firstRow);
+      checkSchema();
       rejectReason = addIdentifiedLines(message, value, invalid);
       if (rejectReason == null) {
         undecodableMessages.increment();
@@ -147,6 +169,7 @@ final class FrameEncoder {
     }
     frames.sort(ID_ORDER);
     placeholders.clear();
+    schemaChecked = false;
     rows.clear();
     return frames;
   }

@@ -451,6 +451,7 @@ public final class KafkaSource implements AutoCloseable {
       metrics.sessions.increment();
       ClientOptions clientOptions = target.clientOptions().withSchema(schema);
       FrameEncoder encoder = new FrameEncoder(schema, options, metrics.undecodableMessages);
+      encoder.setSchemaCheck(new SchemaCheck(schema, target.schemaReader())::requireCurrentSchema);
       PollBudget budget = new PollBudget();
       // A session bounds its unacknowledged frames without blocking.
       try (TallyClient client =

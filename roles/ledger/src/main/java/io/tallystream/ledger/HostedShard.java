@@ -37,6 +37,10 @@ final class HostedShard {
   private final OutageTracker outages;
   private final NodeEnvironment environment;
   private SinkSpec spec;
+
+  /** Until then the storage stays closed, since an earlier schema would drop stored columns. */
+  private boolean schemasKnown;
+
   private final LongConsumer onPublished;
 
   /** Whether other nodes may open the same sink, so that only the primary may use it. */
@@ -60,7 +64,8 @@ final class HostedShard {
   private long highestEpoch;
   private long openMillis;
 
-  HostedShard(NodeContext node, SinkSpec spec, LongConsumer onPublished) {
+  HostedShard(NodeContext node, SinkSpec spec, boolean schemasKnown, LongConsumer onPublished) {
+    this.schemasKnown = schemasKnown;
     this.node = node;
     this.spec = spec;
     this.onPublished = onPublished;
@@ -100,6 +105,8 @@ final class HostedShard {
               context.compactionExecutor());
     }
     findSession().ifPresent(ShardSession::endSession);
+    schemasKnown = true;
+    openIfHosted();
   }
 
   boolean isHosted() {
@@ -159,7 +166,7 @@ final class HostedShard {
   }
 
   private void openIfHosted() {
-    if (!hosted || active) {
+    if (!hosted || active || !schemasKnown) {
       return;
     }
     active = true;

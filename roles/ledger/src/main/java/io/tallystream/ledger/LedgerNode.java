@@ -92,7 +92,11 @@ public final class LedgerNode {
     BlockUploader.start(environment, messenger);
     sharesSink = externalSinks != null && specs.size() > 1;
     logCopy = LogCopy.start(environment, messenger, context::sendStorageAlarm);
-    specs.forEach(spec -> shards.add(new HostedShard(context, spec, this::handlePublished)));
+    specs.forEach(
+        spec ->
+            shards.add(
+                new HostedShard(
+                    context, spec, !schemaTracker.isUnreadable(), this::handlePublished)));
     for (Envelope.BodyCase type :
         List.of(
             Envelope.BodyCase.FENCE,
@@ -225,6 +229,9 @@ public final class LedgerNode {
   }
 
   private static long getRequiredSchemaNumber(Envelope write) {
+    if (write.hasBootstrapRequest()) {
+      return write.getBootstrapRequest().getSchemaNumber();
+    }
     return write.getCommitRequest().getCommitsList().stream()
         .mapToLong(commit -> commit.getOutput().getSchemaNumber())
         .reduce(write.getFence().getSchemas().getNumber(), Math::max);

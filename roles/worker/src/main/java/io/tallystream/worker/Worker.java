@@ -70,6 +70,10 @@ public final class Worker {
         storage, receiver, new TextIngest(context, receiver, job.getInputSchema()), polls);
   }
 
+  public Optional<SchemaVersion> findCurrentSchema() {
+    return polls.findCurrentSchema();
+  }
+
   public SchemaVersion getSchemaVersion() {
     return polls.getSchemaVersion();
   }

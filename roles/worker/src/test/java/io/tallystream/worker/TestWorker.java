@@ -12,6 +12,7 @@ import io.tallystream.protocol.proto.StorageCommands;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.proto.TimelineUpdate;
+import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.runtime.Disk;
 import io.tallystream.simulation.runtime.MessageFaults;
@@ -64,6 +65,9 @@ public final class TestWorker {
           inputReporter = context.inputReporter();
           timeline = context.timeline();
           timeline.markVerified();
+          context
+              .schemas()
+              .handlePoll(WorkerPoll.newBuilder().setSchemaConfirmedIncarnation(1).build(), 1);
           StorageService service = StorageService.start(context);
           MembershipTracker tracker = context.membership().getTracker();
           tracker.applyMembership(Members.createInitial(cluster, Membership.getDefaultInstance()));

@@ -75,7 +75,7 @@ final class RoleAssembly {
     DiskRoutes.addRoutes(context, coordinator);
     ArchiveRoutes.addRoutes(context, coordinator);
     BackupRoute.addRoute(context, coordinator, tls);
-    SchemaRoute.addRoute(context, coordinator::findSchemaVersion);
+    SchemaRoute.addLeaderRoute(context, coordinator);
     JobRoutes.addRoutes(context, coordinator);
     TimelineRoutes.addRoutes(context, coordinator);
     TimeRoutes.addRoutes(context, coordinator);
@@ -107,7 +107,7 @@ final class RoleAssembly {
                 job,
                 context.config().job(),
                 spec.getSetting(ExecutionSettings.FUNCTION_TIMEOUT_MILLIS)));
-    SchemaRoute.addRoute(context, () -> Optional.of(worker.getSchemaVersion()));
+    SchemaRoute.addWorkerRoute(context, worker::findCurrentSchema);
     worker.addRoutes(context.routes());
     return worker::findInputRefusalReason;
   }

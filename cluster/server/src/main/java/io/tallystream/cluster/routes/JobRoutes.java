@@ -196,11 +196,23 @@ public final class JobRoutes {
             }
             return validator.validateCommand(command, version, jar, loadedTables);
           },
-          valid ->
-              coordinator
-                  .getJobs()
-                  .submitCommand(valid, batch -> responder.sendResponse(createResult(batch))),
+          valid -> submitCommand(valid, responder),
           responder);
+    }
+  }
+
+  private void submitCommand(ControlCommand command, HttpResponder responder) {
+    List<String> silentWorkers = coordinator.getJobs().cancelIfBlocked(command);
+    if (silentWorkers.isEmpty()) {
+      coordinator
+          .getJobs()
+          .submitCommand(command, batch -> responder.sendResponse(createResult(batch)));
+    } else {
+      responder.sendResponse(
+          HttpResponse.createError(
+              409,
+              "nothing was changed, because a change of fields needs every worker, and workers=%s do not answer the leader; start them, or remove them with `tally cluster remove-worker`"
+                  .formatted(silentWorkers)));
     }
   }
 

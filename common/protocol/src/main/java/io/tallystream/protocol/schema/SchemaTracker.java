@@ -19,6 +19,7 @@ public final class SchemaTracker {
 
   private final Disk disk;
   private volatile SchemaVersion version = SchemaVersion.getDefaultInstance();
+  private boolean unreadable;
 
   public SchemaTracker(Disk disk) {
     this.disk = disk;
@@ -28,6 +29,7 @@ public final class SchemaTracker {
         version = SchemaVersion.parseFrom(content.get().asByteBuffer());
       }
     } catch (IOException failure) {
+      unreadable = true;
       LOGGER.warn(
           "Cannot read {}, which the leader sends again: {}", FILE_NAME, failure.toString());
     }
@@ -38,9 +40,14 @@ public final class SchemaTracker {
     return version;
   }
 
+  /** Returns whether the directory may have data of a later version than {@link #getVersion}. */
+  public boolean isUnreadable() {
+    return unreadable;
+  }
+
   /** Returns whether {@code received} replaces the version. If so, the call blocks for a sync. */
   public boolean adoptVersion(SchemaVersion received) {
-    if (received.getNumber() < version.getNumber() || received.equals(version)) {
+    if (received.getNumber() < version.getNumber() || (received.equals(version) && !unreadable)) {
       return false;
     }
     try {
@@ -50,6 +57,7 @@ public final class SchemaTracker {
       return false;
     }
     version = received;
+    unreadable = false;
     return true;
   }
 }

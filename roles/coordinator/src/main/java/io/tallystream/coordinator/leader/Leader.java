@@ -22,6 +22,7 @@ import io.tallystream.coordinator.leader.jobs.EvictedKeyGuard;
 import io.tallystream.coordinator.leader.jobs.JobController;
 import io.tallystream.coordinator.leader.jobs.PoisonSearch;
 import io.tallystream.coordinator.leader.jobs.ReplanProposer;
+import io.tallystream.coordinator.leader.jobs.SchemaBarrier;
 import io.tallystream.coordinator.leader.membership.MembershipManager;
 import io.tallystream.coordinator.leader.placement.ShardRegistry;
 import io.tallystream.coordinator.leader.planning.BatchPlanner;
@@ -95,6 +96,7 @@ public final class Leader {
   private final WorkerPoller poller;
   private final SourceController sources;
   private final ConfirmationController confirmations;
+  private final SchemaBarrier schemaBarrier;
   private final JobController jobs;
   private final EvictedKeyGuard evictedKeys;
   private final TimePlanner timePlanner;
@@ -165,6 +167,7 @@ public final class Leader {
             context.metadata,
             context.environment.getComputeExecutor(),
             state.publication::getArchivedBatch);
+    schemaBarrier = new SchemaBarrier(state.workers::getWorkers, context::confirmLeadership);
     poller =
         new WorkerPoller(
             context,
@@ -174,6 +177,7 @@ public final class Leader {
                 admission::addToPoll,
                 health::addToPoll,
                 inventories::addToPoll,
+                schemaBarrier::addToPoll,
                 (worker, poll) -> archive.addToPoll(poll),
                 new PublishedBlockTracker(context.metadata, state, context::getMonotonicMillis),
                 (worker, poll) -> confirmations.addToPoll(worker.name, poll),
@@ -183,7 +187,7 @@ public final class Leader {
                 (worker, poll) -> poll.setTimeline(forks.createUpdate(worker))));
     timePlanner = new TimePlanner(context, state, nodeName, steadyTime);
     ControlCommandQueue commands =
-        new ControlCommandQueue(context.metadata, timePlanner::getPlanTimeMillis);
+        new ControlCommandQueue(context.metadata, timePlanner::getPlanTimeMillis, schemaBarrier);
     sources =
         new SourceController(
             context.metadata.getSourceRegistry(),
@@ -326,6 +330,7 @@ public final class Leader {
       admission.handleFirstReport(report);
     }
     report.getRecordLookupsList().forEach(lookup -> mapLauncher.forwardLookup(worker, lookup));
+    schemaBarrier.handleReport(worker);
     poller.handleReport(worker);
     if (!wasLive || report.getPollNumber() == previous.getPollNumber()) {
       scheduleReconcile();
@@ -429,7 +434,7 @@ public final class Leader {
     }
     executor.applyPolicy(StateMemoryPolicy::new);
     publisher.reportSampleMismatch();
-    jobs.abortIdleLoads(nowMillis);
+    jobs.runBackgroundRound(nowMillis);
     evictedKeys.decideIfNothingEvicted();
   }
 

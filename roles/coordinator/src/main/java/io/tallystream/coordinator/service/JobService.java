@@ -33,6 +33,12 @@ public final class JobService {
             () -> onResult.accept(OptionalLong.empty()));
   }
 
+  /** Returns the silent workers that block {@code command}, which is then cancelled. */
+  public List<String> cancelIfBlocked(ControlCommand command) {
+    long nowMillis = context.environment().getEventLoop().getMonotonicMillis();
+    return findController().map(jobs -> jobs.cancelIfBlocked(command, nowMillis)).orElse(List.of());
+  }
+
   /** See {@link EvictedKeyGuard#checkEvictions}. Does nothing unless this node leads. */
   public void checkEvictions(boolean evictsSafely) {
     context.findLeader().ifPresent(leader -> leader.getEvictedKeys().checkEvictions(evictsSafely));

@@ -7,7 +7,6 @@ import io.tallystream.protocol.config.Setting;
 import io.tallystream.protocol.membership.MembershipTracker;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.StorageMessage;
-import io.tallystream.protocol.schema.SchemaTracker;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
@@ -36,7 +35,7 @@ public record WorkerContext(
     InputReporter inputReporter,
     InputLatency inputLatency,
     ConfirmationRelay confirmations,
-    SchemaTracker schemas,
+    InputSchemaTracker schemas,
     int hostWorkerCount) {
   /** The number of workers per host for which the default memory and file sizes are chosen. */
   private static final int NOMINAL_HOST_WORKER_COUNT = 8;
@@ -80,7 +79,7 @@ public record WorkerContext(
         new InputReporter(environment.getRandom().nextLong(), timeline),
         new InputLatency(environment.getMetrics()),
         new ConfirmationRelay(environment.getRandom()::nextLong),
-        new SchemaTracker(environment.getDisk()),
+        new InputSchemaTracker(environment.getDisk()),
         (int) hostWorkerCount);
   }
 

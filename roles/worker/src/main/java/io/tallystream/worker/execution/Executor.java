@@ -76,6 +76,7 @@ public final class Executor {
               storage,
               spillDirectory,
               new StateCache(worker.environment(), spillDirectory),
+              worker.schemas(),
               new JobErrorTracker(worker.getEventLoop()));
       Executor executor = new Executor(context, worker, incarnation, reportSender);
       executor.registerHandlers(worker.messenger());

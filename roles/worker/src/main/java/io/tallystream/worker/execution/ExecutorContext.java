@@ -6,6 +6,7 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.worker.context.InputSchemaTracker;
 import io.tallystream.worker.spill.SpillDirectory;
 import io.tallystream.worker.spill.StateCache;
 import io.tallystream.worker.storage.WorkerStorage;
@@ -20,6 +21,7 @@ record ExecutorContext(
     WorkerStorage storage,
     SpillDirectory spillDirectory,
     StateCache stateCache,
+    InputSchemaTracker schemas,
     JobErrorTracker jobErrors) {
   long getMonotonicMillis() {
     return environment.getEventLoop().getMonotonicMillis();

@@ -221,7 +221,8 @@ final class LedgerWriter {
     BootstrapRequest.Builder chunk =
         attempt.getBootstrapChunks().get(chunkIndex).toBuilder()
             .setEpoch(epoch + attempt.getTarget().getViewNumber())
-            .setGeneration(attempt.getTarget().getGeneration());
+            .setGeneration(attempt.getTarget().getGeneration())
+            .setSchemaNumber(context.schemas().getPolledNumber());
     attempt.bootstrapCall =
         context
             .messenger()

@@ -29,6 +29,13 @@ record Deferral(int delayMillis, boolean switchReceiver, boolean limitsOneSite, 
           true,
           "another cluster has taken over this cluster's archive; see tally cluster status");
   static final Deferral UNVERIFIED = new Deferral(100, true, TimelineStore.UNVERIFIED);
+  static final Deferral SCHEMA_NOT_STORED =
+      new Deferral(1_000, true, "this worker cannot store the job's new schema; see its log");
+  static final Deferral SCHEMA_UNCONFIRMED =
+      new Deferral(
+          250,
+          true,
+          "the input has an unknown field or an invalid value, and no leader has confirmed that this worker's schema is the current one");
   static final Deferral TIMED_OUT =
       new Deferral(250, true, "replication timed out; the records may or may not be stored");
 

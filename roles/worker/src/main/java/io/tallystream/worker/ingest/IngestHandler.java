@@ -15,7 +15,6 @@ public final class IngestHandler {
   }
 
   public void handlePoll(WorkerPoll poll) {
-    worker.schemas().adoptVersion(poll.getSchemas());
     worker.inputReporter().handlePoll(poll);
     worker.admission().handlePoll(poll);
     worker.inputLatency().handlePoll(poll, worker.getMonotonicMillis());

@@ -130,6 +130,9 @@ public final class Receiver {
     if (!context.timeline().allowsInput()) {
       return Deferral.UNVERIFIED;
     }
+    if (context.schemas().isOutdated()) {
+      return Deferral.SCHEMA_NOT_STORED;
+    }
     BlockLog.Status status = log.getStatus();
     if (status == BlockLog.Status.FULL) {
       return Deferral.LOG_FULL;

@@ -311,7 +311,12 @@ public final class SiteServer {
                     frame.recordCount(),
                     frame.body());
       } catch (MalformedDataException exception) {
-        refuseRequest(requestId, RefusalCode.INVALID_FRAME, String.valueOf(exception.getMessage()));
+        if (context.schemas().isCurrent()) {
+          refuseRequest(
+              requestId, RefusalCode.INVALID_FRAME, String.valueOf(exception.getMessage()));
+        } else {
+          deferRequest(requestId, Deferral.SCHEMA_UNCONFIRMED);
+        }
         return;
       }
       if (isRefusedAsDegraded(frame.siteId())) {

@@ -2,9 +2,11 @@ package io.tallystream.worker.ingest;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.TextFormat;
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.schema.SchemaVersions;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.runtime.Principal;
@@ -68,20 +70,25 @@ public final class TextIngest {
     }
     parsers.submitTask(
         chargedBytes,
-        () -> parseFrames(format, text),
+        () -> parseFrames(format, text, request.schemaVersion, request.schemaCurrent),
         request::submitFrames,
         request::handleParseFailure);
   }
 
-  private List<ValidFrame> parseFrames(TextFormat format, ByteSlice text) throws IOException {
+  private List<ValidFrame> parseFrames(
+      TextFormat format, ByteSlice text, SchemaVersion version, boolean schemaCurrent)
+      throws IOException {
     InputStream input = new ByteArrayInputStream(text.array(), text.offset(), text.length());
-    Schema schema = SchemaVersions.applyInputFields(initialSchema, context.schemas().getVersion());
+    Schema schema = SchemaVersions.applyInputFields(initialSchema, version);
     RecordReader reader = new RecordReader(format, input, schema);
     FrameValidator validator = new FrameValidator(schema);
     List<ValidFrame> frames = new ArrayList<>();
     ByteWriter body = new ByteWriter(256);
     while (true) {
       RecordReader.Chunk chunk = reader.readChunk(CHUNK_RECORDS, MAX_RUN_RECORDS);
+      if (!schemaCurrent && reader.hasUnknownField()) {
+        throw new MalformedDataException("a later schema may have the unknown field");
+      }
       if (chunk.runs().isEmpty()) {
         return frames;
       }
@@ -101,6 +108,8 @@ public final class TextIngest {
 
   /** Follows one request until each of its frames has an outcome. */
   private final class Request implements AppendListener {
+    final SchemaVersion schemaVersion = context.schemas().getVersion();
+    final boolean schemaCurrent = context.schemas().isCurrent();
     private final Principal sender;
     private final long chargedBytes;
     private final Consumer<IngestResult> callback;
@@ -141,6 +150,10 @@ public final class TextIngest {
       // Parsing changes no shared state, so no exception that a request causes halts the node.
       if (failure instanceof Error error) {
         throw error;
+      }
+      if (!schemaCurrent) {
+        deferRequest(Deferral.SCHEMA_UNCONFIRMED);
+        return;
       }
       refusalCount.increment();
       finishRequest(new IngestResult.Malformed(String.valueOf(failure.getMessage())));

@@ -18,6 +18,7 @@ import io.tallystream.worker.storage.WorkerHealth;
 import io.tallystream.worker.storage.WorkerStorage;
 import io.tallystream.worker.timelines.TimelineHandler;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Follows the leader of the highest epoch. It passes each poll to the features of the worker, in a
@@ -85,6 +86,13 @@ public final class PollDispatcher {
     return worker.schemas().getVersion();
   }
 
+  /** Returns nothing while the job may have a later schema than this worker. */
+  public Optional<SchemaVersion> findCurrentSchema() {
+    return worker.schemas().isCurrent()
+        ? Optional.of(worker.schemas().getVersion())
+        : Optional.empty();
+  }
+
   /** Returns the current executor. The resolution of a fork replaces it. */
   public Executor getExecutor() {
     return session.executor;
@@ -108,6 +116,7 @@ public final class PollDispatcher {
   }
 
   private void dispatchPoll(WorkerPoll poll) {
+    worker.schemas().handlePoll(poll, session.incarnation);
     boolean mayAdvance = session.executor.handlePoll(poll);
     worker.membership().applyMembership(poll.getMembership());
     session.load.handlePoll(poll);

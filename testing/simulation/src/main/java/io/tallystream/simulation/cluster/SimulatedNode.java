@@ -9,6 +9,7 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.membership.MembershipTracker;
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.runtime.EventLoop;
@@ -39,6 +40,7 @@ public final class SimulatedNode {
   private final CpuCost cpuCost = new CpuCost(this::getHost);
   private @Nullable Coordinator coordinator;
   private @Nullable LedgerNode ledger;
+  private @Nullable Worker worker;
   private HttpRoutes routes = new HttpRoutes();
   private @Nullable EventLoop httpLoop;
   private ClusterSpec configuration;
@@ -121,6 +123,10 @@ public final class SimulatedNode {
           action.accept(role);
           return role;
         });
+  }
+
+  public SchemaVersion getWorkerSchema() {
+    return Objects.requireNonNull(worker).getSchemaVersion();
   }
 
   /** Returns whether a running ledger node would answer {@code /ready} with 200. */
@@ -267,15 +273,17 @@ public final class SimulatedNode {
             .getMessageFaults()
             .wrapMessenger(host, NetworkMessenger.start(environment, clusterSpec, name));
     switch (spec.role()) {
-      case WORKER ->
-          Worker.start(
-                  environment,
-                  clusterSpec,
-                  name,
-                  messenger,
-                  cpuCost.wrapJob(cluster.compileJob()),
-                  new SimulatedSandbox(simulator, cluster.compileJob()))
-              .addRoutes(routes);
+      case WORKER -> {
+        worker =
+            Worker.start(
+                environment,
+                clusterSpec,
+                name,
+                messenger,
+                cpuCost.wrapJob(cluster.compileJob()),
+                new SimulatedSandbox(simulator, cluster.compileJob()));
+        worker.addRoutes(routes);
+      }
       case COORDINATOR -> {
         coordinator =
             Coordinator.start(

@@ -4,6 +4,7 @@ import io.tallystream.api.data.AddedColumns;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
 import io.tallystream.metering.UsageRecord;
 import io.tallystream.protocol.Block;
 import io.tallystream.protocol.ByteStrings;
@@ -86,7 +87,7 @@ public final class BlockContents {
       ByteReader bodies = new ByteReader(block.frameBodies());
       List<SentRecord> blockRecords = new ArrayList<>();
       for (int run = 0; run < runs.getRunCount(); run++) {
-        addFrame(runs, run, bodies, blockRecords);
+        addFrame(runs, run, block.frameBodies(), bodies, blockRecords);
       }
       for (int recordIndex = 0; recordIndex < blockRecords.size(); recordIndex++) {
         result.add(new StoredCopy(segment, index, recordIndex, blockRecords.get(recordIndex)));
@@ -95,13 +96,18 @@ public final class BlockContents {
     return result;
   }
 
-  private void addFrame(RunList runs, int run, ByteReader bodies, List<SentRecord> result) {
+  private void addFrame(
+      RunList runs, int run, ByteSlice allBodies, ByteReader bodies, List<SentRecord> result) {
     int count = (int) runs.getCount(run);
     Placeholder placeholder = Placeholder.readIfPresent(bodies);
     Columns rows = new Columns(UsageRecord.SCHEMA, count);
     if (placeholder == null) {
+      ByteSlice body =
+          allBodies.slice(allBodies.length() - bodies.getRemaining(), bodies.getRemaining());
       rows.readRows(bodies, count);
-      AddedColumns.skipColumns(bodies, count, 0);
+      List<Field> addedFields = AddedColumns.skipColumns(bodies, count, 0);
+      rows = new Columns(UsageRecord.SCHEMA.appendFields(addedFields), count);
+      rows.readRows(new ByteReader(body), count);
     }
     for (int row = 0; row < count; row++) {
       SentRecord.Id id =
@@ -113,7 +119,17 @@ public final class BlockContents {
       if (record == null || !record.isSent()) {
         throw new AssertionError("a block has %s %s, which no site sent".formatted(id, usage));
       }
+      checkAppendedValues(rows, row, record);
       result.add(record);
+    }
+  }
+
+  private static void checkAppendedValues(Columns rows, int row, SentRecord record) {
+    int firstField = UsageRecord.SCHEMA.getFieldCount();
+    int addedCount = rows.getSchema().getFieldCount() - firstField;
+    if ((addedCount > 0 && rows.getLong(firstField, row) != record.getRatType())
+        || (addedCount > 1 && !rows.getString(firstField + 1, row).equals(record.getApn()))) {
+      throw new AssertionError("a block has other appended values than were sent for " + record);
     }
   }
 }

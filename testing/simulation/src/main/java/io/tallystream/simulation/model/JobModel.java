@@ -29,6 +29,11 @@ public interface JobModel {
     return false;
   }
 
+  /** Returns whether upgrades append the input fields {@code rat_type} and {@code apn}. */
+  default boolean appendsFields() {
+    return false;
+  }
+
   /** Returns whether the job's functions may throw an {@link Error}. */
   default boolean canFail() {
     return false;

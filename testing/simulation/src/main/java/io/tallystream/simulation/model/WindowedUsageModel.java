@@ -97,6 +97,11 @@ public final class WindowedUsageModel implements JobModel {
   }
 
   @Override
+  public boolean appendsFields() {
+    return true;
+  }
+
+  @Override
   public ControlCommand drawCommand(
       RandomGenerator random, JobRegistry registry, int partitionCount) {
     long number = registry.getVersion().getNumber() + 1;

@@ -57,6 +57,16 @@ public final class SentRecord {
     return usage;
   }
 
+  /** Returns the value, never 0, that HTTP input has for the first appended field. */
+  public long getRatType() {
+    return 1 + id.sequence() % 9;
+  }
+
+  /** Returns the value that HTTP input has for the second appended field. */
+  public String getApn() {
+    return "apn" + id.sequence() % 5;
+  }
+
   /** Returns what the site sent for this id instead of a record, or null. */
   public @Nullable Placeholder getPlaceholder() {
     return placeholder;

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader.jobs;
 
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.ControlCommand;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,16 +18,20 @@ public final class ControlCommandQueue {
   private static final int MAX_COMMAND_COUNT = 64;
   private static final int MAX_BATCH_COMMAND_BYTES = 8 << 20;
 
-  private record Submission(ControlCommand command, Consumer<OptionalLong> onResult) {}
+  private record Submission(
+      ControlCommand command, boolean changesSchema, Consumer<OptionalLong> onResult) {}
 
   private final Metadata metadata;
   private final LongSupplier planTimeMillis;
+  private final SchemaBarrier schemaBarrier;
   private final List<Submission> submissions = new ArrayList<>();
 
   /** The commands that are in an appended entry, which may be committed after their deadline. */
   private final Set<String> proposedIds = new HashSet<>();
 
-  public ControlCommandQueue(Metadata metadata, LongSupplier planTimeMillis) {
+  public ControlCommandQueue(
+      Metadata metadata, LongSupplier planTimeMillis, SchemaBarrier schemaBarrier) {
+    this.schemaBarrier = schemaBarrier;
     this.metadata = metadata;
     this.planTimeMillis = planTimeMillis;
   }
@@ -37,7 +42,7 @@ public final class ControlCommandQueue {
       onResult.accept(OptionalLong.empty());
       return;
     }
-    submissions.add(new Submission(command, onResult));
+    submissions.add(new Submission(command, JobCommands.changesSchema(command), onResult));
     completePlanned();
   }
 
@@ -49,6 +54,9 @@ public final class ControlCommandQueue {
     for (int index = 0;
         index < submissions.size() && byteCount < MAX_BATCH_COMMAND_BYTES;
         index++) {
+      if (submissions.get(index).changesSchema() && !schemaBarrier.isPassed()) {
+        continue;
+      }
       ControlCommand command = submissions.get(index).command();
       commands.putIfAbsent(command.getId(), command);
       byteCount += command.getSerializedSize();
@@ -79,6 +87,31 @@ public final class ControlCommandQueue {
         submission.onResult().accept(batch);
       }
     }
+    List<Submission> schemaChanges =
+        submissions.stream().filter(Submission::changesSchema).toList();
+    schemaBarrier.updateAnnouncement(
+        !schemaChanges.isEmpty(),
+        schemaChanges.stream().anyMatch(change -> proposedIds.contains(change.command().getId())));
+  }
+
+  /**
+   * Returns the silent workers that keep {@code command} from being planned. If there is one, the
+   * earlier submissions of the command are cancelled.
+   */
+  public List<String> cancelIfBlocked(ControlCommand command, long nowMillis) {
+    if (!JobCommands.changesSchema(command)
+        || proposedIds.contains(command.getId())
+        || metadata.findCommandBatch(command.getId()).isPresent()) {
+      return List.of();
+    }
+    List<String> workerNames = schemaBarrier.listBlockingWorkers(nowMillis);
+    for (Submission submission : List.copyOf(submissions)) {
+      if (!workerNames.isEmpty() && submission.command().getId().equals(command.getId())) {
+        submissions.remove(submission);
+        submission.onResult().accept(OptionalLong.empty());
+      }
+    }
+    return workerNames;
   }
 
   public void failAll() {

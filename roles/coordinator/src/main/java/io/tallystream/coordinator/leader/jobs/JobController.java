@@ -33,11 +33,17 @@ public final class JobController {
     replanIfDue();
   }
 
+  /** See {@link ControlCommandQueue#cancelIfBlocked}. */
+  public List<String> cancelIfBlocked(ControlCommand command, long nowMillis) {
+    return commands.cancelIfBlocked(command, nowMillis);
+  }
+
   public void replanIfDue() {
     replans.proposeIfDue(onReplanned);
   }
 
-  public void abortIdleLoads(long nowMillis) {
+  public void runBackgroundRound(long nowMillis) {
+    commands.completePlanned();
     idleLoads.abortIfDue(nowMillis);
   }
 
