@@ -14,5 +14,15 @@ Only the chosen options were built. The others were rejected by reasoning, and h
 
 Backups copied each partition's latest checkpoint, which could be later in an earlier stage than in the next. They now copy the released checkpoint of every stage but the last.
 
-`StagesTest` compares the rows of all three stages with a model under random faults. Alerts and the session bound are checked only in the test kit.
+## Memory and skew
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Sessions without a start date | The first bound evicts all of them, and needs an option that rejects their updates. | At first no bound reached them, so the option silently freed nothing. Eviction by the last update cannot tell a resumed session from a new one, and would bill its counter again. |
+| Subscribers without an account | 1,009 fixed accounts. | One empty account put all their rows on one partition. An account each would double the rows that are committed. |
+| Accounts' closed months | Adjustment rows, as for subscribers. | One row per month was never final, and never evicted. |
+
+The review also found that the upgrade check derived the job's schemas from each later stage, which fails when the first of three stages is the default output.
+
+`bin/simulate` runs `session-totals`, and a two-stage job with poison records and refused rows, against models of every output, event and eviction.
 The CPU cost and the latency of `session-totals` have not been measured.

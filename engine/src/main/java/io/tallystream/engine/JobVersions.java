@@ -43,6 +43,19 @@ public final class JobVersions {
    * @throws IllegalArgumentException naming the first difference that prevents it
    */
   public static void checkCompatible(Pipeline current, Pipeline next) {
+    List<Pipeline> stages = current.listStages();
+    checkEqual("stage count", stages.size(), next.listStages().size());
+    for (int index = 0; index < stages.size(); index++) {
+      checkStageCompatible(stages.get(index), next.listStages().get(index));
+    }
+    if (stages.size() > 1) {
+      checkEqual("fields of a job with several stages", current.getSchemas(), next.getSchemas());
+      // A table's rows are stored in the partitions of the stage that joined it at its load.
+      checkEqual("tables of each stage", listTableNames(current), listTableNames(next));
+    }
+  }
+
+  private static void checkStageCompatible(Pipeline current, Pipeline next) {
     checkInputFields(current.source().getInputSchema(), next.source().getInputSchema());
     checkCoveredFields("key", new Schema(current.keyFields()), new Schema(next.keyFields()));
     checkEqual("partition field count", current.partitionFieldCount(), next.partitionFieldCount());
@@ -50,8 +63,6 @@ public final class JobVersions {
     checkCoveredFields("state", current.getStateSchema(), next.getStateSchema());
     checkEqual("event outputs", current.eventOutputs(), next.eventOutputs());
     checkEqual("output name", current.outputName(), next.outputName());
-    checkEqual("stage count", current.listStages().size(), next.listStages().size());
-    current.nextStage().ifPresent(stage -> checkCompatible(stage, next.nextStage().orElseThrow()));
     checkEqual("aggregates", describeAggregates(current), describeAggregates(next));
     checkEqual(
         "use of expiry", StateLayout.needsStatusField(current), StateLayout.needsStatusField(next));
@@ -61,11 +72,6 @@ public final class JobVersions {
     }
     current.keyBound().ifPresent(bound -> checkBoundKept(bound, next.keyBound()));
     checkEqual("window", describeWindow(current), describeWindow(next));
-    if (current.nextStage().isPresent()) {
-      checkEqual("fields of a job with several stages", current.getSchemas(), next.getSchemas());
-      // A table's rows are stored in the partitions of the stage that joined it at its load.
-      checkEqual("tables of each stage", listTableNames(current), listTableNames(next));
-    }
     for (LookupTable table : next.getLookupTables()) {
       for (LookupTable previous : current.getLookupTables()) {
         if (previous.name().equals(table.name())) {

@@ -39,8 +39,7 @@ public final class PeriodTotalsJob implements Job {
 
   private static final Field CYCLE_DAY = Field.ofInteger("cycle_day", 0, 31);
   static final Field BILLING_PERIOD = Field.ofDate("billing_period");
-  private static final Field ADJUSTMENT_BATCH =
-      Field.ofInteger("adjustment_batch", 0, Long.MAX_VALUE);
+  static final Field ADJUSTMENT_BATCH = Field.ofInteger("adjustment_batch", 0, Long.MAX_VALUE);
 
   /**
    * The day of the month on which a subscriber's periods start, until the first of its {@link
@@ -76,6 +75,12 @@ public final class PeriodTotalsJob implements Job {
                         : 0)
             .keyBy(SUBSCRIBER_ID, BILLING_PERIOD, RATING_GROUP, ADJUSTMENT_BATCH)
             .aggregate(aggregates);
+    return evictClosedPeriods(totals, parameters);
+  }
+
+  /** The key of {@code totals} must include {@link #ADJUSTMENT_BATCH}. */
+  static Pipeline evictClosedPeriods(Pipeline totals, JobParameters parameters) {
+    long lastClosedDay = getLastClosedDay(parameters);
     // A later record for a closed period has another adjustment_batch, and so replaces no row.
     return lastClosedDay == Long.MIN_VALUE
         ? totals

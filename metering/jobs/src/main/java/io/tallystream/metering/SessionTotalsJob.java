@@ -1,5 +1,6 @@
 package io.tallystream.metering;
 
+import static io.tallystream.metering.PeriodTotalsJob.ADJUSTMENT_BATCH;
 import static io.tallystream.metering.SessionCounters.BILLING_PERIOD;
 import static io.tallystream.metering.SessionCounters.DOWNLINK_DELTA;
 import static io.tallystream.metering.SessionCounters.RECORD_COUNT;
@@ -25,6 +26,7 @@ import java.time.LocalDate;
 import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Bills cumulative counters in three stages: by session, by subscriber and month, and by account
@@ -36,18 +38,26 @@ public final class SessionTotalsJob implements Job {
   /** The parameter that evicts every session that started on or before its date. */
   public static final String SESSIONS_CLOSED_THROUGH = "sessions_closed_through";
 
+  /**
+   * The parameter that rejects updates without a start date. Eviction needs it, because such an
+   * update could continue an evicted session, whose usage would then be billed again.
+   */
+  public static final String REQUIRE_START_DATE = "require_session_start_date";
+
   public static final Field SESSION_ID = Field.ofString("session_id");
   public static final Field SESSION_START_DATE = Field.ofDate("session_start_date").asOptional();
   public static final Schema SCHEMA =
       UsageRecord.SCHEMA.appendFields(List.of(SESSION_ID, SESSION_START_DATE));
 
-  /** The start date or, for a session without one, the greatest date, which no bound reaches. */
-  private static final Field CLOSING_DATE = Field.ofDate("closing_date");
-
+  private static final long DAY_MILLIS = 86_400_000;
   private static final Field ACCOUNT_ID = Field.ofString("account_id");
   private static final Field ALLOWANCE_BYTES =
       Field.ofInteger("allowance_bytes", 0, Long.MAX_VALUE);
   private static final Field THRESHOLD_PERCENT = Field.ofInteger("threshold_percent", 0, 100);
+
+  /** Spread the subscribers without an account over the partitions. The count is a prime. */
+  private static final List<String> UNASSIGNED_ACCOUNT_IDS =
+      IntStream.range(0, 1009).mapToObj(index -> "_unassigned_" + index).toList();
 
   public static final LookupTable ACCOUNTS =
       LookupTable.of("accounts", SUBSCRIBER_ID, ACCOUNT_ID)
@@ -70,10 +80,11 @@ public final class SessionTotalsJob implements Job {
 
   /** Returns this job for {@code updates}, which have the fields of {@link #SCHEMA}. */
   public static Pipeline defineStages(RecordStream updates, JobParameters parameters) {
-    parameters.checkNames(PeriodTotalsJob.CLOSED_THROUGH, SESSIONS_CLOSED_THROUGH);
+    parameters.checkNames(
+        PeriodTotalsJob.CLOSED_THROUGH, SESSIONS_CLOSED_THROUGH, REQUIRE_START_DATE);
     return defineSessions(updates, parameters)
         .forwardTo(defineSubscribers(parameters))
-        .forwardTo(defineAccounts());
+        .forwardTo(defineAccounts(parameters));
   }
 
   @Override
@@ -91,7 +102,7 @@ public final class SessionTotalsJob implements Job {
                     text -> Map.of(KeyBound.CLOSED_THROUGH, LocalDate.parse(text).toString()))
                 .orElse(Map.of()));
     KeyedStream sessions =
-        UsageRecord.rejectLargeVolumes(updates)
+        checkStartDates(UsageRecord.rejectLargeVolumes(updates), parameters)
             .rejectIf(row -> row.getString(SESSION_ID).isEmpty(), "session_id_empty")
             .withLong(
                 BILLING_PERIOD,
@@ -101,16 +112,37 @@ public final class SessionTotalsJob implements Job {
                             row.getLong(EVENT_TIME),
                             row.getBatchContext().zoneRules().orElse(localRules)),
                         1))
-            .withLong(
-                CLOSING_DATE,
-                row ->
-                    row.getLong(SESSION_START_DATE) == 0
-                        ? CLOSING_DATE.maximum()
-                        : row.getLong(SESSION_START_DATE))
-            .keyBy(SUBSCRIBER_ID, SESSION_ID, RATING_GROUP, CLOSING_DATE);
+            .keyBy(SUBSCRIBER_ID, SESSION_ID, RATING_GROUP, SESSION_START_DATE);
     return SessionCounters.defineStage(sessions)
-        .closeBy(CLOSING_DATE, bound)
+        .closeBy(SESSION_START_DATE, bound)
         .nameOutput("sessions");
+  }
+
+  private static RecordStream checkStartDates(RecordStream updates, JobParameters parameters) {
+    // No bound could reach a date in the future. A local date is at most a day after UTC's.
+    RecordStream plausible =
+        updates.rejectIf(
+            row ->
+                row.getLong(SESSION_START_DATE)
+                    > Math.floorDiv(row.getLong(EVENT_TIME), DAY_MILLIS) + 1,
+            "session_start_date_after_event_time");
+    if (parameters.findValue(REQUIRE_START_DATE, SessionTotalsJob::parseBoolean).orElse(false)) {
+      return plausible.rejectIf(
+          row -> row.getLong(SESSION_START_DATE) == 0, "session_start_date_missing");
+    }
+    if (parameters.values().containsKey(SESSIONS_CLOSED_THROUGH)) {
+      throw new IllegalArgumentException(
+          "%s needs %s=true: it also evicts every session without a session_start_date, and updates without one are then rejected"
+              .formatted(SESSIONS_CLOSED_THROUGH, REQUIRE_START_DATE));
+    }
+    return plausible;
+  }
+
+  private static boolean parseBoolean(String text) {
+    if (!text.equals("true") && !text.equals("false")) {
+      throw new IllegalArgumentException("expected true or false");
+    }
+    return text.equals("true");
   }
 
   private static Pipeline defineSubscribers(JobParameters parameters) {
@@ -124,26 +156,41 @@ public final class SessionTotalsJob implements Job {
   }
 
   private static void forwardToAccount(Row delta, KeyedState subscriber) {
+    String accountId = delta.getString(ACCOUNT_ID);
+    if (accountId.isEmpty()) {
+      accountId =
+          UNASSIGNED_ACCOUNT_IDS.get(
+              Math.floorMod(delta.getLong(SUBSCRIBER_ID), UNASSIGNED_ACCOUNT_IDS.size()));
+    }
     subscriber
         .forwardRow()
-        .setString(ACCOUNT_ID, delta.getString(ACCOUNT_ID))
+        .setString(ACCOUNT_ID, accountId)
+        .setLong(ADJUSTMENT_BATCH, delta.getLong(ADJUSTMENT_BATCH))
         .setLong(BILLING_PERIOD, delta.getLong(BILLING_PERIOD))
         .setLong(UPLINK_DELTA, delta.getLong(UPLINK_DELTA))
         .setLong(DOWNLINK_DELTA, delta.getLong(DOWNLINK_DELTA))
         .setLong(RECORD_COUNT, delta.getLong(RECORD_COUNT));
   }
 
-  private static Pipeline defineAccounts() {
-    return Pipeline.readFrom(
-            Schema.of(ACCOUNT_ID, BILLING_PERIOD, UPLINK_DELTA, DOWNLINK_DELTA, RECORD_COUNT))
-        .join(ALLOWANCES)
-        .keyBy(ACCOUNT_ID, BILLING_PERIOD)
-        .process(
-            List.of(UPLINK_DELTA, DOWNLINK_DELTA, RECORD_COUNT),
-            List.of(THRESHOLD_PERCENT),
-            SessionTotalsJob::addToAccount)
-        .emitTo(ALERTS)
-        .nameOutput("accounts");
+  private static Pipeline defineAccounts(JobParameters parameters) {
+    Pipeline accounts =
+        Pipeline.readFrom(
+                Schema.of(
+                    ACCOUNT_ID,
+                    BILLING_PERIOD,
+                    ADJUSTMENT_BATCH,
+                    UPLINK_DELTA,
+                    DOWNLINK_DELTA,
+                    RECORD_COUNT))
+            .join(ALLOWANCES)
+            .keyBy(ACCOUNT_ID, BILLING_PERIOD, ADJUSTMENT_BATCH)
+            .process(
+                List.of(UPLINK_DELTA, DOWNLINK_DELTA, RECORD_COUNT),
+                List.of(THRESHOLD_PERCENT),
+                SessionTotalsJob::addToAccount)
+            .emitTo(ALERTS)
+            .nameOutput("accounts");
+    return PeriodTotalsJob.evictClosedPeriods(accounts, parameters);
   }
 
   private static void addToAccount(Row delta, KeyedState account) {
@@ -153,7 +200,9 @@ public final class SessionTotalsJob implements Job {
             account.addLong(DOWNLINK_DELTA, delta.getLong(DOWNLINK_DELTA)));
     account.addLong(RECORD_COUNT, delta.getLong(RECORD_COUNT));
     long allowanceBytes = delta.getLong(ALLOWANCE_BYTES);
-    if (allowanceBytes > 0 && usedBytes >= allowanceBytes - allowanceBytes / 5) {
+    if (allowanceBytes > 0
+        && delta.getLong(ADJUSTMENT_BATCH) == 0
+        && usedBytes >= allowanceBytes - allowanceBytes / 5) {
       emitAlertOnce(account, 80);
       if (usedBytes >= allowanceBytes) {
         emitAlertOnce(account, 100);

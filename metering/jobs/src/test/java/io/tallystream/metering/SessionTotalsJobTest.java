@@ -2,6 +2,7 @@ package io.tallystream.metering;
 
 import static io.tallystream.engine.testkit.JobTester.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.engine.testkit.JobTester;
 import java.time.Duration;
@@ -16,6 +17,12 @@ class SessionTotalsJobTest {
   private static final LocalDate DECEMBER = LocalDate.parse("2025-12-01");
   private static final LocalDate JANUARY = LocalDate.parse("2026-01-01");
   private static final LocalDate START = LocalDate.parse("2025-12-30");
+  private static final Map<String, String> SESSION_BOUND =
+      Map.of(
+          SessionTotalsJob.SESSIONS_CLOSED_THROUGH,
+          START.toString(),
+          SessionTotalsJob.REQUIRE_START_DATE,
+          "true");
 
   private final SessionTotalsJob job = new SessionTotalsJob();
   private final JobTester tester = new JobTester(job, Instant.parse("2026-01-02T00:00:00Z"));
@@ -43,7 +50,7 @@ class SessionTotalsJobTest {
     addUpdate("1", 1, 3500);
     tester.runBatch();
     long keyCount = tester.getKeyCount();
-    tester.upgradeJob(job, Map.of(SessionTotalsJob.SESSIONS_CLOSED_THROUGH, START.toString()));
+    tester.upgradeJob(job, SESSION_BOUND);
     addUpdate("1", 1, 4000);
     assertThat(tester.runBatch().getRejectReasons()).containsExactly("key_finalized");
     assertThat(tester.getKeyCount()).isEqualTo(keyCount - 1);
@@ -67,7 +74,42 @@ class SessionTotalsJobTest {
     assertThat(tester.getEvents("alerts"))
         .containsExactly(createRow("family", 80, DECEMBER), createRow("family", 100, DECEMBER));
     assertThat(tester.getLedgerRows("accounts"))
-        .containsExactly(createRow("family", DECEMBER, 1200, 1200, 5));
+        .containsExactly(createRow("family", DECEMBER, 0, 1200, 1200, 5));
+  }
+
+  @Test
+  void evictsSessionWithoutStartDateOnlyWhenDatesAreRequired() {
+    Instant time = Instant.parse("2025-12-31T00:00:00Z");
+    tester.addRecord("1", time, 0, 5, 5, "session", LocalDate.EPOCH);
+    tester.addRecord("1", time, 0, 5, 5, "session", JANUARY.plusDays(1));
+    assertThat(tester.runBatch().getRejectReasons())
+        .containsExactly("session_start_date_after_event_time");
+    long keyCount = tester.getKeyCount();
+    assertThatThrownBy(
+            () ->
+                tester.upgradeJob(
+                    job, Map.of(SessionTotalsJob.SESSIONS_CLOSED_THROUGH, "2025-01-01")))
+        .hasMessageContaining("needs require_session_start_date=true");
+    tester.upgradeJob(job, SESSION_BOUND);
+    tester.addRecord("1", time, 0, 9, 9, "session", LocalDate.EPOCH);
+    assertThat(tester.runBatch().getRejectReasons()).containsExactly("session_start_date_missing");
+    assertThat(tester.getKeyCount()).isEqualTo(keyCount - 1);
+  }
+
+  @Test
+  void spreadsSubscribersWithoutAccountAndEvictsTheirClosedMonth() {
+    addUpdate("1", 0, 100);
+    addUpdate("2", 0, 100);
+    tester.runBatch();
+    tester.upgradeJob(job, Map.of(PeriodTotalsJob.CLOSED_THROUGH, DECEMBER.toString()));
+    addUpdate("1", 1, 130);
+    tester.runBatch();
+    assertThat(tester.getLedgerRows("accounts"))
+        .hasSize(3)
+        .extracting(row -> row.subList(1, 4))
+        .containsExactlyInAnyOrder(
+            createRow(DECEMBER, 0, 100), createRow(DECEMBER, 0, 100), createRow(DECEMBER, 2, 30));
+    assertThat(tester.getKeyCount()).isEqualTo(2);
   }
 
   private void addUpdate(String subscriberId, int dayIndex, long counterBytes) {

@@ -17,6 +17,7 @@ import io.tallystream.simulation.model.BlockContents;
 import io.tallystream.simulation.model.FaultyJobModel;
 import io.tallystream.simulation.model.JobModel;
 import io.tallystream.simulation.model.PeriodTotalsModel;
+import io.tallystream.simulation.model.SessionTotalsModel;
 import io.tallystream.simulation.model.SharedChargesModel;
 import io.tallystream.simulation.model.UsageTotalsModel;
 import io.tallystream.simulation.model.WindowedUsageModel;
@@ -105,6 +106,7 @@ public final class SimulationRun {
   public static SimulationRun drawRun(Simulator simulator) {
     ClusterShape shape = ClusterShape.drawShape(simulator);
     TrafficProfile profile = TrafficProfile.drawProfile(simulator, shape);
+    boolean allowsStages = shape.getPartitionCount() >= 3 && !shape.hasExternalSink();
     JobModel model =
         switch (simulator.getRandom().nextInt(5)) {
           case 0 -> new PeriodTotalsModel(shape.getPartitionCount());
@@ -112,8 +114,11 @@ public final class SimulationRun {
           case 2 ->
               new SharedChargesModel(
                   simulator.getRandom().nextBoolean(), shape.getPartitionCount());
-          case 3 -> new FaultyJobModel();
-          default -> new UsageTotalsModel();
+          case 3 -> new FaultyJobModel(allowsStages && simulator.getSeed() % 3 == 0);
+          default ->
+              allowsStages && simulator.getSeed() % 3 != 0
+                  ? new SessionTotalsModel(shape.getPartitionCount())
+                  : new UsageTotalsModel();
         };
     return new SimulationRun(simulator, shape, profile, model);
   }

@@ -96,7 +96,7 @@ class DecoderFuzzTest {
 
   @Test
   void fuzzesForwardedBlocks() {
-    CompiledJob stagedJob = JobCompiler.compileJob(new SessionTotalsModel().getJob(), 3);
+    CompiledJob stagedJob = JobCompiler.compileJob(new SessionTotalsModel(3).getJob(), 3);
     BitSet partitions = new BitSet();
     partitions.set(0);
     PlanRange range = PlanRange.newBuilder().setRecordCount(RECORD_COUNT).build();

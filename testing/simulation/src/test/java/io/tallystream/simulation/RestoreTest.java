@@ -219,7 +219,7 @@ class RestoreTest extends ScenarioTestBase {
 
   @SeededTest
   void restoresJobWithSeveralStages(long seed) throws IOException {
-    model = new SessionTotalsModel();
+    model = new SessionTotalsModel(shape.getPartitionCount());
     startWithBackup(seed);
     simulator.runFor(simulator.drawLogUniform(100, 10_000));
     copyArchive(cluster).checkRestore(run);

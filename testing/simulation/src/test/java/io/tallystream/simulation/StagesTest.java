@@ -2,27 +2,34 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.simulation.cluster.HttpExchange;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults;
+import io.tallystream.simulation.model.Rows;
 import io.tallystream.simulation.model.SessionTotalsModel;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** A job with three keyed stages, while nodes fail. */
 class StagesTest extends ScenarioTestBase {
   @SeededTest
   void matchesModelUnderRandomFaults(long seed) {
-    model = new SessionTotalsModel();
+    model = new SessionTotalsModel(shape.getPartitionCount());
     createCluster(seed);
+    Set<Long> checkedBatches = new HashSet<>();
+    scheduleAccountRead(checkedBatches);
     run.runWithRandomFaults();
+    assertThat(checkedBatches).hasSizeGreaterThan(1);
   }
 
   @SeededTest
   void rebuildsLostPartitionsWithoutRestartingSurvivors(long seed) {
-    model = new SessionTotalsModel();
     shape.setWorkerCount(4).setPartitionCount(9);
+    model = new SessionTotalsModel(shape.getPartitionCount());
     startCluster(seed);
     SimulatedNode lostWorker = getWorker((int) (seed % 4));
     Set<Long> survivingAttempts = listAttemptsExcept(lostWorker);
@@ -38,11 +45,39 @@ class StagesTest extends ScenarioTestBase {
 
   @SeededTest
   void replaysAllStagesAfterLossOfLedgerAndWorker(long seed) {
-    model = new SessionTotalsModel();
+    model = new SessionTotalsModel(shape.getPartitionCount());
     startCluster(seed);
     wipeNodes(cluster.listNodes(Role.LEDGER));
     faults.killNodes(List.of(getWorker(0))).endFault();
     run.finishRun();
+  }
+
+  /** Compares the sums of the accounts that a reader gets with those of the batch's subscribers. */
+  private void scheduleAccountRead(Set<Long> checkedBatches) {
+    List<SimulatedNode> nodes = cluster.listNodes(Role.LEDGER);
+    HttpExchange.getResource(
+        nodes.get(simulator.getRandom().nextInt(nodes.size())),
+        "/v1/totals?read.output_name=accounts",
+        response -> {
+          if (response.status() == 200) {
+            long batch = Long.parseLong(response.headers().get("Tally-Batch"));
+            Schema schema =
+                cluster.getSchemas().findTableOutput("accounts").orElseThrow().outputSchema();
+            assertThat(sumVolumes(Rows.parseJsonLines(schema, response.body())))
+                .as("seed=%d, batch=%d", simulator.getSeed(), batch)
+                .isEqualTo(sumVolumes(run.getHistory().getExpectedOutput(batch).listTotals()));
+            checkedBatches.add(batch);
+          }
+        });
+    simulator.schedule(300, () -> scheduleAccountRead(checkedBatches));
+  }
+
+  /** Sums the last three fields: uplink bytes, downlink bytes and record count. */
+  private static List<Long> sumVolumes(List<List<Object>> rows) {
+    return IntStream.of(3, 2, 1)
+        .mapToObj(
+            offset -> rows.stream().mapToLong(row -> (long) row.get(row.size() - offset)).sum())
+        .toList();
   }
 
   private Set<Long> listAttemptsExcept(SimulatedNode excluded) {

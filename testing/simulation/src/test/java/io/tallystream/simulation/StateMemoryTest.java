@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
+import io.tallystream.simulation.model.SessionTotalsModel;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.workload.TrafficProfile;
 import io.tallystream.worker.spill.SpillDirectory;
@@ -15,6 +16,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** State beyond the workers' heaps is spilled, and neither stops billing nor changes a total. */
 class StateMemoryTest extends ScenarioTestBase {
+  private static final int PARTITION_COUNT = 32;
+
   @SeededTest
   void billsThroughFaultsAndDeletesSpillFilesOnceTheStateFits(long seed) {
     startWithSpilledState(seed);
@@ -66,6 +69,18 @@ class StateMemoryTest extends ScenarioTestBase {
     finishWithDefaultHeaps();
   }
 
+  @SeededTest
+  void spillsEveryStageThroughLossOfWorker(long seed) {
+    model = new SessionTotalsModel(PARTITION_COUNT);
+    startWithGrowingState(seed);
+    setHeaps(measureWorkerState() / 10);
+    run.waitUntil("spill files", () -> countSpillFiles() > shape.getPartitionCount() * 2 / 3);
+    ActiveFault loss = faults.killNodes(List.of(getWorker(0)));
+    waitForNewRecords();
+    loss.endFault();
+    finishWithDefaultHeaps();
+  }
+
   private void startWithSpilledState(long seed) {
     startWithGrowingState(seed);
     setHeaps(measureWorkerState() / 3);
@@ -108,7 +123,7 @@ class StateMemoryTest extends ScenarioTestBase {
 
   private void startWithGrowingState(long seed) {
     traffic = new TrafficProfile(3, 5_000, 8, 100, 0, 0, 0, 0, false);
-    shape.setPartitionCount(32);
+    shape.setPartitionCount(PARTITION_COUNT);
     startCluster(seed);
     simulator.runFor(5_000);
   }

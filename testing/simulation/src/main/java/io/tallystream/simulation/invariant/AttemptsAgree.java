@@ -3,6 +3,9 @@ package io.tallystream.simulation.invariant;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.data.StageOutput;
+import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.protocol.proto.EventChunk;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.simulation.model.BatchHistory;
@@ -13,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Invariant 4: every attempt at a (plan, partition) yields the same output, and a batch has an
@@ -71,15 +75,21 @@ final class AttemptsAgree implements Invariant {
     List<List<Object>> evictedRows = new ArrayList<>();
     List<List<Object>> rejects = new ArrayList<>();
     List<List<Object>> namedRows = new ArrayList<>();
+    List<List<Object>> events = new ArrayList<>();
     for (PartitionOutput output : outputs.values()) {
       int stageIndex = schemas.selectPartition(output.getPartition(), partitionCount).stageIndex();
       if (stageIndex == schemas.stageIndex()) {
         rows.addAll(listChangedRows(output));
         evictedRows.addAll(Rows.decodeRows(schemas.outputSchema(), output.getFinalRows()));
       } else {
-        listChangedRows(output)
-            .forEach(row -> namedRows.add(List.of(schemas.stages().get(stageIndex).name(), row)));
+        StageOutput stage = schemas.stages().get(stageIndex);
+        Stream.of(listChangedRows(output), Rows.decodeRows(stage.schema(), output.getFinalRows()))
+            .flatMap(List::stream)
+            .forEach(row -> namedRows.add(List.of(stage.name(), row)));
       }
+      output.getEventsList().stream()
+          .filter(chunk -> chunk.getOutputName().equals(schemas.eventOutputs().get(0).name()))
+          .forEach(chunk -> events.addAll(decodeEvents(chunk)));
       rejects.addAll(Rows.decodeRows(schemas.getRejectSchema(), output.getRejects()));
     }
     rows.addAll(evictedRows);
@@ -87,11 +97,21 @@ final class AttemptsAgree implements Invariant {
     ExpectedOutput expected = history.getExpectedOutput(batch);
     Rows.findDifference(rows, expected.listChangedRows())
         .or(() -> Rows.findDifference(namedRows, expected.listNamedRows()))
+        .or(() -> Rows.findDifference(events, expected.getEvents()))
         .or(() -> Rows.findDifference(rejects, expected.getRejects()))
         .ifPresent(
             difference -> {
               throw createViolation("the outputs of batch=%d have %s".formatted(batch, difference));
             });
+  }
+
+  private List<List<Object>> decodeEvents(EventChunk chunk) {
+    return Rows.decodeRows(
+        schemas.eventOutputs().get(0).schema(),
+        EncodedRows.newBuilder()
+            .setRowCount(chunk.getRowCount())
+            .setColumns(chunk.getColumns())
+            .build());
   }
 
   private List<List<Object>> listChangedRows(PartitionOutput output) {

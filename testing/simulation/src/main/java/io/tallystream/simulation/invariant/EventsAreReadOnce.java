@@ -1,8 +1,5 @@
 package io.tallystream.simulation.invariant;
 
-import io.tallystream.api.data.ByteSlice;
-import io.tallystream.api.data.Columns;
-import io.tallystream.formats.TextFormat;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.events.EventCursor;
@@ -13,9 +10,6 @@ import io.tallystream.simulation.model.BatchHistory;
 import io.tallystream.simulation.model.CountEventsModel;
 import io.tallystream.simulation.model.Rows;
 import io.tallystream.simulation.runtime.Simulator;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -79,7 +73,8 @@ public final class EventsAreReadOnce {
       reportViolation("status=" + response.status());
       return;
     }
-    for (List<Object> row : parseRows(response.body())) {
+    for (List<Object> row :
+        Rows.parseJsonLines(CountEventsModel.COUNTS.getReadSchema(), response.body())) {
       List<List<Object>> rows =
           rowsByBatch.computeIfAbsent((Long) row.get(0), batch -> new ArrayList<>());
       List<Object> previous = rows.isEmpty() ? List.of(0L, -1L, 0L) : rows.get(rows.size() - 1);
@@ -111,17 +106,5 @@ public final class EventsAreReadOnce {
     simulator.reportFailure(
         new AssertionError(
             "EventsAreReadOnce: the read with %s got %s".formatted(positionParameter, detail)));
-  }
-
-  private static List<List<Object>> parseRows(ByteSlice body) {
-    Columns rows = new Columns(CountEventsModel.COUNTS.getReadSchema(), 0);
-    try {
-      TextFormat.JSON_LINES
-          .openReader(new ByteArrayInputStream(body.toByteArray()), rows.getSchema())
-          .readRows(rows, Integer.MAX_VALUE);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-    return Rows.listRows(rows);
   }
 }

@@ -35,7 +35,7 @@ public final class ExpectedOutput {
     return rejects;
   }
 
-  /** Returns the batch's events without their ids. */
+  /** Returns the batch's events of the job's first event output, without their ids. */
   public List<List<Object>> getEvents() {
     return events;
   }

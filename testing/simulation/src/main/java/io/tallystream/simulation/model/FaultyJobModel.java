@@ -2,9 +2,13 @@ package io.tallystream.simulation.model;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.MutableRow;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.RecordRejectedException;
+import io.tallystream.api.job.RecordStream;
 import io.tallystream.coordinator.metadata.jobs.JobRegistry;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.metering.UsageRecord;
@@ -22,17 +26,30 @@ import java.util.random.RandomGenerator;
 /**
  * The model of a job whose versions have different tariffs and defects. Of three versions, one has
  * poison records in both stages, one a predicate that throws an {@link Error} for some keys, which
- * only an upgrade ends, and one no defect.
+ * only an upgrade ends, and one no defect. With two stages, the defects of the keyed functions are
+ * in the second, which also refuses some records.
  */
 public final class FaultyJobModel implements JobModel {
   private static final Field CENTS = Field.ofInteger("cents");
   private static final Field RECORD_COUNT = Field.ofInteger("record_count");
   private static final Field UNITS = Field.ofInteger("units");
   private static final long MAX_UNITS = 1_000;
+  private static final long REFUSED_UNITS = 13;
   private static final long FAILING_KEY_MODULUS = 37;
   private static final long POISON_MODULUS = 1_499;
 
   private final Map<Long, List<Long>> totalsBySubscriber = new HashMap<>();
+
+  private final Map<Long, Long> forwardedCountsBySubscriber = new HashMap<>();
+  private final boolean hasTwoStages;
+
+  public FaultyJobModel() {
+    this(false);
+  }
+
+  public FaultyJobModel(boolean hasTwoStages) {
+    this.hasTwoStages = hasTwoStages;
+  }
 
   /** What the job's defects throw. */
   private static final class PlantedError extends Error {
@@ -63,6 +80,16 @@ public final class FaultyJobModel implements JobModel {
       if (isPoison(versionNumber, usage.downlinkBytes() % MAX_UNITS + totals.get(0))) {
         output.addReject(record, formatReason("the keyed function"));
         continue;
+      }
+      if (hasTwoStages) {
+        output.putNamedRow(
+            "forwarded",
+            List.of(usage.subscriberId()),
+            List.of(forwardedCountsBySubscriber.merge(usage.subscriberId(), 1L, Long::sum)));
+        if (usage.uplinkBytes() % MAX_UNITS == REFUSED_UNITS) {
+          output.addReject(record, "partial_record: refused by stage 2: refused_units");
+          continue;
+        }
       }
       List<Long> next = List.of(totals.get(0) + cents, totals.get(1) + 1);
       totalsBySubscriber.put(usage.subscriberId(), next);
@@ -115,12 +142,33 @@ public final class FaultyJobModel implements JobModel {
     return versionNumber % 3 == 1;
   }
 
-  private static Pipeline definePipeline(long versionNumber) {
-    return Pipeline.readFrom(UsageRecord.SCHEMA)
-        .withLong(
-            UNITS,
-            row -> checkValue(versionNumber, row.getLong(UsageRecord.UPLINK_BYTES)) % MAX_UNITS)
+  private Pipeline definePipeline(long versionNumber) {
+    RecordStream records =
+        Pipeline.readFrom(UsageRecord.SCHEMA)
+            .withLong(
+                UNITS,
+                row ->
+                    checkValue(versionNumber, row.getLong(UsageRecord.UPLINK_BYTES)) % MAX_UNITS);
+    if (!hasTwoStages) {
+      return defineTotals(records, versionNumber);
+    }
+    Schema forwarded = Schema.of(UsageRecord.SUBSCRIBER_ID, UsageRecord.DOWNLINK_BYTES, UNITS);
+    return records
         .keyBy(UsageRecord.SUBSCRIBER_ID)
+        .process(
+            List.of(RECORD_COUNT),
+            List.of(),
+            (row, state) -> {
+              state.addLong(RECORD_COUNT, 1);
+              MutableRow target = state.forwardRow();
+              forwarded.fields().forEach(field -> target.setLong(field, row.getLong(field)));
+            })
+        .nameOutput("forwarded")
+        .forwardTo(defineTotals(Pipeline.readFrom(forwarded), versionNumber));
+  }
+
+  private Pipeline defineTotals(RecordStream rows, long versionNumber) {
+    return rows.keyBy(UsageRecord.SUBSCRIBER_ID)
         .process(
             List.of(CENTS, RECORD_COUNT),
             List.of(),
@@ -129,6 +177,9 @@ public final class FaultyJobModel implements JobModel {
               checkValue(
                   versionNumber,
                   row.getLong(UsageRecord.DOWNLINK_BYTES) % MAX_UNITS + state.getLong(CENTS));
+              if (hasTwoStages && row.getLong(UNITS) == REFUSED_UNITS) {
+                throw new RecordRejectedException("refused_units");
+              }
               state.addLong(CENTS, row.getLong(UNITS) * (versionNumber + 1));
             })
         .finalizeWhen(

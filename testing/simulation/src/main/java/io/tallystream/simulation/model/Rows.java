@@ -1,11 +1,16 @@
 package io.tallystream.simulation.model;
 
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
+import io.tallystream.formats.TextFormat;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.EncodedRows;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +27,18 @@ public final class Rows {
     Columns columns = new Columns(schema, encoded.getRowCount());
     RowCodec.appendRows(encoded, columns);
     return listRows(columns);
+  }
+
+  public static List<List<Object>> parseJsonLines(Schema schema, ByteSlice body) {
+    Columns rows = new Columns(schema, 0);
+    try {
+      TextFormat.JSON_LINES
+          .openReader(new ByteArrayInputStream(body.toByteArray()), schema)
+          .readRows(rows, Integer.MAX_VALUE);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return listRows(rows);
   }
 
   public static List<List<Object>> listRows(Columns columns) {
