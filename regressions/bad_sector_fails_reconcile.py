@@ -33,10 +33,6 @@ def run_case(work_directory):
     del os.environ["LD_PRELOAD"]
     cluster.start_cluster()
     cluster.require_outcomes(1100)
-    # A stop may precede the file's end marker, which a start beside a bad sector cannot add. The next start takes that for damage.
-    if "input_possibly_lost" in cluster.list_alarm_codes():
-        require_condition(cluster.wait_for_replication(), "fully_replicated is false after the fault")
-        cluster.run_tally("cluster", "dismiss-loss", "1", check=True)
     actual["readable"] = run_reconcile(cluster)
     expected = {"bad_sector": (True, 0, False) if IS_CONTROL else (False, 1, True), "readable": (0, False)}
     return report_result(expected, actual, actual == expected)

@@ -28,6 +28,11 @@ public final class OutageTracker {
             String.valueOf(failure.getMessage()));
   }
 
+  /** Returns whether a recent failure has not been followed by {@link #endOutage}. */
+  public synchronized boolean hasOutage() {
+    return findOutage().isPresent();
+  }
+
   public synchronized void endOutage() {
     outage = null;
   }

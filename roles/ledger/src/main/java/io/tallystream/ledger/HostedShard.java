@@ -61,6 +61,12 @@ final class HostedShard {
   /** Whether a session ended during the write of a batch, and no later one has published. */
   private boolean batchWriteFailed;
 
+  /**
+   * Whether the last session followed a failure and was shorter than {@link
+   * #MIN_HEALTHY_SESSION_MILLIS}.
+   */
+  private boolean lastSessionWasShort;
+
   private long highestEpoch;
   private long openMillis;
 
@@ -212,16 +218,21 @@ final class HostedShard {
   /**
    * Ends the outage if the storage worked in {@code endedSession}. After a failed write of a batch,
    * only a published batch shows that; otherwise a completed fence does, since an idle shard
-   * publishes nothing. A storage that fails again soon after each opening is failing in any case.
+   * publishes nothing. A storage that fails soon after two consecutive openings is failing in any
+   * case.
    */
   private void updateOutage(ShardSession endedSession, ShardStorage storage) {
     boolean hasPublished =
         endedSession.getPublishedBatch() > storage.initialView().status().getPublishedBatch();
     long durationMillis = environment.getEventLoop().getMonotonicMillis() - openMillis;
+    boolean wasFailing = outages.hasOutage();
+    boolean isShort = durationMillis < MIN_HEALTHY_SESSION_MILLIS;
     if ((hasPublished || (endedSession.isReady() && !batchWriteFailed))
-        && durationMillis >= MIN_HEALTHY_SESSION_MILLIS) {
+        && !(isShort && lastSessionWasShort)) {
       outages.endOutage();
     }
+    // The session before an outage does not count, however short it was.
+    lastSessionWasShort = isShort && wasFailing;
     batchWriteFailed =
         endedSession.hasUnfinishedBatchWrite() || (batchWriteFailed && !hasPublished);
   }

@@ -12,7 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Two storage failures, 15 s apart, with an open storage and no published batch in between. */
+/** Storage failures that span more than 10 s, with an open storage in between. */
 class StorageAlarmTest {
   private static final String ALARM_CODE = "ledger_storage_failing";
 
@@ -42,6 +42,28 @@ class StorageAlarmTest {
     assertThat(alarmCodes).doesNotContain(ALARM_CODE);
   }
 
+  /** After a failover, PostgreSQL waits 6 s for the former lease. */
+  @Test
+  void raisesNoAlarmIfAShardPublishesBrieflyBetweenTwoFailures() {
+    failFenceAndReopenSlowly();
+    ledger.publishThrough(1);
+    ledger.simulator.runFor(2_500);
+    failFenceAndReopenSlowly();
+
+    assertThat(getFailureCount()).isEqualTo(2);
+    assertThat(alarmCodes).doesNotContain(ALARM_CODE);
+  }
+
+  @Test
+  void raisesAlarmIfAStorageOpensSlowlyAndFailsAfterEachBatch() {
+    for (int batch = 1; batch <= 4; batch++) {
+      failFenceAndReopenSlowly();
+      ledger.publishThrough(batch);
+    }
+
+    assertThat(alarmCodes).contains(ALARM_CODE);
+  }
+
   @Test
   void raisesAlarmIfTheSameBatchFailsAgain() {
     for (int index = 0; index < 2; index++) {
@@ -58,7 +80,24 @@ class StorageAlarmTest {
     assertThat(alarmCodes).contains(ALARM_CODE);
   }
 
+  private void failFenceAndReopenSlowly() {
+    Fence.Builder fence =
+        Fence.newBuilder()
+            .setEpoch(++ledger.epoch)
+            .setLoggedBatch(ledger.loggedBatch)
+            .setStartNonce(ledger.getLastStatus(0).getStartNonce());
+    failWrite(Envelope.newBuilder().setFence(fence));
+    ledger.getHost("ledger-0").getDisk().stallDisk(8_000);
+    ledger.fenceShards();
+  }
+
   private void failWriteAndReopen(Envelope.Builder request) {
+    failWrite(request);
+    ledger.fenceShards();
+    ledger.simulator.runFor(15_000);
+  }
+
+  private void failWrite(Envelope.Builder request) {
     long previousFailureCount = getFailureCount();
     SimulatedDisk disk = ledger.getHost("ledger-0").getDisk();
     disk.setFailureProbabilities(1, 0);
@@ -66,8 +105,6 @@ class StorageAlarmTest {
     ledger.simulator.runUntil(
         "a storage failure", 1_000, () -> getFailureCount() > previousFailureCount);
     disk.setFailureProbabilities(0, 0);
-    ledger.fenceShards();
-    ledger.simulator.runFor(15_000);
   }
 
   private long getFailureCount() {

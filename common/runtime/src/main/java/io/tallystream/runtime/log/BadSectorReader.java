@@ -34,6 +34,12 @@ final class BadSectorReader {
     return badPageIndexes.stream().anyMatch(index -> index >= offset / DiskReads.PAGE_BYTES);
   }
 
+  /** Returns the end of the last page in which a read has met a bad sector, or 0. */
+  long getBadPageEndOffset() {
+    return badPageIndexes.stream().mapToLong(index -> index + 1).max().orElse(0)
+        * DiskReads.PAGE_BYTES;
+  }
+
   private boolean isOnBadPage(long offset) {
     return badPageIndexes.contains(offset / DiskReads.PAGE_BYTES);
   }

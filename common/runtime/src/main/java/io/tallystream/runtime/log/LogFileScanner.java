@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Recovers one file: visits its records, reports damage and cuts off a torn tail. */
 final class LogFileScanner {
   private static final int WINDOW_BYTES = 256 << 10;
+  private static final int SECTOR_BYTES = 512;
 
   private record LocatedHeader(long offset, RecordHeader header) {}
 
@@ -24,17 +25,27 @@ final class LogFileScanner {
   /** Unreadable bytes below this offset are damage; at or above it they may be a torn write. */
   private long syncedOffset;
 
+  /** A bad sector below this offset may have been replaced by zeros since an earlier recovery. */
+  private final long earlierBadPageEndOffset;
+
   private boolean empty = true;
 
   /**
-   * @param sealed whether a later file exists, which implies that this one was completely synced
+   * @param sealed whether the file was completely synced, with its end marker
+   * @param earlierBadPageEndOffset the greatest {@link #getBadPageEndOffset} of earlier recoveries
    */
-  LogFileScanner(Disk disk, LogFile file, boolean sealed, RecordLog.Visitor visitor)
+  LogFileScanner(
+      Disk disk,
+      LogFile file,
+      boolean sealed,
+      long earlierBadPageEndOffset,
+      RecordLog.Visitor visitor)
       throws IOException {
     this.file = file;
     this.reader = new BadSectorReader(disk, file);
     this.fileSize = file.handle().getSize();
     this.visitor = visitor;
+    this.earlierBadPageEndOffset = earlierBadPageEndOffset;
     this.syncedOffset = sealed ? Long.MAX_VALUE : 0;
   }
 
@@ -49,6 +60,11 @@ final class LogFileScanner {
   /** Returns whether the scan found neither a record nor damage. */
   boolean isEmpty() {
     return empty;
+  }
+
+  /** Returns the end of the last page in which the scan has met a bad sector, or 0. */
+  long getBadPageEndOffset() {
+    return reader.getBadPageEndOffset();
   }
 
   void scanFile() throws IOException {
@@ -77,7 +93,7 @@ final class LogFileScanner {
         }
       }
       LocatedHeader next = findHeader(file, reader::readBytes, fileSize, offset + 1);
-      if (!wasSynced(offset, next)) {
+      if (!wasSynced(offset, next) && !mayHaveReplacedSector(offset, header != null)) {
         // A power loss can take the end marker, and an earlier bad sector hides no later record.
         if (!reader.hasBadPageFrom(offset)) {
           visitor.visitEndMarker(file.id());
@@ -124,6 +140,26 @@ final class LogFileScanner {
               current.offset() + RecordHeader.BYTES + payloadLength);
     }
     return syncedOffset > offset;
+  }
+
+  /**
+   * Returns whether the record at {@code offset} may be invalid because zeros have replaced a bad
+   * sector, which is damage although it looks like a torn write.
+   */
+  private boolean mayHaveReplacedSector(long offset, boolean hasValidHeader) throws IOException {
+    if (offset >= earlierBadPageEndOffset) {
+      return false;
+    }
+    return hasValidHeader || isZeroSector(offset) || isZeroSector(offset + RecordHeader.BYTES - 1);
+  }
+
+  private boolean isZeroSector(long offset) throws IOException {
+    if (offset >= fileSize) {
+      return false;
+    }
+    long startOffset = offset - offset % SECTOR_BYTES;
+    int length = (int) Math.min(SECTOR_BYTES, fileSize - startOffset);
+    return reader.readBytes(startOffset, length).asByteBuffer().equals(ByteBuffer.allocate(length));
   }
 
   /** Makes the records before {@code endOffset} durable, and everything after it unreachable. */

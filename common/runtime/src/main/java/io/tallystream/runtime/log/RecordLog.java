@@ -341,7 +341,9 @@ public final class RecordLog implements Closeable {
   }
 
   private synchronized void recoverFiles(@Nullable Visitor visitor) throws IOException {
-    for (String name : disk.listFiles()) {
+    List<String> names = disk.listFiles();
+    UnsealedFiles unsealedFiles = new UnsealedFiles(disk, namePattern, names);
+    for (String name : names) {
       Matcher matcher = namePattern.matcher(name);
       if (matcher.matches()) {
         if (Integer.parseInt(matcher.group(1)) != FORMAT_VERSION) {
@@ -364,23 +366,29 @@ public final class RecordLog implements Closeable {
         }
         continue;
       }
-      boolean sealed = file.id() != getActiveFileId();
+      boolean sealed =
+          file.id() != getActiveFileId() && unsealedFiles.getBadPageEndOffset(file) == 0;
       if (sealed && visitor.skipFile(file.id())) {
         continue;
       }
-      if (!sealed && file.handle().getSize() == 0) {
+      if (file.id() == getActiveFileId() && file.handle().getSize() == 0) {
         // An end marker would need space, so the file becomes the next active one instead.
         disk.syncDirectory();
         recycledFileNames.addFirst(file.name());
         emptyFileIds.add(file.id());
         continue;
       }
-      LogFileScanner scanner = new LogFileScanner(disk, file, sealed, visitor);
+      LogFileScanner scanner =
+          new LogFileScanner(disk, file, sealed, unsealedFiles.getBadPageEndOffset(file), visitor);
       scanner.scanFile();
+      if (!sealed && scanner.getBadPageEndOffset() > 0) {
+        unsealedFiles.markFile(file, scanner.getBadPageEndOffset());
+      }
       if (scanner.isEmpty()) {
         emptyFileIds.add(file.id());
       }
     }
+    unsealedFiles.deleteUnusedMarkers();
     createFile();
     for (long fileId : emptyFileIds) {
       deleteFile(fileId);
