@@ -8,11 +8,20 @@ import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.model.WindowedUsageModel;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
+import io.tallystream.simulation.runtime.SimulatedHost;
+import io.tallystream.simulation.workload.TrafficProfile;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three machines, each with a coordinator, a ledger node and a worker, and no checkpoint. */
 class RecoveryFromLedgerTest extends ScenarioTestBase {
+  private static final long LEDGER_HEAP_BYTES = 64 << 10;
+
+  /** A request to a silent standby times out after 2 s. */
+  private static final long MAX_STALL_MILLIS = 4_000;
+
   @SeededTest
   void commitsWithinEachMachine(long seed) {
     startMachines(seed);
@@ -69,6 +78,42 @@ class RecoveryFromLedgerTest extends ScenarioTestBase {
     run.waitForBatches(5);
 
     assertThat(mappedBatches).contains(1L);
+    run.finishRun();
+  }
+
+  /** The ledger's heaps are small, so the state has several pages. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "1, false"})
+  void publishesIfALedgerNodePausesDuringAStateFetch(int pageIndex, boolean pausesSource) {
+    shape.setWorkerCount(4).setShardCount(2).setDomainCount(4).setPartitionCount(2);
+    traffic = new TrafficProfile(3, 5_000, 8, 100, 0, 0, 0, 0, false);
+    createCluster(pageIndex + 1);
+    ActiveFault restart = faults.killNodes(cluster.listNodes(Role.LEDGER));
+    faults.listHosts(Role.LEDGER).forEach(host -> host.setMaxHeapBytes(LEDGER_HEAP_BYTES));
+    restart.endFault();
+    simulator.runFor(8_000);
+    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    String owner = waitForMessage(message -> message.envelope().hasCommitRequest()).sender();
+
+    ActiveFault outage = faults.killNodes(List.of(cluster.getNode(owner)));
+    Message request = waitForMessage(message -> message.envelope().hasStateRequest());
+    for (int index = 0; index < pageIndex; index++) {
+      request = waitForMessage(message -> message.envelope().getStateRequest().hasPosition());
+    }
+    String source = request.recipient();
+    ActiveFault pause =
+        faults.pauseNode(
+            cluster.listNodes(Role.LEDGER).stream()
+                .filter(node -> node.toString().equals(source) == pausesSource)
+                .findFirst()
+                .orElseThrow());
+
+    assertThat(measureMaxStall(10)).isLessThan(MAX_STALL_MILLIS);
+    pause.endFault();
+    outage.endFault();
+    faults
+        .listHosts(Role.LEDGER)
+        .forEach(host -> host.setMaxHeapBytes(SimulatedHost.DEFAULT_HEAP_BYTES - 1));
     run.finishRun();
   }
 
