@@ -21,9 +21,12 @@ def run_case(work_directory):
         alarm_codes.update(cluster.list_alarm_codes())
         if not is_published:
             break
+    # The ledger derives these rows from the state's changes.
+    changed_rows = cluster.read_rows(f"/v1/batches/{cluster.get_leader_status()['published_batch']}/rows") or []
     stopped_names = [name for name in cluster.get_names() if cluster.send_request(name, "/health")[0] != 200]
-    return report_result("acknowledged records are published, and no node stops",
-                         f"acknowledged={sent_count} billed={cluster.read_audit_totals().get('billed')} stopped={stopped_names} alarms={alarm_codes}", is_published and not stopped_names)
+    return report_result("acknowledged records are published, the last batch has rows, and no node stops",
+                         f"acknowledged={sent_count} billed={cluster.read_audit_totals().get('billed')} changed_row_count={len(changed_rows)} stopped={stopped_names} alarms={alarm_codes}",
+                         is_published and len(changed_rows) > 0 and not stopped_names)
 
 
 run_isolated(run_case)

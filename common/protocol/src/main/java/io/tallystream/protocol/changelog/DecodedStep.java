@@ -12,6 +12,7 @@ import io.tallystream.protocol.proto.StateStep;
 import io.tallystream.protocol.proto.TableLayout;
 import io.tallystream.table.RowStore;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -121,6 +122,18 @@ public final class DecodedStep {
   /** Returns an array that starts with the updated slots, ascending. */
   public int[] getUpdatedSlots() {
     return slots;
+  }
+
+  /** Returns, ascending, the slots that the decoded {@code step} reports as changed. */
+  public int[] listReportedSlots(StateStep step) {
+    BitSet unreported = BitSet.valueOf(step.getUnreportedRows().asReadOnlyByteBuffer());
+    int updatedCount = getUpdatedCount();
+    return IntStream.range(0, updatedCount + appendedRows.getRowCount())
+        .filter(index -> !unreported.get(index))
+        .map(
+            index ->
+                index < updatedCount ? slots[index] : step.getRowCount() + index - updatedCount)
+        .toArray();
   }
 
   public Columns getAppendedRows() {

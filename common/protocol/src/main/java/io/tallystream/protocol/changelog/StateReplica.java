@@ -10,9 +10,7 @@ import io.tallystream.protocol.proto.StateStep;
 import io.tallystream.protocol.proto.SweepState;
 import io.tallystream.protocol.proto.TableLayout;
 import io.tallystream.table.RowStore;
-import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,21 +81,11 @@ public final class StateReplica {
     DecodedStep decoded = getTable().decoded();
     decoded.decodeStep(step);
     int[] slots = decoded.getUpdatedSlots();
-    int updatedCount = decoded.getUpdatedCount();
     decoded.decodeValues(step);
     decoded.applyValues(rows, slots);
     rows.appendRows(decoded.getAppendedRows());
     if (changedOutput != null && step.hasUnreportedRows()) {
-      BitSet unreported = BitSet.valueOf(step.getUnreportedRows().asReadOnlyByteBuffer());
-      int[] reportedSlots =
-          IntStream.range(0, updatedCount + decoded.getAppendedRows().getRowCount())
-              .filter(index -> !unreported.get(index))
-              .map(
-                  index ->
-                      index < updatedCount
-                          ? slots[index]
-                          : step.getRowCount() + index - updatedCount)
-              .toArray();
+      int[] reportedSlots = decoded.listReportedSlots(step);
       rows.gatherRows(reportedSlots, reportedSlots.length, changedOutput);
     }
     for (int index = 0; index < step.getRemovedSlotsCount(); index++) {

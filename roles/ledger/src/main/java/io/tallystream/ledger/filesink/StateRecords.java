@@ -20,10 +20,13 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * The stored records of one version of a state: an image, and the changes after it. A state that
@@ -50,12 +53,16 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
     int getMovedSlot(int index) {
       return rowCount + appendedCount - 1 - index;
     }
+
+    RowStep clearRemovals() {
+      return new RowStep(recordIndex, stepIndex, rowCount, updatesRows, appendedCount, List.of());
+    }
   }
 
-  /** All of a state except its rows. */
+  /** All of a state except its rows and those of its lookup tables. */
   private static final class Outline {
     final List<RowStep> steps = new ArrayList<>();
-    final LookupTables lookups = new LookupTables();
+    final LookupOutline lookups = new LookupOutline();
     StateShape shape = StateShape.getDefaultInstance();
     SweepState sweep = SweepState.getDefaultInstance();
     int rowCount;
@@ -107,10 +114,15 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
     return replica;
   }
 
-  /** Passes on the records of a merged image; none if there is no state. */
+  /**
+   * Passes on the records of a merged image; none if there is no state. The lookup tables of a
+   * state that exceeds the heap are copied as they were loaded.
+   */
   void writeImage(Consumer<ByteSlice> onRecord) throws IOException {
     Consumer<StateStep> onStep = step -> onRecord.accept(StateContent.encodeStep(step));
+    Optional<Outline> outline = findOversizedOutline();
     visitRanges(
+        outline,
         (range, firstSlot) -> {
           if (firstSlot == 0) {
             range.visitImageSteps(onStep);
@@ -118,45 +130,120 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
             range.visitRowSteps(firstSlot, onStep);
           }
         });
+    if (outline.isPresent()) {
+      copyLookupChanges(outline.get().lookups, onStep);
+    }
   }
 
-  /** Passes on the state with the rows of each consecutive range, and that range's first slot. */
+  /**
+   * Passes on the state with the rows of each consecutive range, and that range's first slot. It
+   * may lack its lookup tables.
+   */
   void visitRanges(ObjIntConsumer<StateContent> onRange) throws IOException {
-    if (layers.isEmpty()) {
-      return;
-    }
-    if (!fitsInHeap()) {
-      Outline outline = scanRecords();
-      TableLayout layout = outline.shape.getLayout();
-      long heapBytes =
-          (long) outline.peakRowCount * layout.getStringFieldsCount() * Long.BYTES
-              + (layout.getStringFieldsList().contains(true) ? countBytes() : 0);
-      if (heapBytes > maxHeapBytes) {
-        int slotCount =
-            1 + (int) (outline.rowCount / (RANGE_OVERHEAD_FACTOR * heapBytes / maxHeapBytes));
-        for (int slot = 0; slot == 0 || slot < outline.rowCount; slot += slotCount) {
-          RowStore rows = replayRange(outline, slot, Math.min(outline.rowCount, slot + slotCount));
-          onRange.accept(
-              new StateContent(outline.shape, rows, outline.sweep, outline.lookups), slot);
-        }
-        return;
+    visitRanges(findOversizedOutline(), onRange);
+  }
+
+  boolean isOversized() throws IOException {
+    return findOversizedOutline().isPresent();
+  }
+
+  /**
+   * Appends the rows that the last record reports as changed. It replays only those, so it needs no
+   * heap for the others.
+   */
+  void appendChangedRows(Columns target) throws IOException {
+    int recordIndex = countRecords() - 1;
+    List<StateStep> steps = readSteps(recordIndex);
+    for (int stepIndex = 0; stepIndex < steps.size(); stepIndex++) {
+      StateStep step = steps.get(stepIndex);
+      if (DecodedStep.changesRows(step) && step.hasUnreportedRows()) {
+        Outline outline = scanRecords(stepIndex + 1);
+        // A step reports its rows before it removes any.
+        outline.steps.add(outline.steps.remove(outline.steps.size() - 1).clearRemovals());
+        DecodedStep decoded = new DecodedStep(outline.shape.getLayout());
+        decoded.decodeStep(step);
+        BitSet slots = new BitSet();
+        Arrays.stream(decoded.listReportedSlots(step)).forEach(slots::set);
+        RowStore rows = replaySlots(outline, slots);
+        rows.gatherRows(
+            IntStream.range(0, rows.getRowCount()).toArray(), rows.getRowCount(), target);
       }
     }
-    onRange.accept(replayRecords().getContent(), 0);
   }
 
-  private Outline scanRecords() throws IOException {
+  private void visitRanges(Optional<Outline> oversized, ObjIntConsumer<StateContent> onRange)
+      throws IOException {
+    if (oversized.isEmpty()) {
+      if (!layers.isEmpty()) {
+        onRange.accept(replayRecords().getContent(), 0);
+      }
+      return;
+    }
+    Outline outline = oversized.get();
+    long rangeCount = Math.max(1, RANGE_OVERHEAD_FACTOR * estimateRowBytes(outline) / maxHeapBytes);
+    int slotCount = 1 + (int) (outline.rowCount / rangeCount);
+    for (int slot = 0; slot == 0 || slot < outline.rowCount; slot += slotCount) {
+      BitSet slots = new BitSet();
+      slots.set(slot, Math.min(outline.rowCount, slot + slotCount));
+      onRange.accept(
+          new StateContent(
+              outline.shape, replaySlots(outline, slots), outline.sweep, new LookupTables()),
+          slot);
+    }
+  }
+
+  /** Returns the outline if the state's rows and lookup tables exceed {@link #maxHeapBytes}. */
+  private Optional<Outline> findOversizedOutline() throws IOException {
+    return fitsInHeap()
+        ? Optional.empty()
+        : Optional.of(scanRecords(Integer.MAX_VALUE))
+            .filter(
+                outline ->
+                    estimateRowBytes(outline) + outline.lookups.getHeapBytes() > maxHeapBytes);
+  }
+
+  private long estimateRowBytes(Outline outline) {
+    TableLayout layout = outline.shape.getLayout();
+    return (long) outline.peakRowCount * layout.getStringFieldsCount() * Long.BYTES
+        + (layout.getStringFieldsList().contains(true) ? countBytes() : 0);
+  }
+
+  private void copyLookupChanges(LookupOutline lookups, Consumer<StateStep> onStep)
+      throws IOException {
+    int recordIndex = -1;
+    List<StateStep> steps = List.of();
+    for (LookupOutline.Position position : lookups.listPositions()) {
+      if (position.recordIndex() != recordIndex) {
+        recordIndex = position.recordIndex();
+        steps = readSteps(recordIndex);
+      }
+      onStep.accept(
+          StateStep.newBuilder()
+              .addLookups(steps.get(position.stepIndex()).getLookups(position.changeIndex()))
+              .build());
+    }
+  }
+
+  /** Scans at most {@code maxLastStepCount} steps of the last record. */
+  private Outline scanRecords(int maxLastStepCount) throws IOException {
     Outline outline = new Outline();
     for (int recordIndex = 0; recordIndex < countRecords(); recordIndex++) {
       List<StateStep> steps = readSteps(recordIndex);
-      for (int stepIndex = 0; stepIndex < steps.size(); stepIndex++) {
+      int stepCount =
+          recordIndex == countRecords() - 1
+              ? Math.min(maxLastStepCount, steps.size())
+              : steps.size();
+      for (int stepIndex = 0; stepIndex < stepCount; stepIndex++) {
         StateStep step = steps.get(stepIndex);
         if (step.hasReset()) {
           outline = new Outline();
           outline.shape = step.getReset();
         }
         outline.sweep = step.hasSweep() ? step.getSweep() : outline.sweep;
-        step.getLookupsList().forEach(outline.lookups::applyChange);
+        for (int index = 0; index < step.getLookupsCount(); index++) {
+          outline.lookups.addChange(
+              new LookupOutline.Position(recordIndex, stepIndex, index), step.getLookups(index));
+        }
         if (DecodedStep.changesRows(step)) {
           DecodedStep.checkRowCount(step, outline.rowCount);
           int appendedCount = step.getAppendedRows().getRowCount();
@@ -177,11 +264,12 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
     return outline;
   }
 
-  /** Returns by step which of its appended rows end in the range, by undoing the removals. */
-  private static BitSet[] selectAppendedRows(List<RowStep> steps, int firstSlot, int endSlot) {
+  /**
+   * Returns by step which of its appended rows end in {@code finalSlots}, by undoing the removals.
+   */
+  private static BitSet[] selectAppendedRows(List<RowStep> steps, BitSet finalSlots) {
     BitSet[] selected = new BitSet[steps.size()];
-    BitSet slots = new BitSet();
-    slots.set(firstSlot, endSlot);
+    BitSet slots = (BitSet) finalSlots.clone();
     for (int stepIndex = steps.size() - 1; stepIndex >= 0; stepIndex--) {
       RowStep step = steps.get(stepIndex);
       for (int index = step.removedSlots.size() - 1; index >= 0; index--) {
@@ -194,8 +282,8 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
     return selected;
   }
 
-  private RowStore replayRange(Outline outline, int firstSlot, int endSlot) throws IOException {
-    BitSet[] selected = selectAppendedRows(outline.steps, firstSlot, endSlot);
+  private RowStore replaySlots(Outline outline, BitSet slots) throws IOException {
+    BitSet[] selected = selectAppendedRows(outline.steps, slots);
     DecodedStep decoded = new DecodedStep(outline.shape.getLayout());
     Columns buffer = new Columns(TableLayouts.createSchema(outline.shape.getLayout()), 0);
     RowStore rows = new RowStore(buffer.getSchema());
@@ -222,7 +310,7 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
       }
     }
     RowStore ordered = new RowStore(buffer.getSchema());
-    for (int slot = firstSlot; slot < endSlot; slot++) {
+    for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
       buffer.clear();
       rows.exportRows(rowIndexesBySlot.get(slot), 1, buffer);
       ordered.appendRows(buffer);

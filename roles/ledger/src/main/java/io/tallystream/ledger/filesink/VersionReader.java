@@ -247,15 +247,26 @@ final class VersionReader {
 
   /**
    * Returns by batch the changed rows of the deltas from {@code firstBatch} on, up to about {@code
-   * maxBytes}.
+   * maxBytes}. For a state that exceeds the heap, it returns only those of {@code firstBatch}.
    */
   Map<Long, PackedRows> deriveChangedRows(Layers layers, long firstBatch, long maxBytes)
       throws IOException {
     return decodeOrFail(
         () -> {
-          StateReplica replica = getRecords(new Layers(layers.chunks(), List.of())).replayRecords();
           Map<Long, PackedRows> rowsByBatch = new TreeMap<>();
           Columns changed = new Columns(schemas.outputSchema(), 0);
+          if (getRecords(layers).isOversized()) {
+            List<Layer> deltas =
+                layers.deltas().stream().filter(delta -> delta.batch <= firstBatch).toList();
+            if (!deltas.isEmpty() && deltas.get(deltas.size() - 1).batch == firstBatch) {
+              getRecords(new Layers(layers.chunks(), deltas)).appendChangedRows(changed);
+            }
+            if (changed.getRowCount() > 0) {
+              rowsByBatch.put(firstBatch, PackedRows.encodeRows(changed));
+            }
+            return rowsByBatch;
+          }
+          StateReplica replica = getRecords(new Layers(layers.chunks(), List.of())).replayRecords();
           long byteCount = 0;
           for (int index = 0; index < layers.deltas().size() && byteCount <= maxBytes; index++) {
             Layer delta = layers.deltas().get(index);
