@@ -10,6 +10,7 @@ import io.tallystream.protocol.proto.JobSample;
 import io.tallystream.protocol.proto.PlanRange;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A job in the form that workers execute, for a fixed partition count. Thread-safe. */
@@ -40,8 +41,21 @@ public interface CompiledJob {
    * @return by partition, an opaque shuffle block that does not depend on {@code partitions};
    *     {@link ByteSlice#EMPTY} where there is nothing to send or the partition was not requested
    */
+  default ByteSlice[] mapRange(
+      BatchHeader header, PlanRange range, List<ByteSlice> blocks, BitSet partitions) {
+    return mapRange(header, range, blocks, partitions, rowCount -> {});
+  }
+
+  /**
+   * Also passes the number of emitted rows to {@code onRowCount}; all if all partitions are
+   * requested.
+   */
   ByteSlice[] mapRange(
-      BatchHeader header, PlanRange range, List<ByteSlice> blocks, BitSet partitions);
+      BatchHeader header,
+      PlanRange range,
+      List<ByteSlice> blocks,
+      BitSet partitions,
+      LongConsumer onRowCount);
 
   /**
    * Returns whether version 0, or a later version that has been loaded, has a flatMap or computes

@@ -21,6 +21,7 @@ import io.tallystream.protocol.proto.QuarantinedRecord;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +120,11 @@ final class MapTask implements OperatorContext {
   }
 
   ByteSlice[] mapRange(
-      BatchHeader header, PlanRange range, List<ByteSlice> blocks, BitSet requestedPartitions) {
+      BatchHeader header,
+      PlanRange range,
+      List<ByteSlice> blocks,
+      BitSet requestedPartitions,
+      LongConsumer onRowCount) {
     batchHeader = header;
     context = contexts.createContext(header);
     times = header.hasTimes() && eventTimeField >= 0 ? header.getTimes() : null;
@@ -161,7 +166,10 @@ final class MapTask implements OperatorContext {
                   range.getRecordCount()));
     }
     reader.openRange(List.of());
-    return shuffleBlockWriter.writeShuffleBlocks(requestedPartitions, homePartition, summary);
+    ByteSlice[] shuffleBlocks =
+        shuffleBlockWriter.writeShuffleBlocks(requestedPartitions, homePartition, summary);
+    onRowCount.accept(summary.emittedRowCount);
+    return shuffleBlocks;
   }
 
   private int getHomePartition(BatchHeader header, PlanRange range) {

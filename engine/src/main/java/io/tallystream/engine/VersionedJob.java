@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,13 +83,17 @@ final class VersionedJob implements CompiledJob {
 
   @Override
   public ByteSlice[] mapRange(
-      BatchHeader header, PlanRange range, List<ByteSlice> blocks, BitSet partitions) {
+      BatchHeader header,
+      PlanRange range,
+      List<ByteSlice> blocks,
+      BitSet partitions,
+      LongConsumer onRowCount) {
     ByteSlice[] mapped =
         callWithProgram(
             header,
             program ->
                 program.mapTasks.callWithInstance(
-                    task -> task.mapRange(header, range, blocks, partitions)));
+                    task -> task.mapRange(header, range, blocks, partitions, onRowCount)));
     // The partitions of later stages get no records from a map task.
     ByteSlice[] shuffleBlocks = Arrays.copyOf(mapped, getPartitionCount());
     Arrays.fill(shuffleBlocks, mapped.length, shuffleBlocks.length, ByteSlice.EMPTY);

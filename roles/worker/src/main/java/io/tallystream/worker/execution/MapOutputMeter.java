@@ -16,15 +16,17 @@ final class MapOutputMeter {
 
   private long latestBatch;
   private double byteCount;
+  private double rowCount;
   private double recordCount;
 
   /** Adds a task that produced the shuffle blocks of all partitions. */
-  void recordTask(long batch, PlanRange range, long taskByteCount) {
+  void recordTask(long batch, PlanRange range, long taskByteCount, long taskRowCount) {
     if (batch >= latestBatch && range.getRecordCount() > 0 && !range.getRejectsOnly()) {
       boolean limited =
           range.getOutputLimitBytes() > 0 && taskByteCount >= range.getOutputLimitBytes();
       latestBatch = batch;
       byteCount = DECAY * byteCount + (double) taskByteCount * (limited ? LIMITED_FACTOR : 1);
+      rowCount = DECAY * rowCount + (double) taskRowCount;
       recordCount = DECAY * recordCount + range.getRecordCount();
     }
   }
@@ -33,6 +35,7 @@ final class MapOutputMeter {
     return MapExpansion.newBuilder()
         .setBatch(latestBatch)
         .setBytesPerRecord(latestBatch == 0 ? 0 : (long) Math.ceil(byteCount / recordCount))
+        .setRowsPerRecord(latestBatch == 0 ? 0 : (long) Math.ceil(rowCount / recordCount))
         .build();
   }
 }

@@ -12,6 +12,7 @@ import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +25,7 @@ final class MapRunner {
   private static final int MAX_PENDING_COUNT = 16_384;
 
   /** A task's messages, and the size of its shuffle blocks. */
-  private record MapOutput(List<Outgoing> messages, long byteCount) {}
+  private record MapOutput(List<Outgoing> messages, long byteCount, long rowCount) {}
 
   private final ExecutorContext context;
   private final TaskIsolator isolator;
@@ -144,7 +145,7 @@ final class MapRunner {
               runningCount--;
               if (context.job().expandsRecords()
                   && targets.getPartitions().cardinality() == context.cluster().partitionCount()) {
-                outputMeter.recordTask(batch, range, output.byteCount());
+                outputMeter.recordTask(batch, range, output.byteCount(), output.rowCount());
               }
               output
                   .messages()
@@ -172,10 +173,14 @@ final class MapRunner {
 
   private MapOutput mapRange(
       BatchLaunch launch, PlanRange range, List<ByteSlice> blocks, ShuffleRoutes targets) {
+    AtomicLong rowCount = new AtomicLong();
     ByteSlice[] shuffleBlocks =
-        context.job().mapRange(launch.getHeader(), range, blocks, targets.getPartitions());
+        context
+            .job()
+            .mapRange(launch.getHeader(), range, blocks, targets.getPartitions(), rowCount::set);
     return new MapOutput(
         targets.createMessages(launch, range.getRangeIndex(), shuffleBlocks),
-        Arrays.stream(shuffleBlocks).mapToLong(ByteSlice::length).sum());
+        Arrays.stream(shuffleBlocks).mapToLong(ByteSlice::length).sum(),
+        rowCount.get());
   }
 }

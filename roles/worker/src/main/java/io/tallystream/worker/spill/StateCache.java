@@ -16,6 +16,11 @@ public final class StateCache {
   /** Concurrent loads take one part in this many of the heap, unless one state is larger. */
   private static final int LOAD_HEAP_DIVISOR = 8;
 
+  /**
+   * The reserve for a task's new rows, rebuilt index and output, in multiples of the largest state.
+   */
+  private static final int GROWTH_FACTOR = 2;
+
   final SpillDirectory directory;
   final Metric spillCount;
   final AtomicLong residentBytes = new AtomicLong();
@@ -56,7 +61,10 @@ public final class StateCache {
       spilledBytes += state.isSpilled() ? state.getRetainedBytes() : 0;
     }
     spilledBytesGauge.set(spilledBytes);
-    loadReserveBytes = spilledBytes == 0 ? 0 : largestStateBytes * limitLoadCount(getParallelism());
+    loadReserveBytes =
+        spilledBytes == 0
+            ? 0
+            : largestStateBytes * (limitLoadCount(getParallelism()) + GROWTH_FACTOR);
   }
 
   public boolean hasSpilledStates() {

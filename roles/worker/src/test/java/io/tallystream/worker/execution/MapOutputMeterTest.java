@@ -13,11 +13,12 @@ class MapOutputMeterTest {
   void ignoresReplaysAndOverestimatesATaskAtItsLimit() {
     MapOutputMeter meter = new MapOutputMeter();
 
-    meter.recordTask(5, RANGE, 7_000);
-    meter.recordTask(4, RANGE, 60_000);
+    meter.recordTask(5, RANGE, 7_000, 1_950);
+    meter.recordTask(4, RANGE, 60_000, 9_000);
     assertThat(meter.getExpansion().getBytesPerRecord()).isEqualTo(70);
+    assertThat(meter.getExpansion().getRowsPerRecord()).isEqualTo(20);
 
-    meter.recordTask(6, RANGE, 70_000);
+    meter.recordTask(6, RANGE, 70_000, 9_000);
     assertThat(meter.getExpansion().getBytesPerRecord()).isGreaterThan(8 * 700);
   }
 }

@@ -73,7 +73,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
             maxRecordCount,
             outputLimits.map(MapOutputLimits::getMaxBatchRecords).orElse(Long.MAX_VALUE));
     long weightedRecordBudget = StateMemoryPolicy.countFittingRecords(state, metadata);
-    int windowsPerRow = StateMemoryPolicy.getMaxWindowsPerRow(state);
+    long keysPerRecord = StateMemoryPolicy.computeKeysPerRecord(state);
     long runBudget = getRunBudget();
     long byteBudget = maxByteCount;
     long intervalBudget = MAX_INDEX_INTERVALS;
@@ -97,7 +97,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
       recordBudget -= block.recordCount();
       weightedRecordBudget -=
           StateMemoryPolicy.countWeightedRecords(
-              windowsPerRow, block.recordCount(), block.byteCount());
+              keysPerRecord, block.recordCount(), block.byteCount());
       runBudget -= block.runCount();
       byteBudget -= block.byteCount();
       intervalBudget -= workEstimator.applyAsLong(RunList.decodeRuns(block.encodedRuns()));

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader.planning;
 
 import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.MapExpansions;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.protocol.proto.MapExpansion;
 import io.tallystream.protocol.proto.WorkerReport;
@@ -29,9 +30,6 @@ record MapOutputLimits(long batchBytes, long rangeBytes, long bytesPerRecord) {
   /** Input that expands little says nothing about the next, so batches never grow beyond this. */
   private static final long MIN_BYTES_PER_RECORD = 64;
 
-  /** Older measurements are those of workers that no longer map. */
-  private static final long MEASUREMENT_WINDOW_BATCHES = 60;
-
   /** Returns the limits that follow from the live workers' reports, if the job enlarges records. */
   static Optional<MapOutputLimits> computeLimits(ClusterState state) {
     return computeLimits(
@@ -42,22 +40,13 @@ record MapOutputLimits(long batchBytes, long rangeBytes, long bytesPerRecord) {
   }
 
   static Optional<MapOutputLimits> computeLimits(List<WorkerReport> reports) {
-    List<MapExpansion> expansions =
-        reports.stream()
-            .filter(WorkerReport::hasMapExpansion)
-            .map(WorkerReport::getMapExpansion)
-            .toList();
-    if (expansions.isEmpty()) {
+    MapExpansions measured = MapExpansions.fromReports(reports);
+    if (measured.expansions().isEmpty()) {
       return Optional.empty();
     }
-    long latestBatch = expansions.stream().mapToLong(MapExpansion::getBatch).max().orElseThrow();
     long bytesPerRecord =
-        expansions.stream()
-            .filter(
-                expansion ->
-                    expansion.getBatch() > Math.max(0, latestBatch - MEASUREMENT_WINDOW_BATCHES))
-            .mapToLong(MapExpansion::getBytesPerRecord)
-            .max()
+        measured
+            .findRecentMaximum(MapExpansion::getBytesPerRecord)
             .orElse(UNMEASURED_BYTES_PER_RECORD);
     long leastHeapBytes =
         reports.stream().mapToLong(WorkerReport::getMaxHeapBytes).min().orElseThrow();

@@ -4,10 +4,12 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command;
 import io.tallystream.coordinator.leader.state.Command.ReplaceShortages;
 import io.tallystream.coordinator.leader.state.Command.Shortage;
+import io.tallystream.coordinator.leader.state.MapExpansions;
 import io.tallystream.coordinator.leader.state.Policy;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.StateMemoryLimit;
+import io.tallystream.protocol.proto.MapExpansion;
 import java.util.List;
 
 /**
@@ -32,11 +34,24 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
 
   /**
    * Returns the state that input may add, in keys of {@link #ESTIMATED_KEY_BYTES}. The limits of
-   * this class count such weighted records; a short record in at most one window has weight 1.
+   * this class count such weighted records; a short record with one key has weight 1.
    */
-  public static long countWeightedRecords(int windowsPerRow, long recordCount, long byteCount) {
-    return Math.max(1, windowsPerRow)
+  public static long countWeightedRecords(long keysPerRecord, long recordCount, long byteCount) {
+    return keysPerRecord
         * Math.max(recordCount, byteCount * HEAP_BYTES_PER_BLOCK_BYTE / ESTIMATED_KEY_BYTES);
+  }
+
+  /** Returns the keys that one record may add: its measured rows, in each of their windows. */
+  public static long computeKeysPerRecord(ClusterState state) {
+    long rowsPerRecord =
+        MapExpansions.fromReports(
+                state.workers.getWorkers().stream()
+                    .filter(WorkerView::isLive)
+                    .map(WorkerView::getReport)
+                    .toList())
+            .findRecentMaximum(MapExpansion::getRowsPerRecord)
+            .orElse(1);
+    return Math.max(1, rowsPerRecord) * Math.max(1, getMaxWindowsPerRow(state));
   }
 
   /** Returns the most windows that contain one row, or 0 if the job has no windows. */
@@ -69,7 +84,7 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
     long keyCount = 1 + (long) (UNPUBLISHED_HEAP_SHARE * (double) heapBytes / ESTIMATED_KEY_BYTES);
     long unpublishedCount =
         countWeightedRecords(
-            getMaxWindowsPerRow(state),
+            computeKeysPerRecord(state),
             countUnpublishedRecords(state, metadata),
             state.publication.sumUnpublishedBytes());
     return Math.max(0, keyCount - unpublishedCount);
@@ -87,7 +102,7 @@ public record StateMemoryPolicy(ClusterState state, Metadata metadata, long nowM
   /** Returns whether the unplanned records may exceed {@code windowRecordCount}. */
   public static boolean hasLongBacklog(ClusterState state, long windowRecordCount) {
     return countWeightedRecords(
-                getMaxWindowsPerRow(state),
+                computeKeysPerRecord(state),
                 state.runs.getPendingRecordCount(),
                 state.runs.getPendingByteCount())
             > windowRecordCount

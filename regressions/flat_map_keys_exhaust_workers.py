@@ -1,4 +1,4 @@
-"""A job with 60 windows per row receives new keys until input is refused. Its flatMap yields 20 rows per record, which the limit on state ignores.
+"""A job with 60 windows per row receives 48 million new keys. Its flatMap yields 20 rows per record, and no heap may be exhausted.
 
 --control has no flatMap, and sends the same rows as separate records."""
 import glob
@@ -25,12 +25,16 @@ def run_case(work_directory):
     for sequence in range(0, 50, 10):
         cluster.post_records(format_usage(sequence, sequence + 10))
         cluster.require_outcomes(sequence + 10)
+    acknowledged_count = 50
     for sequence in range(50, 800_000 if IS_CONTROL else 40_000, 200):
         body = format_usage(sequence, sequence + 200)
         if not wait_until(lambda: cluster.send_request("worker-0", "/v1/records", body)[0] == 200, 3):
             break
-    is_exhausted = wait_until(lambda: has_exhausted_heap(cluster), 45)
-    return report_result("state_memory_full without an exhausted heap", f"heap_exhausted={is_exhausted} alarms={cluster.list_alarm_codes()}", not is_exhausted)
+        acknowledged_count = sequence + 200
+    wait_until(lambda: has_exhausted_heap(cluster) or cluster.read_audit_totals().get("billed", 0) >= acknowledged_count, 400)
+    is_exhausted, billed_count = has_exhausted_heap(cluster), cluster.read_audit_totals().get("billed", 0)
+    return report_result(f"heap_exhausted=False billed={acknowledged_count}", f"heap_exhausted={is_exhausted} billed={billed_count} alarms={cluster.list_alarm_codes()}",
+                         not is_exhausted and billed_count >= acknowledged_count)
 
 
 run_isolated(run_case)
