@@ -1,9 +1,8 @@
 package io.tallystream.postgresql;
 
 import io.tallystream.ledger.config.LedgerSettings;
-import io.tallystream.protocol.config.Setting;
+import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Timeouts;
-import java.util.function.ToLongFunction;
 
 /**
  * The values of the settings that a {@link PostgresSink} uses.
@@ -28,13 +27,18 @@ public record PostgresOptions(
         new Lease(Timeouts.RESTART_MILLIS, Timeouts.RESTART_MILLIS + Timeouts.REPORT_MILLIS);
   }
 
-  public static PostgresOptions readSettings(ToLongFunction<Setting> settings) {
+  /**
+   * No free space bounds the database's tables, so they do not follow the audit trail's default.
+   */
+  private static final long DEFAULT_AUDIT_BYTES = 32_000_000_000L;
+
+  public static PostgresOptions readSettings(ClusterSpec cluster) {
     return new PostgresOptions(
-        (int) settings.applyAsLong(PostgresSettings.WRITE_CONNECTIONS),
-        (int) settings.applyAsLong(PostgresSettings.WRITE_CONNECTIONS),
-        settings.applyAsLong(PostgresSettings.COMPACTION_RATIO_PERCENT),
-        settings.applyAsLong(LedgerSettings.COMPACTION_MIN_BYTES),
-        settings.applyAsLong(LedgerSettings.AUDIT_BYTES),
+        (int) cluster.getSetting(PostgresSettings.WRITE_CONNECTIONS),
+        (int) cluster.getSetting(PostgresSettings.WRITE_CONNECTIONS),
+        cluster.getSetting(PostgresSettings.COMPACTION_RATIO_PERCENT),
+        cluster.getSetting(LedgerSettings.COMPACTION_MIN_BYTES),
+        cluster.settings().getOrDefault(LedgerSettings.AUDIT_BYTES.name(), DEFAULT_AUDIT_BYTES),
         Lease.DEFAULT);
   }
 }

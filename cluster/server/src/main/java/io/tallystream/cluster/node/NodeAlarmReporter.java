@@ -23,6 +23,10 @@ final class NodeAlarmReporter {
       new AlarmType(
           "audit_heap_low",
           "Raise -Xmx in the node's jvm_options, or lower ledger_audit_bytes, and restart it.");
+  private static final AlarmType AUDIT_DISK_LOW =
+      new AlarmType(
+          "audit_disk_low",
+          "Free a quarter of the node's disk. Otherwise enlarge it or lower ledger_audit_bytes, and restart the node.");
   private static final AlarmType EVENTS_UNDELIVERED =
       new AlarmType(
           "events_undelivered",
@@ -69,6 +73,13 @@ final class NodeAlarmReporter {
               nodeName,
               "%s deletes manifests before ledger_audit_bytes is reached, because its heap can index only %d batches."
                   .formatted(nodeName, batchLimit)));
+    }
+    if (AuditStore.getDiskLimitedStoreCount(metrics).value().get() > 0) {
+      alarms.add(
+          AUDIT_DISK_LOW.createAlarm(
+              nodeName,
+              "%s deletes manifests before ledger_audit_bytes is reached, because its disk is four fifths full."
+                  .formatted(nodeName)));
     }
     if (AuditStore.getHeldStoreCount(metrics).value().get() > 0) {
       alarms.add(

@@ -144,7 +144,7 @@ final class RoleAssembly {
         new MonitoredSinkFactory(
             PostgresSink.createFactory(
                 database,
-                PostgresOptions.readSettings(context.config().spec()::getSetting),
+                PostgresOptions.readSettings(context.config().spec()),
                 context.environment().getMetrics()),
             () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     NodeAlarmReporter.startChecks(context, () -> factory.listAlarms(nodeName));

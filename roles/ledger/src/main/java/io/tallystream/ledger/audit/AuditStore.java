@@ -2,6 +2,7 @@ package io.tallystream.ledger.audit;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.store.DataLog;
 import io.tallystream.ledger.store.IndexLog;
 import io.tallystream.ledger.store.Resources;
@@ -55,9 +56,13 @@ public final class AuditStore implements Closeable {
   /** How much of the newest data is read at the start. Older data is checked when it is used. */
   private static final long VERIFIED_BYTES = 256 << 20;
 
+  /** Every file stays open, so those of a long trail are larger than the configured size. */
+  private static final int MAX_EXPIRABLE_FILE_COUNT = 2048;
+
   private final StoreContext context;
   private final long retentionBytes;
   private final DiskShortage diskShortage;
+  private final GrowthLimit growthLimit;
   private final Resources resources;
   private final IndexLog indexLog;
   private final DataLog expirableLog;
@@ -70,6 +75,7 @@ public final class AuditStore implements Closeable {
   private AuditPosition position;
   private boolean erased;
   private boolean isHeldByConsumer;
+  private boolean isLimitedByDisk;
   private volatile long maxFirstBatch = Long.MAX_VALUE;
   private volatile long floorBatch = Long.MAX_VALUE;
 
@@ -78,10 +84,17 @@ public final class AuditStore implements Closeable {
     this.context = context;
     this.retentionBytes = retentionBytes;
     diskShortage = new DiskShortage(context.fileBytes());
+    growthLimit = new GrowthLimit(context.disk().getCapacityBytes());
     this.resources = resources;
     String prefix = "audit-" + shardIndex;
     indexLog = resources.addResource(new IndexLog(context, prefix + "-index"));
-    expirableLog = resources.addResource(new DataLog(context, prefix + "-batches", 0));
+    long maxTrailBytes =
+        Math.min(
+            Math.min(retentionBytes, LedgerSettings.AUDIT_BYTES.defaultValue()),
+            context.disk().getCapacityBytes());
+    StoreContext expirableContext =
+        context.withMinFileBytes(maxTrailBytes / MAX_EXPIRABLE_FILE_COUNT);
+    expirableLog = resources.addResource(new DataLog(expirableContext, prefix + "-batches", 0));
     permanentLog = resources.addResource(new DataLog(context, prefix + "-final-rows", 0));
     rejectLog = resources.addResource(new DataLog(context, prefix + "-rejects", 0));
     segments = new IndexSegmentStore(expirableLog, permanentLog);
@@ -373,6 +386,7 @@ public final class AuditStore implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     setHeldByConsumer(false);
+    setLimitedByDisk(false);
     resources.close();
   }
 
@@ -404,6 +418,12 @@ public final class AuditStore implements Closeable {
     return metrics.getMetric(
         "audit_heap_limit_batches",
         "The batches that the heap can index if that limit caused the last expiry; otherwise 0.");
+  }
+
+  public static Metrics.Metric getDiskLimitedStoreCount(Metrics metrics) {
+    return metrics.getMetric(
+        "audit_stores_limited_by_disk",
+        "The copies of audit trails that have stopped growing because their disk is four fifths full.");
   }
 
   public static Metrics.Metric getHeldStoreCount(Metrics metrics) {
@@ -640,9 +660,20 @@ public final class AuditStore implements Closeable {
 
   /** The oldest batches also expire while the disk is nearly full. */
   private long computeRetentionBytes() throws IOException {
-    return diskShortage.addSample(context.disk().getUsableBytes(), index.getExpirableBytes())
+    long usableBytes = context.disk().getUsableBytes();
+    long trailBytes = index.getExpirableBytes();
+    long limitBytes = growthLimit.updateLimit(usableBytes, trailBytes);
+    setLimitedByDisk(limitBytes < retentionBytes && (isLimitedByDisk || trailBytes > limitBytes));
+    return diskShortage.addSample(usableBytes, trailBytes)
         ? 0
-        : retentionBytes;
+        : Math.min(retentionBytes, limitBytes);
+  }
+
+  private void setLimitedByDisk(boolean isLimited) {
+    if (isLimited != isLimitedByDisk) {
+      isLimitedByDisk = isLimited;
+      getDiskLimitedStoreCount(context.metrics()).value().addAndGet(isLimited ? 1 : -1);
+    }
   }
 
   synchronized ByteSlice readItem(StoredAuditItem item) throws IOException {

@@ -18,13 +18,16 @@ public final class LedgerSettings {
           0,
           Long.MAX_VALUE / 4,
           "Size of the rows of past batches, above which the oldest batches are deleted.");
+
+  /** Holds 100 days of 40,000 sites that each send 50 records a second. */
   public static final Setting AUDIT_BYTES =
       new Setting(
           "ledger_audit_bytes",
-          32_000_000_000L,
+          800_000_000_000L,
           0,
           Long.MAX_VALUE / 4,
           "Size of compacted manifests, above which the oldest batches are deleted.");
+
   public static final Setting REJECT_BYTES =
       new Setting(
           "ledger_reject_bytes",
