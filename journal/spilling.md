@@ -21,7 +21,22 @@ After a worker's kill, the other two recovered its partitions and updated every 
 ## Not built
 
 - **Spilled map output.** A mapper would cut its output into fragments at points that depend only on the plan, and both it and the reducer would spill them.
-- **Weights for a `flatMap`'s rows.** One batch can still add more keys than a task's heap holds.
+
+## A `flatMap`'s keys
+
+`regressions/flat_map_keys_exhaust_workers.py` adds 48 million keys, 1,200 per record, to three heaps of 256 MiB.
+
+| Change | Result |
+|---|---|
+| None | A heap was exhausted after batch 7. |
+| Unpublished records count their measured rows | Exhausted after batch 15 and 17 in two runs, at about 28 million keys. A partition was then a seventh of the heap. |
+| A spilling worker also reserves twice its largest state | All billed, with partitions of a quarter of the heap. Full collections left up to 221 MiB. |
+
+## The ledger's lookup tables and derived rows
+
+With a 128 MiB heap, a ledger node exited on a lookup table of 160 MB, and on a read of one batch's rows from a state of 190 MB.
+An oversized state's merge now copies the lookup changes that no later load replaced, and the read replays only the reported slots, one batch at a time.
+A bootstrap still sends a partition's image in one message; paging it needs a new exchange between the nodes.
 
 ## A stall of over 122 s in 0.3.0
 
