@@ -16,7 +16,8 @@ def run_case(work_directory):
     cluster.start_cluster()
     path = f"{work_directory}/accounts.csv"
     for load_index in range(LOAD_COUNT):
-        write_file(path, "account,text\n" + "".join(f"{account},{account:0{TEXT_LENGTH}}\n" for account in range(load_index * ACCOUNT_COUNT // LOAD_COUNT, (load_index + 1) * ACCOUNT_COUNT // LOAD_COUNT)))
+        accounts = range(load_index * ACCOUNT_COUNT // LOAD_COUNT, (load_index + 1) * ACCOUNT_COUNT // LOAD_COUNT)
+        write_file(path, "account,text\n" + "".join(f"{account},{account:0{TEXT_LENGTH}}\n" for account in accounts))
         if cluster.run_tally("job", "load", "accounts", path, *["--merge"] * (load_index > 0), timeout=60).returncode != 0:
             break
     cluster.post_records(format_usage(1))

@@ -8,4 +8,4 @@
 
 **Failed attempt.** Counting one row per 8 of those bytes still ended in 594 MiB, `job_error` and a worker's exit: these rows are packed into about 3.5 bytes. A smaller divisor would overrate jobs with wide rows many times, and too high a weight has [stopped billing before](bug-sliding-peak-stops-billing.md). The likely fix is a row count in the workers' reports, which changes the protocol.
 
-The bug is open: `known-bugs/flat_map_keys_exhaust_workers.py`.
+It is [fixed](../spilling.md#a-flatmaps-keys); see `regressions/flat_map_keys_exhaust_workers.py`.
