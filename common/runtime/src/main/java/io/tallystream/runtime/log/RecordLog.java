@@ -85,6 +85,7 @@ public final class RecordLog implements Closeable {
   private final SplittableRandom saltGenerator;
   private final NavigableMap<Long, LogFile> filesById = new ConcurrentSkipListMap<>();
   private final Deque<String> recycledFileNames = new ArrayDeque<>();
+  private long maxFileBytes;
   private long appendOffset;
   private long syncedOffset;
   private @Nullable IOException writeFailure;
@@ -92,6 +93,7 @@ public final class RecordLog implements Closeable {
   private RecordLog(Disk disk, Options options, long randomSeed) {
     this.disk = disk;
     this.options = options;
+    maxFileBytes = options.maxFileBytes();
     this.namePattern =
         Pattern.compile(
             Pattern.quote(options.prefix()) + "-v(\\d{1,9})-(\\d{12})-([0-9a-f]{16})\\.log");
@@ -151,7 +153,7 @@ public final class RecordLog implements Closeable {
       for (ByteSlice part : parts) {
         length = Math.addExact(length, part.length());
       }
-      if (offset > 0 && offset + RecordHeader.BYTES + length > options.maxFileBytes()) {
+      if (offset > 0 && offset + RecordHeader.BYTES + length > maxFileBytes) {
         writeSlices(file, slices, offset);
         startNewFile();
         file = getActiveFile();
@@ -274,6 +276,11 @@ public final class RecordLog implements Closeable {
         .equals(filesById.values().stream().map(LogFile::name).toList());
   }
 
+  /** Replaces {@link Options#maxFileBytes} for the following appends. */
+  public synchronized void setMaxFileBytes(long byteCount) {
+    maxFileBytes = byteCount;
+  }
+
   /** Syncs and ends the active file, unless it is empty, so that it can be deleted later. */
   public synchronized void startNewFile() throws IOException {
     sync();
@@ -309,8 +316,7 @@ public final class RecordLog implements Closeable {
     }
     long fileSize = file.handle().getSize();
     file.handle().close();
-    if (recycledFileNames.size() < options.maxRecycledFiles()
-        && fileSize >= options.maxFileBytes() / 2) {
+    if (recycledFileNames.size() < options.maxRecycledFiles() && fileSize >= maxFileBytes / 2) {
       String recycledName = options.prefix() + "-recycled-" + fileId;
       disk.renameFile(file.name(), recycledName);
       // After the loss of the last files, an id is used again and its earlier file is replaced.

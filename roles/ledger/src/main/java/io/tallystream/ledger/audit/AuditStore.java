@@ -2,7 +2,6 @@ package io.tallystream.ledger.audit;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.store.DataLog;
 import io.tallystream.ledger.store.IndexLog;
 import io.tallystream.ledger.store.Resources;
@@ -56,8 +55,11 @@ public final class AuditStore implements Closeable {
   /** How much of the newest data is read at the start. Older data is checked when it is used. */
   private static final long VERIFIED_BYTES = 256 << 20;
 
-  /** Every file stays open, so those of a long trail are larger than the configured size. */
-  private static final int MAX_EXPIRABLE_FILE_COUNT = 2048;
+  /** Every file stays open, so beyond this count, new files grow with the trail. */
+  private static final int MAX_SMALL_FILE_COUNT = 256;
+
+  /** Space is freed by whole files, so they stay well below the reserve of {@link DiskShortage}. */
+  private static final int MAX_FILE_SIZE_FACTOR = 8;
 
   private final StoreContext context;
   private final long retentionBytes;
@@ -88,13 +90,7 @@ public final class AuditStore implements Closeable {
     this.resources = resources;
     String prefix = "audit-" + shardIndex;
     indexLog = resources.addResource(new IndexLog(context, prefix + "-index"));
-    long maxTrailBytes =
-        Math.min(
-            Math.min(retentionBytes, LedgerSettings.AUDIT_BYTES.defaultValue()),
-            context.disk().getCapacityBytes());
-    StoreContext expirableContext =
-        context.withMinFileBytes(maxTrailBytes / MAX_EXPIRABLE_FILE_COUNT);
-    expirableLog = resources.addResource(new DataLog(expirableContext, prefix + "-batches", 0));
+    expirableLog = resources.addResource(new DataLog(context, prefix + "-batches", 0));
     permanentLog = resources.addResource(new DataLog(context, prefix + "-final-rows", 0));
     rejectLog = resources.addResource(new DataLog(context, prefix + "-rejects", 0));
     segments = new IndexSegmentStore(expirableLog, permanentLog);
@@ -514,6 +510,10 @@ public final class AuditStore implements Closeable {
     }
     long previousFirstBatch = index.getFirstBatch();
     boolean deletesRejects = carriedBatch > index.getCarriedBatch();
+    expirableLog.setMaxFileBytes(
+        Math.min(
+            MAX_FILE_SIZE_FACTOR * context.fileBytes(),
+            Math.max(context.fileBytes(), index.getExpirableBytes() / MAX_SMALL_FILE_COUNT)));
     long retentionBytes = computeRetentionBytes();
     long retainedBatch =
         index.findRetainedBatch(retentionBytes, Math.min(maxFirstBatch, floorBatch));

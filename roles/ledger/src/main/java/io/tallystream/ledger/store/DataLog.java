@@ -46,6 +46,10 @@ public final class DataLog implements Closeable {
         .build();
   }
 
+  public void setMaxFileBytes(long byteCount) {
+    log.setMaxFileBytes(byteCount);
+  }
+
   public void sync() throws IOException {
     log.sync();
   }

@@ -9,8 +9,4 @@ import io.tallystream.runtime.Metrics;
  * @param fileBytes the size of one data file
  * @param randomSeed differs every time that the store is opened
  */
-public record StoreContext(Disk disk, Metrics metrics, long fileBytes, long randomSeed) {
-  public StoreContext withMinFileBytes(long minFileBytes) {
-    return new StoreContext(disk, metrics, Math.max(fileBytes, minFileBytes), randomSeed);
-  }
-}
+public record StoreContext(Disk disk, Metrics metrics, long fileBytes, long randomSeed) {}
