@@ -37,16 +37,27 @@ final class ClusterExportRecordsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     LocalCluster cluster = directoryOption.openCluster();
-    if (cluster.getStatus().nodes().stream().anyMatch(LocalClusterStatus.Node::running)) {
-      throw new ClusterException(
-          "the cluster is running; stop it first with: tally cluster stop --directory "
-              + directoryOption.directory);
+    if (cluster.getConfig().spec().nodes().stream()
+        .anyMatch(node -> cluster.findProcess(node.name()).isPresent())) {
+      throw createRunningFailure();
     }
     RecordExporter exporter =
         new RecordExporter(cluster.getConfig(), Optional.ofNullable(afterBatch));
+    LocalClusterStatus status = cluster.getStatus();
+    // A restored cluster has the same id, and may answer at the same addresses.
+    boolean isRestored = status.epoch() != null && exporter.isLaterTimeline(status.epoch());
+    if (!isRestored && status.nodes().stream().anyMatch(LocalClusterStatus.Node::running)) {
+      throw createRunningFailure();
+    }
     exporter.checkLogsAgree();
     exportOptions.exportRecords(cluster.getConfig(), exporter, command.commandLine().getErr());
 
     return ExitCode.SUCCESS;
+  }
+
+  private ClusterException createRunningFailure() {
+    return new ClusterException(
+        "the cluster is running; stop it first with: tally cluster stop --directory "
+            + directoryOption.directory);
   }
 }

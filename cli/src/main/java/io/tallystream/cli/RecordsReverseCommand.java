@@ -5,18 +5,13 @@ import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cli.records.ArchivedJob;
 import io.tallystream.cli.records.RecordReverser;
 import io.tallystream.cli.send.SentFile;
-import io.tallystream.cluster.admin.ClusterException;
-import io.tallystream.cluster.admin.archive.ArchiveClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
-import io.tallystream.coordinator.status.ArchiveStatus;
-import io.tallystream.engine.ReversalRules;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.StreamKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,23 +58,8 @@ final class RecordsReverseCommand implements Callable<Integer> {
     }
     ClusterConfig config = options.getConfig();
     try (ArchivedJob archive = ArchivedJob.openCluster(config, options.getTimeout())) {
-      ReversalRules.checkReversible(archive.pipeline());
-      ArchiveStatus status = new ArchiveClient(config, options.getTimeout()).fetchStatus();
-      if (status.state() == ArchiveStatus.State.PAUSED) {
-        throw new ClusterException(
-            "the archive is paused; first run 'tally archive resume' (nothing was reversed)");
-      }
-      RecordReverser.Result result =
-          reverseRecords(archive, Math.max(status.archivedBatch(), status.publishedBatch()));
-      options.printResult(
-          result,
-          String.format(
-              Locale.ROOT,
-              "%,d reversed, %,d reversed before, %,d not billed, as of batch %d.",
-              result.reversed(),
-              result.reversedBefore(),
-              result.notBilled(),
-              result.batch()));
+      RecordReverser.Result result = reverseRecords(archive, config);
+      options.printResult(result, result.formatText());
       if (result.refused() > 0) {
         options.printNote(
             "%d records were not reversed, because their totals are final or would overflow."
@@ -91,17 +71,19 @@ final class RecordsReverseCommand implements Callable<Integer> {
     }
   }
 
-  private RecordReverser.Result reverseRecords(ArchivedJob archive, long lastBatch)
+  private RecordReverser.Result reverseRecords(ArchivedJob archive, ClusterConfig config)
       throws IOException, InterruptedException {
     RecordReverser reverser =
         new RecordReverser(archive, options.createClient(), options::printNote);
+    long lastBatch = reverser.waitForEarlierInput(config, options.getTimeout());
     if (file != null) {
       SentFile sent =
           SentFile.readFile(file, archive.inputSchema(), sourceName, options.createSourceStore());
-      return reverser.reverseRecords(sent.getIds(), lastBatch, sent::checkValues);
+      return reverser.reverseRecords(
+          sent.getIds(), lastBatch, /* requiresAllBatches= */ false, sent::checkValues);
     }
     RecordIdSet ids = new RecordIdSet();
     ids.addIds(new StreamKey(id.get(0), id.get(1)), id.get(2), 1);
-    return reverser.reverseRecords(ids, lastBatch, records -> {});
+    return reverser.reverseRecords(ids, lastBatch, /* requiresAllBatches= */ false, records -> {});
   }
 }

@@ -15,8 +15,11 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,6 +96,24 @@ class DeliverIT {
         .hasSize(sentCount);
     checkRefusedCursors(lastBatch);
     assertThat(readMessages()).isEqualTo(messages);
+    checkLostCursor(lastBatch);
+  }
+
+  /** The event of a transaction is committed, and its cursor is absent from the cursor topic. */
+  private void checkLostCursor(long lastBatch) throws Exception {
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", kafka.broker.address),
+            new StringSerializer(),
+            new StringSerializer())) {
+      producer
+          .send(new ProducerRecord<>("alerts", (lastBatch + 1_000) + "/0/alerts/0", "{}"))
+          .get();
+    }
+    assertThat(Tally.runProcess(createCommand("--until-caught-up")).errors())
+        .contains("has later events, up to event_batch=" + (lastBatch + 1_000));
+    Tally.runProcess(createCommand("--reset-after-batch=" + lastBatch)).requireSuccess();
+    Tally.runProcess(createCommand("--until-caught-up")).requireSuccess();
   }
 
   private void checkRefusedCursors(long lastBatch) throws Exception {

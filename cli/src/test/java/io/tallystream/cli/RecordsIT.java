@@ -98,6 +98,35 @@ class RecordsIT {
     assertThat(runCommand("ledger", "export", "--format=csv").requireSuccess().lines().skip(1))
         .contains("8,2026-01-01,0,0,80,8,1", "007,2026-01-03,0,0,0,0,0")
         .containsExactlyInAnyOrderElementsOf(sumParquetFiles());
+    checkReplacement();
+  }
+
+  private void checkReplacement() throws IOException {
+    Path original = writeFile(HEADER + "9,2026-03-01T00:00:00Z,1,0\n9,2026-03-02T00:00:00Z,2,0\n");
+    Path corrected =
+        writeFile(HEADER + "9,2026-03-01T00:00:00Z,1,0\n9,2026-03-02T00:00:00Z,20,0\n");
+    runCommand("send", original, "--assign-ids", "--source-name=north").requireSuccess();
+    for (String expected :
+        List.of("2 reversed, 0 reversed before", "0 reversed, 2 reversed before")) {
+      assertThat(
+              runCommand("send", corrected, "--assign-ids", "--source-name=north", "--replace")
+                  .errors())
+          .contains(expected);
+    }
+    Tally.Result invoice =
+        runCommand("ledger", "export", "--period=2026-03-01", "--adjustments-after-batch=0");
+    assertThat(invoice.requireSuccess().lines())
+        .contains("9,2026-03-01,0,0,21,0,2")
+        .anyMatch(line -> line.matches("8,2026-01-01,0,[0-9]+,-80,-8,-1"));
+    assertThat(
+            runCommand(
+                    "ledger",
+                    "export",
+                    "--adjustments-after-batch",
+                    invoice.errors().strip().replaceAll("(?s).* ", ""))
+                .requireSuccess()
+                .lines())
+        .hasSize(1);
   }
 
   private List<String> sumParquetFiles() throws SQLException {

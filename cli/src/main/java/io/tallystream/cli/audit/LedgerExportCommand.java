@@ -3,6 +3,9 @@ package io.tallystream.cli.audit;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.EventOutput;
 import io.tallystream.cli.common.ExitCode;
+import io.tallystream.cluster.process.Json;
+import io.tallystream.protocol.TimelineStatus;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.events.EventFeed;
 import java.io.IOException;
 import java.time.LocalDate;
@@ -38,7 +41,9 @@ final class LedgerExportCommand extends ReadCommand {
       names = "--adjustments-after-batch",
       paramLabel = "N",
       description =
-          "Write the adjustments of all periods after batch N, and none up to it. N is the batch that the previous invoice's export printed, or 0.")
+          "Write the adjustments of all periods after batch N, and none up to it. N is the position or the batch that the previous invoice's export printed, or 0.")
+  private @Nullable String invoicedPosition;
+
   private @Nullable Long invoicedBatch;
 
   LedgerExportCommand() {
@@ -47,6 +52,10 @@ final class LedgerExportCommand extends ReadCommand {
 
   @Override
   int runCommand(LedgerConnection ledger) throws IOException, InterruptedException {
+    invoicedBatch =
+        invoicedPosition == null
+            ? null
+            : Long.valueOf(InvoicePositions.parseBatch(invoicedPosition));
     Optional<EventOutput> events = outputName.findEventOutput(ledger);
     if (events.isPresent()) {
       return exportEvents(new LedgerEvents(ledger, events.get()));
@@ -56,6 +65,7 @@ final class LedgerExportCommand extends ReadCommand {
         output -> {
           RowPrinter printer;
           long batch;
+          Optional<String> nextPosition;
           try (LedgerConnection.RowSource source =
               outputOption.openRows(ledger, outputName.addParameter(formatFirstPath()))) {
             batch = source.batch();
@@ -64,6 +74,7 @@ final class LedgerExportCommand extends ReadCommand {
                   "--adjustments-after-batch=%d is after the visible batch %d"
                       .formatted(invoicedBatch, batch));
             }
+            nextPosition = checkPosition(ledger, batch);
             printer = new RowPrinter(getFormat(), source.schema(), batch, output);
             printRows(source, batch, printer);
           }
@@ -76,8 +87,26 @@ final class LedgerExportCommand extends ReadCommand {
           }
           printer.finishOutput();
           printNote("Exported %d rows as of batch %d.".formatted(printer.getRowCount(), batch));
+          nextPosition.ifPresent(
+              position -> printNote("Next invoice: --adjustments-after-batch " + position));
         });
     return ExitCode.SUCCESS;
+  }
+
+  /**
+   * Checks {@code --adjustments-after-batch}, if given, and returns the position of {@code batch}.
+   */
+  private Optional<String> checkPosition(LedgerConnection ledger, long batch)
+      throws InterruptedException {
+    if (invoicedPosition == null) {
+      return Optional.empty();
+    }
+    InvoicePositions positions =
+        new InvoicePositions(
+            Json.convertJson(
+                ledger.readJson(Role.COORDINATOR, "/v1/history"), TimelineStatus.class));
+    positions.checkPosition(invoicedPosition);
+    return Optional.of(positions.formatPosition(batch));
   }
 
   private int exportEvents(LedgerEvents events) throws IOException, InterruptedException {
@@ -105,10 +134,6 @@ final class LedgerExportCommand extends ReadCommand {
   private void checkOptions(LedgerConnection ledger) {
     if (period == null && invoicedBatch == null) {
       return;
-    }
-    if (invoicedBatch != null && (invoicedBatch < 0 || invoicedBatch == Long.MAX_VALUE)) {
-      throw createUsageError(
-          "--adjustments-after-batch=%d must be 0 or a visible batch".formatted(invoicedBatch));
     }
     List<String> names = outputName.listKeyNames(ledger);
     if ((period != null && !names.contains(PERIOD_FIELD))

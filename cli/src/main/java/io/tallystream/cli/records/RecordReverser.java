@@ -4,12 +4,18 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.archive.records.RecordFinder;
 import io.tallystream.cluster.admin.ClusterException;
+import io.tallystream.cluster.admin.archive.ArchiveClient;
 import io.tallystream.cluster.admin.job.JobClient;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.coordinator.status.ArchiveStatus;
+import io.tallystream.engine.ReversalRules;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.ReversalCommands;
 import io.tallystream.protocol.StreamKey;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -26,7 +32,17 @@ public final class RecordReverser {
    * @param batch the batch as of which the counts hold
    */
   public record Result(
-      long reversed, long reversedBefore, long notBilled, long refused, long batch) {}
+      long reversed, long reversedBefore, long notBilled, long refused, long batch) {
+    public String formatText() {
+      return String.format(
+          Locale.ROOT,
+          "%,d reversed, %,d reversed before, %,d not billed, as of batch %d.",
+          reversed,
+          reversedBefore,
+          notBilled,
+          batch);
+    }
+  }
 
   private final ArchivedJob archive;
   private final JobClient client;
@@ -38,8 +54,37 @@ public final class RecordReverser {
     this.notes = notes;
   }
 
-  /** {@code check} receives the records that are about to be reversed, and may refuse them. */
-  public Result reverseRecords(RecordIdSet ids, long lastBatch, Consumer<Columns> check)
+  /** Returns an archived batch by which every record that is acknowledged by now is processed. */
+  public long waitForEarlierInput(ClusterConfig config, Duration timeout) {
+    ReversalRules.checkReversible(archive.pipeline());
+    checkNotPaused(config, timeout);
+    if (!client.waitUntilInputIsPlanned()) {
+      throw new ClusterException(
+          "acknowledged records may still be without a batch after %d s; see 'tally cluster status' (nothing was reversed)"
+              .formatted(timeout.toSeconds()));
+    }
+    long batch = client.getPlannedBatch();
+    client.waitUntilVisible(batch);
+    checkNotPaused(config, timeout);
+    return batch;
+  }
+
+  private static void checkNotPaused(ClusterConfig config, Duration timeout) {
+    if (new ArchiveClient(config, timeout).fetchStatus().state() == ArchiveStatus.State.PAUSED) {
+      throw new ClusterException(
+          "the archive is paused; first run 'tally archive resume' (nothing was reversed)");
+    }
+  }
+
+  /**
+   * Reverses those of {@code ids} that are billed as of {@code lastBatch}.
+   *
+   * @param requiresAllBatches whether to refuse an id that may be billed in a batch that the
+   *     archive lacks
+   * @param check receives the records that are about to be reversed, and may refuse them
+   */
+  public Result reverseRecords(
+      RecordIdSet ids, long lastBatch, boolean requiresAllBatches, Consumer<Columns> check)
       throws IOException {
     RecordFinder.Result found = archive.createFinder().findByIds(ids, lastBatch);
     ArchivedJob.describeMissingBatches(found).ifPresent(notes);
@@ -48,8 +93,12 @@ public final class RecordReverser {
     checkDistinctIds(originals);
     check.accept(originals);
     long notBilled = ids.countIds() - reversedBefore - originals.getRowCount();
+    if (requiresAllBatches && notBilled > 0 && !found.missingBatches().isEmpty()) {
+      throw new ClusterException(
+          "%d records may be billed in batches that the archive lacks (nothing was reversed)"
+              .formatted(notBilled));
+    }
     if (originals.getRowCount() == 0) {
-      client.waitUntilVisible(lastBatch);
       return new Result(0, reversedBefore, notBilled, 0, lastBatch);
     }
     long batch = submitReversals(originals);

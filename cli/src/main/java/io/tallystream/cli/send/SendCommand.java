@@ -96,6 +96,12 @@ public final class SendCommand implements Callable<Integer> {
           "With --assign-ids, state that the first COUNT rows are billed already, and that all other unregistered rows are new usage.")
   private @Nullable Long billedRowCount;
 
+  @Option(
+      names = "--replace",
+      description =
+          "With --source-name, reverse the records that were sent under that name, and bill this file instead.")
+  private boolean replace;
+
   @Option(names = "--check", description = "Check the file, and send nothing.")
   private boolean checkOnly;
 
@@ -125,6 +131,10 @@ public final class SendCommand implements Callable<Integer> {
     }
     if (billedRowCount != null && !assignIds) {
       throw new ConfigurationException("--billed-rows needs --assign-ids");
+    }
+    if (replace && (sourceName == null || billedRowCount != null)) {
+      throw new ConfigurationException(
+          "--replace needs --assign-ids and --source-name, and excludes --billed-rows");
     }
     if (billedRowCount != null && billedRowCount < 0) {
       throw new ConfigurationException(
@@ -266,12 +276,20 @@ public final class SendCommand implements Callable<Integer> {
             timeout,
             runs -> acceptedIds.countAccepted(runs, Duration.ZERO).orElse(0));
     SourceStore registry = new SourceRegistryClient(config, httpClient, timeout);
+    Optional<FileReplacement> replacement = planReplacement(spool, fileRows, registry);
     FileRegistrar registrar =
         new FileRegistrar(
             registry,
             new ClusterIdStore(config, acceptedIds, timeout),
             fileRows,
-            new Declaration(sourceName, billedRowCount));
+            replacement
+                .map(FileReplacement::declaration)
+                .orElse(new Declaration(sourceName, billedRowCount)));
+    if (replacement.isPresent()) {
+      // A refused file must reverse nothing.
+      prepareRegistration(path, registrar);
+      replacement.get().reverseRecords(config, timeout, command.commandLine().getErr()::println);
+    }
 
     try (ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Sending");
         SpoolSender sender = new SpoolSender(options, spool, timeout, progress)) {
@@ -293,6 +311,19 @@ public final class SendCommand implements Callable<Integer> {
       return new Outcome(
           duplicateCount.stream().map(count -> count + ids.skippedCount()).findAny(), published);
     }
+  }
+
+  private Optional<FileReplacement> planReplacement(
+      ChunkSpool spool, FileRows fileRows, SourceStore registry) throws IOException {
+    if (!replace || sourceName == null) {
+      return Optional.empty();
+    }
+    if (fileRows.getRowCount() == 0 || fileRows.getRowCount() != spool.getRecordCount()) {
+      throw new MalformedDataException(
+          "%s: --replace needs at least one record, and none with its own id; use 'tally records reverse --file' (nothing was sent)"
+              .formatted(file));
+    }
+    return Optional.of(FileReplacement.planReplacement(sourceName, fileRows, registry));
   }
 
   private static Optional<HoldPlan> planHold(

@@ -115,6 +115,12 @@ public final class RecordExporter {
     }
   }
 
+  /** Returns whether a leader's {@code epoch} belongs to a later timeline than the stored log. */
+  public boolean isLaterTimeline(long epoch) {
+    return epoch >>> Integer.SIZE
+        > metadata.getTimeline().getResolution().getEpochOffset() >>> Integer.SIZE;
+  }
+
   /** Returns the members whose data directories are not on this machine. */
   public List<String> listMissingNodes() {
     return Stream.concat(

@@ -5,6 +5,7 @@ import io.tallystream.kafka.KafkaSourceException;
 import io.tallystream.protocol.events.EventConsumers;
 import io.tallystream.protocol.events.EventCursor;
 import io.tallystream.protocol.events.EventFeed;
+import io.tallystream.protocol.proto.EventPosition;
 import io.tallystream.protocol.sources.SourceStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -98,6 +99,9 @@ public final class EventDelivery {
     Optional<String> stored = topic.recoverCursor();
     Optional<EventCursor> cursor =
         stored.filter(text -> !text.equals(INITIAL_CURSOR)).map(EventCursor::parseText);
+    if (stored.isPresent()) {
+      checkNoLaterEvent(topic, cursor);
+    }
     if (logged.isEmpty()) {
       topic.commitCursor(stored.orElse(INITIAL_CURSOR));
       registry.compareAndSet(
@@ -112,6 +116,23 @@ public final class EventDelivery {
                   destination.topic()));
     }
     return cursor;
+  }
+
+  /** The logged cursor lags, so only the events show that Kafka has lost the latest cursors. */
+  private void checkNoLaterEvent(EventTopic topic, Optional<EventCursor> cursor)
+      throws IOException, ExecutionException, InterruptedException {
+    EventPosition position = cursor.map(EventCursor::position).orElse(EventCursor.getBatchEnd(0));
+    Optional<EventPosition> last = topic.findLastEventAfterCursor();
+    if (last.isPresent() && EventCursor.POSITION_ORDER.compare(last.get(), position) > 0) {
+      throw new IOException(
+          "topic=%s lacks the latest cursor of delivery %s: it has completed batch=%d, but topic=%s has later events, up to event_batch=%d. Find the last complete event_batch there, and use --reset-after-batch"
+              .formatted(
+                  destination.getCursorTopic(),
+                  name,
+                  getCompletedBatch(cursor),
+                  destination.topic(),
+                  last.get().getBatch()));
+    }
   }
 
   private void copyPages(EventTopic topic, Optional<EventCursor> start, boolean untilCaughtUp)

@@ -4,6 +4,8 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.EventOutput;
 import io.tallystream.formats.RowWriter;
 import io.tallystream.formats.TextFormat;
+import io.tallystream.protocol.events.EventCursor;
+import io.tallystream.protocol.proto.EventPosition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -11,9 +13,15 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -21,15 +29,19 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes events, and the cursor after them, in one transaction. The cursor is in a compacted topic,
@@ -38,10 +50,17 @@ import org.apache.kafka.common.serialization.StringSerializer;
 final class EventTopic implements AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+  private static final Pattern KEY_PATTERN =
+      Pattern.compile("([0-9]{1,18})/([0-9]{1,9})/(.+)/([0-9]{1,9})");
 
   private final EventDelivery.Destination destination;
   private final TopicPartition cursorPartition;
   private final KafkaProducer<String, String> producer;
+
+  /**
+   * That of the latest cursor. Every later transaction has a greater one, whatever the clock says.
+   */
+  private long timestampMillis;
 
   EventTopic(EventDelivery.Destination destination) {
     this.destination = destination;
@@ -72,16 +91,48 @@ final class EventTopic implements AutoCloseable {
         admin.createTopics(List.of(topic)).all().get();
       }
       producer.initTransactions();
-      // Another delivery's open transaction can keep the last stable offset before this cursor.
-      return readCursor(
-          admin
-              .listOffsets(
-                  Map.of(cursorPartition, OffsetSpec.latest()),
-                  new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED))
-              .partitionResult(cursorPartition)
-              .get()
-              .offset());
+      return readCursor(readEndOffset(admin, cursorPartition));
     }
+  }
+
+  /**
+   * Returns the last position among the committed events that were written after the cursor of
+   * {@link #recoverCursor}. Older events are ignored, because a reset may precede them on purpose.
+   */
+  Optional<EventPosition> findLastEventAfterCursor()
+      throws ExecutionException, InterruptedException {
+    AtomicReference<Optional<EventPosition>> last = new AtomicReference<>(Optional.empty());
+    try (Admin admin = Admin.create(new HashMap<>(destination.properties()));
+        KafkaConsumer<String, String> consumer = createConsumer()) {
+      for (PartitionInfo info : producer.partitionsFor(destination.topic())) {
+        TopicPartition partition = new TopicPartition(info.topic(), info.partition());
+        OffsetAndTimestamp start =
+            consumer.offsetsForTimes(Map.of(partition, timestampMillis + 1)).get(partition);
+        if (start != null) {
+          consumer.assign(List.of(partition));
+          consumer.seek(partition, start.offset());
+          visitMessages(
+              consumer,
+              partition,
+              readEndOffset(admin, partition),
+              message -> {
+                if (message.timestamp() > timestampMillis) {
+                  last.set(
+                      Stream.concat(last.get().stream(), parsePosition(message.key()).stream())
+                          .max(EventCursor.POSITION_ORDER));
+                }
+              });
+        }
+      }
+      long cursorMillis = timestampMillis;
+      if (last.get().isPresent()) {
+        readCursor(readEndOffset(admin, cursorPartition));
+      }
+      if (timestampMillis != cursorMillis) {
+        throw new ProducerFencedException("another process has committed a later cursor");
+      }
+    }
+    return last.get();
   }
 
   /** {@code events} start with the fields of {@link EventOutput#ID_SCHEMA}. */
@@ -89,6 +140,7 @@ final class EventTopic implements AutoCloseable {
     ByteArrayOutputStream line = new ByteArrayOutputStream();
     RowWriter writer = TextFormat.JSON_LINES.openWriter(line, events.getSchema());
     int partitionCount = producer.partitionsFor(destination.topic()).size();
+    timestampMillis = Math.max(timestampMillis + 1, System.currentTimeMillis());
     producer.beginTransaction();
     for (int row = 0; row < events.getRowCount(); row++) {
       line.reset();
@@ -107,11 +159,13 @@ final class EventTopic implements AutoCloseable {
           new ProducerRecord<>(
               destination.topic(),
               (int) (partition % partitionCount),
+              timestampMillis,
               id,
               line.toString(StandardCharsets.UTF_8).stripTrailing()));
     }
     sendMessage(
-        new ProducerRecord<>(cursorPartition.topic(), 0, destination.transactionalId(), cursor));
+        new ProducerRecord<>(
+            cursorPartition.topic(), 0, timestampMillis, destination.transactionalId(), cursor));
     producer.commitTransaction();
   }
 
@@ -129,29 +183,74 @@ final class EventTopic implements AutoCloseable {
     producer.send(message);
   }
 
+  /**
+   * Another delivery's open transaction can keep the last stable offset before this one's messages.
+   */
+  private static long readEndOffset(Admin admin, TopicPartition partition)
+      throws ExecutionException, InterruptedException {
+    return admin
+        .listOffsets(
+            Map.of(partition, OffsetSpec.latest()),
+            new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED))
+        .partitionResult(partition)
+        .get()
+        .offset();
+  }
+
   private Optional<String> readCursor(long endOffset) {
+    AtomicReference<Optional<String>> cursor = new AtomicReference<>(Optional.empty());
+    try (KafkaConsumer<String, String> consumer = createConsumer()) {
+      consumer.assign(List.of(cursorPartition));
+      visitMessages(
+          consumer,
+          cursorPartition,
+          endOffset,
+          message -> {
+            if (destination.transactionalId().equals(message.key())) {
+              cursor.set(Optional.ofNullable(message.value()));
+              timestampMillis = message.timestamp();
+            }
+          });
+    }
+    return cursor.get();
+  }
+
+  private Optional<EventPosition> parsePosition(@Nullable String key) {
+    Matcher parts = KEY_PATTERN.matcher(Objects.requireNonNullElse(key, ""));
+    return parts.matches() && parts.group(3).equals(destination.outputName())
+        ? Optional.of(
+            EventCursor.createPosition(
+                Long.parseLong(parts.group(1)),
+                Integer.parseInt(parts.group(2)),
+                Integer.parseInt(parts.group(4))))
+        : Optional.empty();
+  }
+
+  private KafkaConsumer<String, String> createConsumer() {
     Map<String, Object> properties = new HashMap<>(destination.properties());
     properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
     properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
     properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
     properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
-    try (KafkaConsumer<String, String> consumer =
-        new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer())) {
-      consumer.assign(List.of(cursorPartition));
-      Optional<String> cursor = Optional.empty();
-      long startNanos = System.nanoTime();
-      while (consumer.position(cursorPartition) < endOffset) {
-        if (System.nanoTime() - startNanos > READ_TIMEOUT.toNanos()) {
-          throw new TimeoutException(
-              "%s is not readable up to offset=%d".formatted(cursorPartition, endOffset));
-        }
-        for (ConsumerRecord<String, String> message : consumer.poll(POLL_TIMEOUT)) {
-          if (destination.transactionalId().equals(message.key())) {
-            cursor = Optional.ofNullable(message.value());
-          }
-        }
+    return new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
+  }
+
+  private static void visitMessages(
+      KafkaConsumer<String, String> consumer,
+      TopicPartition partition,
+      long endOffset,
+      Consumer<ConsumerRecord<String, String>> visitor) {
+    long progressNanos = System.nanoTime();
+    for (long offset = consumer.position(partition);
+        offset < endOffset;
+        offset = consumer.position(partition)) {
+      consumer.poll(POLL_TIMEOUT).forEach(visitor);
+      if (consumer.position(partition) > offset) {
+        progressNanos = System.nanoTime();
+      } else if (System.nanoTime() - progressNanos > READ_TIMEOUT.toNanos()) {
+        throw new TimeoutException(
+            "%s is not readable up to offset=%d".formatted(partition, endOffset));
       }
-      return cursor;
     }
   }
 }

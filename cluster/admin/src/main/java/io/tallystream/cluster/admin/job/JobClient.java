@@ -127,6 +127,11 @@ public final class JobClient {
         .map(history -> history.path(TimelineProgress.DELAY_NAME).asLong(Long.MAX_VALUE));
   }
 
+  /** Returns the latest batch in the metadata log. */
+  public long getPlannedBatch() {
+    return callLeader("/v1/history", null).path("batch").asLong();
+  }
+
   public TimeStatus getTimeStatus() {
     return Json.convertJson(callLeader(TimeRoutes.TIME_PATH, null), TimeStatus.class);
   }
