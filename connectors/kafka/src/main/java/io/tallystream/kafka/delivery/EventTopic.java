@@ -13,15 +13,16 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -101,7 +102,7 @@ final class EventTopic implements AutoCloseable {
    */
   Optional<EventPosition> findLastEventAfterCursor()
       throws ExecutionException, InterruptedException {
-    AtomicReference<Optional<EventPosition>> last = new AtomicReference<>(Optional.empty());
+    NavigableSet<EventPosition> positions = new TreeSet<>(EventCursor.POSITION_ORDER);
     try (Admin admin = Admin.create(new HashMap<>(destination.properties()));
         KafkaConsumer<String, String> consumer = createConsumer()) {
       for (PartitionInfo info : producer.partitionsFor(destination.topic())) {
@@ -117,22 +118,23 @@ final class EventTopic implements AutoCloseable {
               readEndOffset(admin, partition),
               message -> {
                 if (message.timestamp() > timestampMillis) {
-                  last.set(
-                      Stream.concat(last.get().stream(), parsePosition(message.key()).stream())
-                          .max(EventCursor.POSITION_ORDER));
+                  parsePosition(message.key()).ifPresent(positions::add);
+                  if (positions.size() > 1) {
+                    positions.pollFirst();
+                  }
                 }
               });
         }
       }
       long cursorMillis = timestampMillis;
-      if (last.get().isPresent()) {
+      if (!positions.isEmpty()) {
         readCursor(readEndOffset(admin, cursorPartition));
       }
       if (timestampMillis != cursorMillis) {
         throw new ProducerFencedException("another process has committed a later cursor");
       }
     }
-    return last.get();
+    return Optional.ofNullable(positions.pollLast());
   }
 
   /** {@code events} start with the fields of {@link EventOutput#ID_SCHEMA}. */
@@ -198,7 +200,7 @@ final class EventTopic implements AutoCloseable {
   }
 
   private Optional<String> readCursor(long endOffset) {
-    AtomicReference<Optional<String>> cursor = new AtomicReference<>(Optional.empty());
+    AtomicReference<@Nullable String> cursor = new AtomicReference<>();
     try (KafkaConsumer<String, String> consumer = createConsumer()) {
       consumer.assign(List.of(cursorPartition));
       visitMessages(
@@ -207,12 +209,12 @@ final class EventTopic implements AutoCloseable {
           endOffset,
           message -> {
             if (destination.transactionalId().equals(message.key())) {
-              cursor.set(Optional.ofNullable(message.value()));
+              cursor.set(message.value());
               timestampMillis = message.timestamp();
             }
           });
     }
-    return cursor.get();
+    return Optional.ofNullable(cursor.get());
   }
 
   private Optional<EventPosition> parsePosition(@Nullable String key) {
