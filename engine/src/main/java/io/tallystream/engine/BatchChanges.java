@@ -247,6 +247,12 @@ final class BatchChanges {
     selection = RowBatch.ensureLength(selection, touchedRows.getSize());
     int count = 0;
     for (int index = 0; index < touchedRows.getSize(); index++) {
+      if (index % RowStore.PREFETCH_ROW_COUNT == 0) {
+        rows.prefetchCells(
+            touchedRows.getMembers(),
+            index,
+            Math.min(touchedRows.getSize(), index + RowStore.PREFETCH_ROW_COUNT));
+      }
       int rowIndex = touchedRows.getMembers()[index];
       boolean evicted = evictIfFinal(state, rowIndex, context);
       if (evicted && isOutputChanged(rows, rowIndex)) {

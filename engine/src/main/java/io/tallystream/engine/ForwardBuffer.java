@@ -13,6 +13,7 @@ import io.tallystream.engine.operator.RowBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The rows that one partition forwards to the next stage in one batch. Those of the current record
@@ -113,10 +114,11 @@ final class ForwardBuffer {
   private ByteSlice encodeBlock(int[] rowIndexes) {
     int count = rowIndexes.length;
     Columns selected = new Columns(rows.getSchema(), count);
+    ForwardedRows.gatherRows(
+        rows, IntStream.range(0, rows.getSchema().getFieldCount()).toArray(), rowIndexes, selected);
     long[] rangeIndexes = new long[count];
     long[] recordIndexes = new long[count];
     for (int index = 0; index < count; index++) {
-      selected.appendRow(rows, rowIndexes[index]);
       rangeIndexes[index] = recordKeys[rowIndexes[index]] >>> 32;
       recordIndexes[index] = (int) recordKeys[rowIndexes[index]];
     }

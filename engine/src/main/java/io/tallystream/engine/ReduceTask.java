@@ -267,7 +267,7 @@ final class ReduceTask {
           : expiriesByWaitingSite.getOrDefault(siteIds[origin], expiry);
     }
 
-    /** Appends the previous stage's rows to the chunk, and reduces each full chunk. */
+    /** Reduces the previous stage's rows in chunks of whole records. */
     void readForwardedBlocks(List<ByteSlice> blocks) {
       blocks.forEach(
           block ->
@@ -276,18 +276,17 @@ final class ReduceTask {
       firstRankedRows = RowBatch.ensureLength(firstRankedRows, header.getRangeCount());
       Arrays.fill(firstRankedRows, -1);
       ForwardedRows forwarded = new ForwardedRows(program, blocks, header.getRangeCount());
-      while (forwarded.hasRecord()) {
+      while (forwarded.hasRows()) {
         int start = input.getRowCount();
-        long recordKey = forwarded.readRecord(input.getColumns());
-        int end = input.getRowCount();
-        rangeIndexes = RowBatch.ensureLength(rangeIndexes, end);
-        recordIndexes = RowBatch.ensureLength(recordIndexes, end);
-        Arrays.fill(rangeIndexes, start, end, (int) (recordKey >>> 32));
-        Arrays.fill(recordIndexes, start, end, recordKey & 0xFFFF_FFFFL);
-        summary.consumedRowCount += end - start;
-        if (end >= TARGET_CHUNK_ROWS) {
-          reduceChunk();
+        long[] recordKeys = forwarded.readRows(input.getColumns(), TARGET_CHUNK_ROWS);
+        rangeIndexes = RowBatch.ensureLength(rangeIndexes, input.getRowCount());
+        recordIndexes = RowBatch.ensureLength(recordIndexes, input.getRowCount());
+        for (int index = 0; index < recordKeys.length; index++) {
+          rangeIndexes[start + index] = (int) (recordKeys[index] >>> 32);
+          recordIndexes[start + index] = recordKeys[index] & 0xFFFF_FFFFL;
         }
+        summary.consumedRowCount += recordKeys.length;
+        reduceChunk();
       }
     }
 

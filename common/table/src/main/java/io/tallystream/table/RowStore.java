@@ -12,6 +12,9 @@ import java.util.Arrays;
  * thread-safe.
  */
 public final class RowStore {
+  /** This many rows and their strings stay in the cache between a prefetch and their use. */
+  public static final int PREFETCH_ROW_COUNT = 512;
+
   private static final int PAGE_SHIFT = 12;
   private static final int PAGE_ROWS = 1 << PAGE_SHIFT;
   private static final long[] EMPTY_PAGE = new long[0];
@@ -124,10 +127,17 @@ public final class RowStore {
 
   private void gatherFields(int[] rowIndexes, int count, int firstField, Columns target) {
     int firstRow = target.getRowCount();
-    gatherCells(rowIndexes, 0, count, firstField, target);
-    for (int column = 0; column < target.getSchema().getFieldCount(); column++) {
-      for (int index = 0; stringFields[firstField + column] && index < count; index++) {
-        target.setUtf8(column, firstRow + index, getUtf8(firstField + column, rowIndexes[index]));
+    for (int start = 0; start < count; start += PREFETCH_ROW_COUNT) {
+      int end = Math.min(count, start + PREFETCH_ROW_COUNT);
+      gatherCells(rowIndexes, start, end, firstField, target);
+      for (int column = 0; column < target.getSchema().getFieldCount(); column++) {
+        if (stringFields[firstField + column]) {
+          prefetchStrings(firstField + column, rowIndexes, start, end);
+          for (int index = start; index < end; index++) {
+            target.setUtf8(
+                column, firstRow + index, getUtf8(firstField + column, rowIndexes[index]));
+          }
+        }
       }
     }
   }
@@ -369,7 +379,8 @@ public final class RowStore {
     }
   }
 
-  private void prefetchStrings(int fieldIndex, int[] rowIndexes, int start, int end) {
+  /** Loads the text of a string field into the cache. It skips negative row indexes. */
+  public void prefetchStrings(int fieldIndex, int[] rowIndexes, int start, int end) {
     long sum = 0;
     for (int index = start; index < end; index++) {
       long cell = rowIndexes[index] < 0 ? 0 : getLong(fieldIndex, rowIndexes[index]);

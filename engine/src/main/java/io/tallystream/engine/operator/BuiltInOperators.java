@@ -96,6 +96,9 @@ final class BuiltInOperators {
             version1 ? field.isInRange(0) : definition.defaultValues().containsKey(field.name());
         int sourceField = definition.keyFields().size() + index;
         int targetField = input.getColumns().getSchema().getFieldCount() + index;
+        if (isString) {
+          rows.prefetchStrings(sourceField, matches, 0, rowCount);
+        }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
           int match = matches[rowIndex];
           if (match == RowHashTable.ABSENT) {
