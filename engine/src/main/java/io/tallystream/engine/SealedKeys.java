@@ -46,8 +46,9 @@ public final class SealedKeys {
         .build();
   }
 
-  /** Throws {@link MalformedDataException} if {@code pipeline} evicts keys only on purpose. */
+  /** Throws {@link MalformedDataException} if {@code pipeline} has no keys that need sealing. */
   public static void checkSealable(Pipeline pipeline) {
+    checkSingleStage(pipeline);
     if (evictsOnlyOnPurpose(pipeline)) {
       throw new MalformedDataException(
           "a job with windows, restartAfter or restartWhen evicts its keys on purpose, so they cannot be sealed");
@@ -56,6 +57,7 @@ public final class SealedKeys {
 
   /** Throws {@link MalformedDataException} unless the workers can apply {@code command}. */
   public static void checkCommand(ControlCommand command, Pipeline pipeline) {
+    checkSingleStage(pipeline);
     Columns keys = new Columns(pipeline.getSchemas().getKeySchema(), 0);
     for (LookupChunk.PartitionRows part :
         JobCommands.parseLookupChunk(command).getPartitionsList()) {
@@ -64,6 +66,13 @@ public final class SealedKeys {
         throw new MalformedDataException("a command has at most %d keys".formatted(MAX_KEY_COUNT));
       }
       RowCodec.appendRows(part.getRows(), keys);
+    }
+  }
+
+  private static void checkSingleStage(Pipeline pipeline) {
+    if (pipeline.nextStage().isPresent()) {
+      throw new MalformedDataException(
+          "no earlier release ran a job with several stages, so it has no keys to seal");
     }
   }
 

@@ -9,6 +9,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.engine.testkit.JobTester;
+import io.tallystream.protocol.proto.ControlCommand;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -36,6 +37,14 @@ class ForwardedRowsTest {
     IntStream.range(0, 10).forEach(user -> tester.addRecord(user, 7));
     tester.runBatch();
     assertThat(tester.getLedgerRows()).containsExactly(createRow(7, "0123456789"));
+  }
+
+  @Test
+  void refusesToSealKeys() {
+    Pipeline job = defineUsers(1).forwardTo(TEAMS);
+    assertThatThrownBy(() -> SealedKeys.checkSealable(job)).hasMessageContaining("several stages");
+    assertThatThrownBy(() -> SealedKeys.checkCommand(ControlCommand.getDefaultInstance(), job))
+        .hasMessageContaining("several stages");
   }
 
   @Test

@@ -81,7 +81,10 @@ public final class SessionTotalsJob implements Job {
   /** Returns this job for {@code updates}, which have the fields of {@link #SCHEMA}. */
   public static Pipeline defineStages(RecordStream updates, JobParameters parameters) {
     parameters.checkNames(
-        PeriodTotalsJob.CLOSED_THROUGH, SESSIONS_CLOSED_THROUGH, REQUIRE_START_DATE);
+        PeriodTotalsJob.TIME_ZONE,
+        PeriodTotalsJob.CLOSED_THROUGH,
+        SESSIONS_CLOSED_THROUGH,
+        REQUIRE_START_DATE);
     return defineSessions(updates, parameters)
         .forwardTo(defineSubscribers(parameters))
         .forwardTo(defineAccounts(parameters));

@@ -112,6 +112,21 @@ class SessionTotalsJobTest {
     assertThat(tester.getKeyCount()).isEqualTo(2);
   }
 
+  @Test
+  void startsMonthsInTimeZoneOfOption() {
+    JobTester berlin =
+        new JobTester(
+            job,
+            Instant.parse("2026-01-02T00:00:00Z"),
+            Map.of(PeriodTotalsJob.TIME_ZONE, "Europe/Berlin"));
+    berlin.addRecord("1", Instant.parse("2025-12-31T22:59:59Z"), 0, 5, 5, "session", START);
+    berlin.addRecord("1", Instant.parse("2025-12-31T23:00:00Z"), 0, 7, 7, "session", START);
+    berlin.runBatch();
+    assertThat(berlin.getLedgerRows())
+        .containsExactlyInAnyOrder(
+            createRow("1", DECEMBER, 0, 0, 5, 5, 1), createRow("1", JANUARY, 0, 0, 2, 2, 1));
+  }
+
   private void addUpdate(String subscriberId, int dayIndex, long counterBytes) {
     tester.addRecord(
         subscriberId,
