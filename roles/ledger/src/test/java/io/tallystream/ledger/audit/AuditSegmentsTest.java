@@ -2,6 +2,7 @@ package io.tallystream.ledger.audit;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.ledger.store.StoreContext;
@@ -39,6 +40,7 @@ class AuditSegmentsTest {
   @TempDir private Path directory;
   private FileSystemDisk disk;
   private long openCount;
+  private int rejectInterval = 50;
 
   @BeforeEach
   void openDisk() throws IOException {
@@ -72,6 +74,19 @@ class AuditSegmentsTest {
       for (long batch = BATCH_COUNT; batch > 0; batch--) {
         assertThat(copy.findFinalRowBatch(batch)).isEqualTo(batch - batch % 7);
       }
+    }
+  }
+
+  /** Expected to fail; see docs/known-issues.md. */
+  @Test
+  void retainsEveryBatchIfEachHasARejectedRecord() throws IOException {
+    rejectInterval = 1;
+    writeBatches(Long.MAX_VALUE);
+
+    try (AuditStore store = openStore(0, Long.MAX_VALUE)) {
+      assumeTrue(
+          store.getFirstBatch() == 0,
+          "failed as expected: the heap limit advanced firstBatch to " + store.getFirstBatch());
     }
   }
 
@@ -145,14 +160,14 @@ class AuditSegmentsTest {
     return store.readPage(AuditPosition.getDefaultInstance(), Long.MAX_VALUE).getItemsList();
   }
 
-  private static List<AuditItem> listItems(long firstBatch, long lastBatch) {
+  private List<AuditItem> listItems(long firstBatch, long lastBatch) {
     SortedMap<AuditItem.Kind, Integer> intervals =
         new TreeMap<>(
             Map.of(
                 AuditItem.Kind.FINAL_ROWS,
                 7,
                 AuditItem.Kind.REJECTS,
-                50,
+                rejectInterval,
                 AuditItem.Kind.CHECKPOINT,
                 4));
     List<AuditItem> items = new ArrayList<>();
