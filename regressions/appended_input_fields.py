@@ -1,4 +1,6 @@
 """An upgrade appends two input fields and widens a key's range. Earlier records and files stay duplicates, and the new fields survive a kill of all nodes."""
+import csv
+
 from harness import Cluster, format_job_configuration, report_result, run_isolated, write_file
 
 OLD_HEADER = "site_id,stream_id,sequence,account,amount"
@@ -30,8 +32,10 @@ def run_case(work_directory):
 
     totals = {int(row["account"]): int(row["charge"]) for row in cluster.read_rows("/v1/totals")}
     rejects = sorted((int(row["amount"]), int(row["surcharge"]), row["note"]) for row in cluster.read_rows("/v1/rejects"))
-    expected = ([0, 0, 3, 0], True, {1: 70, 2: 100, 3: 201, WIDE_ACCOUNT: 7}, [(-2, 3, "b"), (-1, 0, ""), (5, 9, "a"), (OVERFLOWING_AMOUNT, 4, "c")])
-    actual = (exit_codes, is_removal_refused, totals, rejects)
+    exported_rows = csv.DictReader(cluster.run_tally("ledger", "rejects", "--format", "csv", check=True).stdout.splitlines())
+    is_export_equal = sorted((int(row["amount"]), int(row["surcharge"]), row["note"]) for row in exported_rows) == rejects
+    expected = ([0, 0, 3, 0], True, True, {1: 70, 2: 100, 3: 201, WIDE_ACCOUNT: 7}, [(-2, 3, "b"), (-1, 0, ""), (5, 9, "a"), (OVERFLOWING_AMOUNT, 4, "c")])
+    actual = (exit_codes, is_removal_refused, is_export_equal, totals, rejects)
     return report_result(expected, actual, actual == expected)
 
 

@@ -1,8 +1,10 @@
 package io.tallystream.ledger.http;
 
+import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.PackedRows;
@@ -76,8 +78,21 @@ enum RowFormat {
     }
     ByteWriter output =
         new ByteWriter(chunks.stream().mapToInt(chunk -> 16 + chunk.bytes().length()).sum());
-    chunks.forEach(chunk -> BinaryRows.writeFrame(chunk.toPlainLayout(schema), output));
+    chunks.forEach(chunk -> BinaryRows.writeFrame(encodePlainRows(schema, chunk), output));
     return output.asSlice();
+  }
+
+  /** A reader knows only the names and types, so every field gets a column without a marker. */
+  private static PackedRows encodePlainRows(Schema schema, PackedRows chunk) {
+    if (chunk.rowCount() == 0 || schema.fields().stream().noneMatch(Field::added)) {
+      return chunk.toPlainLayout(schema);
+    }
+    Columns rows =
+        new Columns(
+            new Schema(schema.fields().stream().map(field -> field.withAdded(false)).toList()),
+            chunk.rowCount());
+    rows.readRows(new ByteReader(chunk.bytes()), chunk.rowCount(), schema);
+    return PackedRows.encodeRows(rows);
   }
 
   private ByteSlice encodeText(Schema schema, List<PackedRows> chunks, boolean withHeader) {
