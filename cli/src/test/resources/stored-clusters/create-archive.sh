@@ -33,7 +33,7 @@ post_usage() {
 }
 
 run_tally cluster start --for-tests --job period-totals --partitions 4 --batch-interval 100ms --base-port "$base_port" \
-  --set checkpoint_interval_millis=200 --set checkpoint_increment_percent=1000 \
+  --set checkpoint_interval_millis=200 \
   --set ledger_audit_checkpoint_batches=4 --set metadata_snapshot_interval_entries=10 \
   --set ledger_compaction_min_bytes=1 --set ledger_compaction_ratio_percent=100
 run_tally cluster stop
@@ -49,7 +49,7 @@ run_tally cluster add-worker
 run_tally cluster remove-worker worker-2
 run_tally cluster stop
 run_tally cluster start
-post_usage 02 60 70 80 # A full image, then increments.
+post_usage 02 60 70 80
 stop_nodes ledger-0
 post_usage 02 90 # Planned but not published.
 stop_nodes coordinator-{0,1,2}

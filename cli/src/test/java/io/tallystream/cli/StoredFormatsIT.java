@@ -46,8 +46,12 @@ class StoredFormatsIT {
 
   @TempDir Path directory;
 
-  static List<String> listReleases() {
+  static List<String> listEarlierReleases() {
     return List.of("0.1.0", "cb435ba5", "0.3.0");
+  }
+
+  static List<String> listReleases() {
+    return Stream.concat(listEarlierReleases().stream(), Stream.of("0.4.0")).toList();
   }
 
   @BeforeAll
@@ -186,7 +190,7 @@ class StoredFormatsIT {
   }
 
   @ParameterizedTest
-  @MethodSource("listReleases")
+  @MethodSource("listEarlierReleases")
   void refusesAnUnknownFileUntilTheUpgradeIsFinished(String release) throws Exception {
     extractCluster(release);
     String header = "subscriber_id,event_time,uplink_bytes,downlink_bytes\n";

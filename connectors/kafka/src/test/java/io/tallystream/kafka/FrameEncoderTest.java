@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -43,6 +44,22 @@ class FrameEncoderTest {
     addMessage(4, 44, "{\"site_id\": 1, \"stream_id\": 2, \"sequence\": 3, \"volume\": 1}");
     assertThat(describeFrames())
         .containsExactly("1/2 3+1 data", "9/20000000003 40+2 data", "9/20000000004 43+1 data");
+  }
+
+  @Test
+  void checksTheSchemaOncePerPollWithAnUnknownFieldOrAnInvalidMessage() {
+    AtomicInteger checkCount = new AtomicInteger();
+    encoder.setSchemaCheck(checkCount::incrementAndGet);
+    addMessage(0, 0, RECORD);
+    assertThat(checkCount).hasValue(0);
+
+    addMessage(0, 1, "{\"volume\": 1, \"surcharge\": 5}");
+    addMessage(0, 2, "{\"volume\": 1, \"surcharge\": 5}");
+    assertThat(checkCount).hasValue(1);
+
+    encoder.takeFrames();
+    addMessage(0, 3, "{\"volume\": \"lots\"}");
+    assertThat(checkCount).hasValue(2);
   }
 
   @Test
