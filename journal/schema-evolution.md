@@ -37,3 +37,12 @@ The leader announces nothing while a worker is silent, since that would only def
 ## Not built
 
 An appended output, private or table field changes the layout of the state. The changelog would need a step for that, and the ledger's merges and lookups would have to cross it.
+
+## Runs across a change
+
+Clusters of formats 1, 2 and 3, with either ledger, a Kafka group and a spool, were upgraded, with the first four starts killed. A job upgrade then appended two fields.
+The totals and rejects were exact through the earlier release's client, a running Kafka source, a backup, `export-records`, a restore, corrections and a reversal.
+One command failed: `ledger rejects` could not decode the markers, because the `Tally-Schema` header does not say which fields are appended. Binary responses now have no markers, as their documented layout requires.
+
+With four HTTP senders of 1.75 million records that always had the new fields, the longest request during the upgrade took 0.83 s, with its retries.
+Every record sent after the command had returned kept its fields, through an emptied worker, an emptied ledger node, damaged `schema-version` files and a paused leader.

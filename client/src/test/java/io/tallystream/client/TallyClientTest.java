@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.DataFrame;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
@@ -61,6 +63,22 @@ class TallyClientTest {
           .extracting(DataFrame::firstSequence, DataFrame::recordCount)
           .containsExactly(tuple(0L, 3), tuple(3L, 65_536), tuple(65_539L, 1));
       assertThat(restartedClient.getStreamId()).isNotEqualTo(client.getStreamId());
+    }
+  }
+
+  @Test
+  void keepsRecordsWhileTheReceiverLacksTheirAppendedField() throws Exception {
+    Schema appended =
+        FakeReceiver.SCHEMA.appendFields(List.of(Field.ofInteger("surcharge").asOptional()));
+    RecordBatch batch = new RecordBatch(appended);
+    batch.addRecord(Map.of("subscriber_id", "1", "volume", 10, "surcharge", 5));
+    try (TallyClient client = TallyClient.connect(options.withSchema(appended))) {
+      CompletableFuture<?> outcome = client.sendRecords(client.assignIds(7, batch));
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> client.getLastProblem().contains("lacks fields=[surcharge]"));
+      assertThat(outcome).isNotDone();
+      assertThat(receiver.frames).isEmpty();
     }
   }
 
