@@ -1,6 +1,5 @@
 package io.tallystream.ledger.http;
 
-import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
@@ -84,14 +83,20 @@ enum RowFormat {
 
   /** A reader knows only the names and types, so every field gets a column without a marker. */
   private static PackedRows encodePlainRows(Schema schema, PackedRows chunk) {
-    if (chunk.rowCount() == 0 || schema.fields().stream().noneMatch(Field::added)) {
+    if (schema.fields().stream().noneMatch(Field::added)) {
       return chunk.toPlainLayout(schema);
     }
     Columns rows =
         new Columns(
-            new Schema(schema.fields().stream().map(field -> field.withAdded(false)).toList()),
-            chunk.rowCount());
-    rows.readRows(new ByteReader(chunk.bytes()), chunk.rowCount(), schema);
+            new Schema(schema.fields().stream().map(field -> field.withAdded(false)).toList()), 0);
+    Columns stored = new Columns(schema, 0);
+    chunk.decodeInto(stored);
+    rows.addRows(stored.getRowCount());
+    for (int field = 0; field < schema.getFieldCount(); field++) {
+      for (int row = 0; row < stored.getRowCount(); row++) {
+        rows.copyCell(field, row, stored, field, row);
+      }
+    }
     return PackedRows.encodeRows(rows);
   }
 
