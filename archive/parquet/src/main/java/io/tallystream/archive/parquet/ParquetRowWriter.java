@@ -1,6 +1,8 @@
 package io.tallystream.archive.parquet;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import io.tallystream.archive.parquet.RowWriteSupport.Row;
 import java.io.IOException;
@@ -62,10 +64,15 @@ public final class ParquetRowWriter {
   public static ParquetRowWriter createSortedWriter(
       Schema schema, String sortFieldName, Map<String, String> metadata, OutputStream output)
       throws IOException {
-    return new ParquetRowWriter(
+    Builder builder =
         new Builder(output, new RowWriteSupport(schema, metadata))
-            .withWriterVersion(ParquetProperties.WriterVersion.PARQUET_2_0)
-            .withDictionaryEncoding(sortFieldName, false));
+            .withWriterVersion(ParquetProperties.WriterVersion.PARQUET_2_0);
+    for (Field field : schema.fields()) {
+      // A dictionary costs a hash lookup per value; see journal/billed-records.md.
+      builder.withDictionaryEncoding(
+          field.name(), field.type() == FieldType.STRING && !field.name().equals(sortFieldName));
+    }
+    return new ParquetRowWriter(builder);
   }
 
   public void writeRows(Columns rows) throws IOException {

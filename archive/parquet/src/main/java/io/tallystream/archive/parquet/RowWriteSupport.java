@@ -5,6 +5,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.hadoop.conf.Configuration;
@@ -27,6 +28,8 @@ final class RowWriteSupport extends WriteSupport<RowWriteSupport.Row> {
   private final Schema schema;
   private final WriteContext context;
   private @Nullable RecordConsumer preparedConsumer;
+  private long latestDigits;
+  private Binary latestText = Binary.EMPTY;
 
   RowWriteSupport(Schema schema, Map<String, String> metadata) {
     this.schema = schema;
@@ -79,7 +82,7 @@ final class RowWriteSupport extends WriteSupport<RowWriteSupport.Row> {
       switch (field.type()) {
         case INTEGER, TIMESTAMP -> consumer.addLong(value);
         case DATE -> consumer.addInteger(Math.toIntExact(value));
-        case DIGITS -> consumer.addBinary(Binary.fromString(Digits.decodeDigits(value)));
+        case DIGITS -> consumer.addBinary(convertDigits(value));
         case STRING -> {
           ByteSlice text = row.columns().getUtf8(fieldIndex, row.index());
           consumer.addBinary(
@@ -89,5 +92,16 @@ final class RowWriteSupport extends WriteSupport<RowWriteSupport.Row> {
       consumer.endField(field.name(), fieldIndex);
     }
     consumer.endMessage();
+  }
+
+  /** Sorted rows repeat a key, and Parquet compares arrays faster than the buffers of strings. */
+  private Binary convertDigits(long digits) {
+    if (digits != latestDigits) {
+      latestText =
+          Binary.fromConstantByteArray(
+              Digits.decodeDigits(digits).getBytes(StandardCharsets.US_ASCII));
+      latestDigits = digits;
+    }
+    return latestText;
   }
 }

@@ -1,6 +1,7 @@
 package io.tallystream.archive.records;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import io.tallystream.archive.parquet.ParquetRowWriter;
 import io.tallystream.engine.BatchItemizer;
@@ -174,13 +175,27 @@ public final class ParquetExporter {
       chunk.clear();
       chunk.addRows(Math.min(CHUNK_ROW_COUNT, order.length - start));
       for (int field = 0; field < schema.getFieldCount(); field++) {
-        for (int row = 0; row < chunk.getRowCount(); row++) {
-          chunk.copyCell(field, row, buffer, field, order[start + row]);
-        }
+        gatherColumn(field, order, start, chunk);
       }
       writer.writeRows(chunk);
     }
     writer.finishFile();
     return output.toByteArray();
+  }
+
+  private void gatherColumn(int field, int[] order, int start, Columns chunk) {
+    int rowCount = chunk.getRowCount();
+    if (buffer.getSchema().getField(field).type() == FieldType.STRING) {
+      for (int row = 0; row < rowCount; row++) {
+        chunk.copyCell(field, row, buffer, field, order[start + row]);
+      }
+      return;
+    }
+    // A loop without calls lets the cache misses overlap.
+    long[] source = buffer.getColumn(field);
+    long[] target = chunk.getColumn(field);
+    for (int row = 0; row < rowCount; row++) {
+      target[row] = source[order[start + row]];
+    }
   }
 }
