@@ -23,7 +23,7 @@ Keeping only the two latest backups would have stopped retention, which deletes 
 
 ## Not measured
 
-The time to restore 90 million keys, the replay rate and a backup's effect on latency. A restore copies the whole audit trail, so its time also grows with `ledger_audit_bytes`.
+The time to restore 90 million keys, and a backup's effect on latency; [20 million keys and the replay rate](billed-records.md#measurements) were measured later. A restore copies the whole audit trail, so its time also grows with `ledger_audit_bytes`.
 
 ## Deleted last manifests
 
