@@ -18,6 +18,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [The leader reconciles views instead of running protocols](level-triggered-leader.md) | One mechanism, "compare what is reported with what should be, and send what is missing", covers launch, retry, recovery, speculation, moves, failover and ledger loss. |
 | [The leader's decisions are functions of its state](pure-scheduler.md) | Policies return commands and are tested by tables; measuring them found that one slow CPU stalled every batch for 10 s. |
 | [Half the settings, and one scale of times](settings-and-timeouts.md) | Limits that only tests need are fixed for other clusters, and the roles share nine times. |
+| [Rotating the authority](authority-rotation.md) | A credential file trusts two authorities during three steps, so nothing stops and a site needs one new file. |
 | [Every credential is a client certificate](security.md) | One mechanism, mutual TLS with the role in the certificate, covers nodes, 40,000 sites and operators on all three ports, for 1.14 to 1.15 times the CPU of plaintext. |
 | [The dashboard's data](dashboard.md) | Followers forward the dashboard's request to the leader over the node protocol, and workers report their own stage times, because polls were too coarse to draw a batch. |
 | [Prometheus metrics and latency histograms](prometheus-metrics.md) | The receiving worker measures each block's latencies; its p99 of visibility is within 4% of the benchmark's. |

@@ -59,7 +59,10 @@ final class ClusterStartCommand implements Runnable {
       command
           .commandLine()
           .getOut()
-          .println(json ? Json.formatJson(status) : StatusText.formatStatus(status));
+          .println(
+              json
+                  ? Json.formatJson(status)
+                  : StatusText.formatStatus(status, directoryOption.getDirectory()));
     }
   }
 

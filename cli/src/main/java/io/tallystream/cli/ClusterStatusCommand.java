@@ -34,7 +34,10 @@ final class ClusterStatusCommand implements Callable<Integer> {
     command
         .commandLine()
         .getOut()
-        .println(json ? Json.formatJson(status) : StatusText.formatStatus(status));
+        .println(
+            json
+                ? Json.formatJson(status)
+                : StatusText.formatStatus(status, directoryOption.getDirectory()));
     List<String> outdatedNodes =
         cluster.getConfig().credentialsDirectory() == null
             ? List.of()

@@ -2,10 +2,12 @@ package io.tallystream.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import io.tallystream.cli.common.AlarmText;
 import io.tallystream.cluster.admin.local.LocalClusterStatus;
 import io.tallystream.cluster.admin.local.LocalClusterStatus.Node;
 import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.formats.TextTable;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,19 +28,22 @@ final class StatusText {
 
   private StatusText() {}
 
-  static String formatStatus(LocalClusterStatus status) {
+  static String formatStatus(LocalClusterStatus status, Path directory) {
     JsonNode leader =
         Objects.requireNonNullElse(status.leaderReport(), MissingNode.getInstance())
             .path("leader_status");
-    return (formatSummary(status, leader) + "\n\n" + formatNodes(status, leader)).stripTrailing();
+    return (formatSummary(status, leader, directory) + "\n\n" + formatNodes(status, leader))
+        .stripTrailing();
   }
 
-  private static String formatSummary(LocalClusterStatus status, JsonNode leader) {
+  private static String formatSummary(LocalClusterStatus status, JsonNode leader, Path directory) {
     if (status.nodes().stream().allMatch(Node::isStopped)) {
       return "The cluster is stopped.";
     }
     List<String> lines = new ArrayList<>();
-    leader.path("alarms").forEach(alarm -> lines.add(formatLine("ALARM", alarm.asText())));
+    leader
+        .path("alarm_details")
+        .forEach(alarm -> lines.add(formatLine("ALARM", AlarmText.formatAlarm(alarm, directory))));
     boolean leaderUnknown =
         status.leader() == null
             && status.nodes().stream()

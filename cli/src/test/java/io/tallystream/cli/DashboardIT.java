@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.cluster.admin.local.Ports;
 import io.tallystream.cluster.monitor.CoordinatorReport;
 import io.tallystream.cluster.monitor.DashboardAssets;
+import io.tallystream.cluster.monitor.DashboardData;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.log.MetadataLog;
+import io.tallystream.coordinator.status.ClusterStatus.AlarmStatus;
 import io.tallystream.coordinator.status.ClusterStatus.BatchTiming;
 import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
 import io.tallystream.coordinator.status.ClusterStatus.RecordFlow;
@@ -58,7 +60,7 @@ class DashboardIT {
             4000,
             "<i>waiting</i>",
             List.of("<b>alarm</b>"),
-            List.of(),
+            List.of(new AlarmStatus("code", "", "<b>alarm</b>", "Run `tally <u>`.")),
             workers,
             List.of(running),
             List.of(),
@@ -66,7 +68,11 @@ class DashboardIT {
 
     assertThat(renderReport(Optional.of(leader)))
         .contains("999 of 1,000 live", "worker-987</td>", "and 992 more", "reduce: 960 ms so far")
-        .contains("&lt;i&gt;waiting&lt;/i&gt;", "&lt;b&gt;alarm&lt;/b&gt;")
+        .contains(
+            "&lt;i&gt;waiting&lt;/i&gt;",
+            "&lt;b&gt;alarm&lt;/b&gt;",
+            "<code>tally &lt;u&gt;</code>",
+            "worker-987 does not answer")
         .doesNotContain("worker-500</td>");
   }
 
@@ -80,7 +86,7 @@ class DashboardIT {
   @Test
   void isNotFullyReplicatedWithUnreachableLedgerNode() {
     assertThat(renderReport(createLeader(List.of()), List.of("ledger-2"), 200))
-        .contains(">Not fully replicated<", "ledger-2 does not answer");
+        .contains("Not fully replicated<", "ledger-2 does not answer");
   }
 
   @Test
@@ -91,7 +97,7 @@ class DashboardIT {
             "Visible batch</dt><dd>unknown",
             "Backlog</dt><dd>unknown",
             "Input rate</dt><dd>unknown")
-        .contains("draining</td><td>333</td>", "Open rejects</td><td>60</td>");
+        .contains("draining</td><td>333</td>", "Open rejects</td><td class=\"degraded\">60</td>");
   }
 
   @Test
@@ -115,7 +121,7 @@ class DashboardIT {
             4000,
             "",
             alarms,
-            List.of(),
+            alarms.stream().map(cause -> new AlarmStatus("code", "", cause, "")).toList(),
             List.of(worker),
             List.of(),
             List.of("The note."),
@@ -149,7 +155,13 @@ class DashboardIT {
                 Map.of(),
                 Map.of(),
                 unreachableLedgerNodes,
-                Optional.empty()));
+                Optional.empty(),
+                new DashboardData(
+                    List.of(),
+                    List.of(),
+                    leader.map(LeaderStatus::alarmDetails).orElse(List.of()),
+                    false,
+                    List.of())));
     HttpRoutes routes = new HttpRoutes();
     DashboardAssets.addRoutes(routes);
     routes.addRoute(

@@ -7,6 +7,7 @@ import io.tallystream.cluster.admin.local.LocalClusterStatus;
 import io.tallystream.cluster.admin.local.LocalClusterStatus.Node;
 import io.tallystream.cluster.process.Json;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,7 @@ class StatusTextTest {
   private static String formatStatus(Node node, JsonNode leaderReport) {
     return StatusText.formatStatus(
         new LocalClusterStatus(
-            null, null, null, false, List.of(node), List.of(), null, leaderReport));
+            null, null, null, false, List.of(node), List.of(), null, leaderReport),
+        Path.of("cluster"));
   }
 }

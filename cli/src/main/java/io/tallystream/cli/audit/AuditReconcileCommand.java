@@ -5,6 +5,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
+import io.tallystream.cli.common.AlarmText;
 import io.tallystream.cli.common.ExitCode;
 import io.tallystream.ledger.read.AuditReader;
 import io.tallystream.ledger.store.EncodedRowsCodec;
@@ -100,7 +101,7 @@ final class AuditReconcileCommand extends ReadCommand {
       counters[REJECTED] = 0;
     }
     for (JsonNode alarm : pending.path("alarms")) {
-      printNote(alarm.path("cause").asText() + " " + alarm.path("next_step").asText());
+      printNote(AlarmText.formatAlarm(alarm, getDirectory()));
     }
 
     long difference = totals[RECEIVED] - LongStream.of(totals).skip(1).sum();

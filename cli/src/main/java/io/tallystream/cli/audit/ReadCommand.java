@@ -8,6 +8,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,10 @@ abstract class ReadCommand implements Callable<Integer> {
   @Override
   public final Integer call() throws IOException, InterruptedException {
     return runCommand(new LedgerConnection(directoryOption.openCluster().getConfig(), timeout));
+  }
+
+  Path getDirectory() {
+    return directoryOption.getDirectory();
   }
 
   Duration getTimeout() {

@@ -8,13 +8,13 @@ public final class InputAlarms {
   public static final AlarmType INPUT_UNREPORTED =
       new AlarmType(
           "input_unreported",
-          "Start or reconnect the unreachable workers. If they are lost for good, run 'tally cluster remove-worker --accept-loss NAME' for each.");
+          "Start or reconnect the unreachable workers. If they are lost for good, run 'tally cluster remove-worker --accept-loss NAME' with the name of each.");
 
   /** Its subject is the number of the loss. */
   public static final AlarmType INPUT_POSSIBLY_LOST =
       new AlarmType(
           "input_possibly_lost",
-          "Start any of these workers on its former disk, or make the senders resend that period; duplicates are not billed. Then run 'tally cluster dismiss-loss NUMBER'. Until then, no window closes and no key expires.");
+          "Start any of these workers on its former disk, or make the senders resend that period; duplicates are not billed. Then run 'tally cluster dismiss-loss {subject}'. Until then, no window closes and no key expires.");
 
   public static final AlarmType INPUT_UNREADABLE =
       new AlarmType(

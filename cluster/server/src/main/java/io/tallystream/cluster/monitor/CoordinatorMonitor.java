@@ -175,7 +175,8 @@ public final class CoordinatorMonitor {
             MetricsExporter.readValues(context.environment().getMetrics()),
             leading ? ledgerMetrics.sumValues() : Map.of(),
             leading ? ledgerMetrics.listUnreachableNodes() : List.of(),
-            coordinator.getTime().findTimeStatus());
+            coordinator.getTime().findTimeStatus(),
+            DashboardData.collectData(context, status.leaderStatus(), history));
     serializer.submitTask(() -> Json.formatJson(report), onReport);
   }
 }

@@ -31,7 +31,8 @@ public record CoordinatorReport(
     Map<String, Long> metrics,
     Map<String, Long> ledgerMetrics,
     List<String> unreachableLedgerNodes,
-    Optional<TimeStatus> time) {
+    Optional<TimeStatus> time,
+    DashboardData dashboard) {
   /**
    * One point of the charts.
    *
@@ -40,10 +41,12 @@ public record CoordinatorReport(
    * @param pendingRecordCount empty while the published batch is unknown
    * @param latencyMillis the longest time from cut to publication among the batches that were
    *     published since the previous sample or are still unpublished; empty if there is none
+   * @param latencyBatch the batch with that latency
    */
   public record Sample(
       long timeMillis,
-      Optional<Long> recordsPerSecond,
+      Optional<Double> recordsPerSecond,
       Optional<Long> pendingRecordCount,
-      Optional<Long> latencyMillis) {}
+      Optional<Long> latencyMillis,
+      Optional<Long> latencyBatch) {}
 }

@@ -9,7 +9,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 
-/** Serves the dashboard's static files from the classpath. */
+/** Serves the static files of the dashboard and the search page from the classpath. */
 public final class DashboardAssets {
   private static final String UPLOT_DIRECTORY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
   private static final String HTML = "text/html; charset=utf-8";
@@ -22,19 +22,34 @@ public final class DashboardAssets {
 
   public static void addRoutes(HttpRoutes routes) {
     addAsset(routes, "/", "/dashboard/index.html", HTML);
-    addAsset(routes, "/assets/dashboard.css", "/dashboard/dashboard.css", CSS);
+    addSharedAssets(routes);
     addAsset(routes, "/assets/dashboard.js", "/dashboard/dashboard.js", JAVASCRIPT);
     addAsset(routes, "/assets/uplot.css", UPLOT_DIRECTORY + "uPlot.min.css", CSS);
     addAsset(routes, "/assets/uplot.js", UPLOT_DIRECTORY + "uPlot.iife.min.js", JAVASCRIPT);
   }
 
+  static void addSearchRoutes(HttpRoutes routes) {
+    addAsset(routes, "/", "/dashboard/search.html", HTML, Access.READ);
+    addSharedAssets(routes);
+    addAsset(routes, "/assets/search.js", "/dashboard/search.js", JAVASCRIPT);
+  }
+
+  private static void addSharedAssets(HttpRoutes routes) {
+    addAsset(routes, "/assets/dashboard.css", "/dashboard/dashboard.css", CSS);
+    addAsset(routes, "/assets/elements.js", "/dashboard/elements.js", JAVASCRIPT);
+  }
+
   private static void addAsset(
       HttpRoutes routes, String path, String resource, String contentType) {
+    addAsset(routes, path, resource, contentType, Access.PUBLIC);
+  }
+
+  private static void addAsset(
+      HttpRoutes routes, String path, String resource, String contentType, Access access) {
     HttpResponse response =
         HttpResponse.createBytes(200, contentType, readResource(resource))
             .withHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-    routes.addRoute(
-        "GET", path, Access.PUBLIC, (request, responder) -> responder.sendResponse(response));
+    routes.addRoute("GET", path, access, (request, responder) -> responder.sendResponse(response));
   }
 
   private static ByteSlice readResource(String resource) {

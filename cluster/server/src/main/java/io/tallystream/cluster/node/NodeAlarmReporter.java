@@ -30,7 +30,7 @@ final class NodeAlarmReporter {
   private static final AlarmType EVENTS_UNDELIVERED =
       new AlarmType(
           "events_undelivered",
-          "Find the oldest cursor with 'tally deliver --list'. Start that delivery again, or end it with --remove.");
+          "Find the oldest cursor with 'tally deliver --list'. Start that delivery again, or end it with 'tally deliver --remove NAME'.");
 
   private static final long LOW_DISK_BYTES = 1L << 30;
   private static final long INTERVAL_MILLIS = 5_000;

@@ -8,6 +8,7 @@ import io.tallystream.cluster.job.JobFiles;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.monitor.CoordinatorMonitor;
 import io.tallystream.cluster.monitor.DashboardAssets;
+import io.tallystream.cluster.monitor.SearchPage;
 import io.tallystream.cluster.routes.AcceptedIdsRoute;
 import io.tallystream.cluster.routes.ArchiveRoutes;
 import io.tallystream.cluster.routes.BackupRoute;
@@ -131,6 +132,8 @@ final class RoleAssembly {
                 createPostgresFactory(context, database, name));
     context.shutdownHook().setLedgerReader(shard.getReader());
     LedgerHttpApi.addRoutes(context.routes(), context.environment(), shard.getReader());
+    SearchPage.addRoutes(context, schemas);
+    SearchPage.addRoutes(context, schemas);
     return () ->
         shard.isReadable()
             ? Optional.empty()

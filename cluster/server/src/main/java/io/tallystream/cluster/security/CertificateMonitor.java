@@ -19,7 +19,7 @@ public record CertificateMonitor(String nodeName, Credential credential, Expirin
   private static final AlarmType NODE_EXPIRY =
       new AlarmType(
           "certificate_expiring",
-          "Run 'tally credentials issue --node NAME', and copy the file to the node.");
+          "Run 'tally credentials issue --node {subject}', and copy the file to the node.");
   private static final AlarmType AUTHORITY_EXPIRY =
       new AlarmType(
           "authority_expiring",
@@ -27,7 +27,7 @@ public record CertificateMonitor(String nodeName, Credential credential, Expirin
   private static final AlarmType CLIENT_EXPIRY =
       new AlarmType(
           "client_certificate_expiring",
-          "Issue each credential again with 'tally credentials issue', and replace its holder's file.");
+          "Issue each credential again, as with 'tally credentials issue --site ID', and replace its holder's file.");
   private static final Duration NOTICE = Duration.ofDays(30);
   private static final int MAX_NAMED_CLIENTS = 10;
 

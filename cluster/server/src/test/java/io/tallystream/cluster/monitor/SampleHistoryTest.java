@@ -67,10 +67,10 @@ class SampleHistoryTest {
   void rateFollowsInputWithoutCutsAndFallsToZero() {
     assertThat(sampleAt(9_000, 10).recordsPerSecond()).isEmpty();
     for (long timeMillis : List.of(10_010L, 10_990L, 14_000L, 19_000L)) {
-      assertThat(sampleAt(timeMillis, 10).recordsPerSecond()).contains(500L);
+      assertThat(sampleAt(timeMillis, 10).recordsPerSecond()).contains(500.0);
     }
     LongStream.range(20, 25).forEach(second -> sampleAt(second * 1000, 10));
-    assertThat(sampleAt(25_000, 10).recordsPerSecond()).contains(0L);
+    assertThat(sampleAt(25_000, 10).recordsPerSecond()).contains(0.0);
   }
 
   @Test
@@ -78,6 +78,28 @@ class SampleHistoryTest {
     assertThat(sampleAt(12_500, 9).latencyMillis()).contains(2500L);
     assertThat(sampleAt(13_500, 10).latencyMillis()).contains(80L);
     assertThat(sampleAt(14_500, 10).latencyMillis()).isEmpty();
+  }
+
+  @Test
+  void keepsTheTimelineOfASampledBatchThatTheStatusOmits() {
+    assertThat(sampleAt(12_500, 9).latencyBatch()).contains(10L);
+    sampleAt(13_500, 10);
+    addSample(14_500, 10, List.of());
+
+    assertThat(history.listSlowBatches()).extracting(BatchTiming::batch).containsExactly(10L);
+  }
+
+  @Test
+  void isStalledOnlyWhileRecordsWaitWithoutPublication() {
+    sampleAt(10_000, 9);
+    sampleAt(16_000, 9);
+    assertThat(history.isStalled(1000)).isFalse();
+    sampleAt(16_001, 9);
+    assertThat(history.isStalled(1000)).isTrue();
+    assertThat(history.isStalled(60_000)).isFalse();
+    sampleAt(17_000, 10);
+    sampleAt(90_000, 10);
+    assertThat(history.isStalled(1000)).isFalse();
   }
 
   @Test

@@ -239,18 +239,21 @@ record StatusReporter(
     if (batch > context.metadata.getPlannedBatch()) {
       Optional<String> requirement = findPlanningRequirement();
       if (requirement.isPresent() && countUnplannedRecords() > 0) {
-        return "Batch %d is waiting for %s, with %d records received."
-            .formatted(batch, requirement.get(), countUnplannedRecords());
+        return "Batch %d is waiting for %s, with %s received."
+            .formatted(batch, requirement.get(), formatCount(countUnplannedRecords(), "record"));
       }
       long resendCount = context.metadata.getExcludedRecords().getPending().getRecordCount();
       if (resendCount > 0) {
-        return "Batch %d is waiting for the comparison of %d resent records with their originals."
-            .formatted(batch, resendCount);
+        return "Batch %d is waiting for the comparison of %s with %s."
+            .formatted(
+                batch,
+                formatCount(resendCount, "resent record"),
+                resendCount == 1 ? "its original" : "their originals");
       }
       return countUnplannedRecords() == 0
           ? "Batch %d is waiting for input.".formatted(batch)
-          : "Batch %d is waiting for its cut, with %d records received."
-              .formatted(batch, countUnplannedRecords());
+          : "Batch %d is waiting for its cut, with %s received."
+              .formatted(batch, formatCount(countUnplannedRecords(), "record"));
     }
     List<Integer> uncommitted =
         IntStream.range(0, state.cluster.partitionCount())
@@ -271,6 +274,10 @@ record StatusReporter(
                 state.cluster.partitionCount(),
                 uncommitted.get(0),
                 describePartition(uncommitted.get(0), batch));
+  }
+
+  private static String formatCount(long count, String noun) {
+    return count + " " + noun + (count == 1 ? "" : "s");
   }
 
   /** Returns what received records need, besides the next cut, before they can be planned. */

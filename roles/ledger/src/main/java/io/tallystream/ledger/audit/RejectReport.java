@@ -13,13 +13,13 @@ public record RejectReport(
     long openCount, long openBytes, RefusedSites refusedSites, List<Alarm> alarms) {
   private static final int MAX_ALARM_SITE_COUNT = 20;
   private static final String CONFLICT_NEXT_STEP =
-      "Make the site use a new stream_id. Compare the records with `tally ledger rejects --site %1$d --reason sequence_conflict`, then bill them (--bill-anyway) or run `tally ledger dismiss` with the same options.";
+      "Make the site use a new stream_id. Compare the records with `tally ledger rejects --site %1$d --reason sequence_conflict`. To bill them, run `tally ledger rejects --site %1$d --reason sequence_conflict --bill-anyway --output conflicts-%1$d.csv` and then `tally send conflicts-%1$d.csv`. Otherwise run `tally ledger dismiss --site %1$d --reason sequence_conflict`.";
   private static final String FULL_NEXT_STEP =
-      "Fix the cause, and export with `tally ledger rejects --site %1$d --output FILE`. Send the corrected file, or keep it and run `tally ledger dismiss --site %1$d`.";
+      "Fix the cause, and export with `tally ledger rejects --site %1$d --output rejects-%1$d.csv`. Correct that file and run `tally send rejects-%1$d.csv`, or keep it and run `tally ledger dismiss --site %1$d`.";
   private static final AlarmType BUDGET_LOW =
       new AlarmType(
           "reject_budget_low",
-          "Correct (`tally ledger rejects`) or dismiss (`tally ledger dismiss`) them before input is refused.");
+          "Before input is refused, export them with `tally ledger rejects --output rejects.csv`. Correct that file and run `tally send rejects.csv`, or keep it and run `tally ledger dismiss --site ID` for each site.");
   private static final AlarmType TOTAL_WOULD_RESTART =
       new AlarmType(
           "total_would_restart",
@@ -58,16 +58,17 @@ public record RejectReport(
                     "sequence_conflict",
                     CONFLICT_NEXT_STEP,
                     site,
-                    "Site %d reused record ids: %s has %d open rejects with reason sequence_conflict."
-                        .formatted(site.siteId(), shardName, site.conflictCount())))
+                    "Site %d reused record ids: %s has %s with reason sequence_conflict."
+                        .formatted(
+                            site.siteId(), shardName, formatRejectCount(site.conflictCount()))))
         .forEach(alarms::add);
     long restartCount = sites.stream().mapToLong(SiteRejects::restartCount).sum();
     if (restartCount > 0) {
       alarms.add(
           TOTAL_WOULD_RESTART.createAlarm(
               shardName,
-              "The job would restart a total after expireAfter or clearState: %s has %d open rejects with reason total_would_restart."
-                  .formatted(shardName, restartCount)));
+              "The job would restart a total after expireAfter or clearState: %s has %s with reason total_would_restart."
+                  .formatted(shardName, formatRejectCount(restartCount))));
     }
     return new RejectReport(
         sites.stream().mapToLong(SiteRejects::count).sum(),
@@ -96,6 +97,10 @@ public record RejectReport(
       remainingBytes -= Math.min(largestFirst.get(refusedCount++).byteCount(), budgetBytes);
     }
     return largestFirst.subList(0, refusedCount);
+  }
+
+  private static String formatRejectCount(long count) {
+    return count + (count == 1 ? " open reject" : " open rejects");
   }
 
   private static Alarm createSiteAlarm(

@@ -29,7 +29,7 @@ final class JobSampler {
   private static final AlarmType JVM_DEPENDENT_JOB =
       new AlarmType(
           JobSamples.MISMATCH_ALARM_CODE,
-          "Make the job's functions independent of hash and iteration order, install it with `tally job upgrade`, and check the totals of this version's batches.");
+          "Make the job's functions independent of hash and iteration order, install it with `tally job upgrade --job-jar FILE`, and check the totals of this version's batches.");
   private static final Logger LOGGER = LoggerFactory.getLogger(JobSampler.class);
   private static final int MAX_PENDING_COUNT = 4;
   private static final int MAX_BLOCK_COUNT = 16;

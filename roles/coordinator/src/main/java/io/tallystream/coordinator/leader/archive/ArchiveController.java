@@ -33,7 +33,7 @@ public final class ArchiveController {
   private static final AlarmType FENCED =
       new AlarmType(
           "archive_fenced",
-          "Stop this cluster, and send what `tally cluster export-records` writes to the restored one.");
+          "Stop this cluster, and send what `tally cluster export-records --output exported-records` writes to the restored one.");
 
   /**
    * A pause keeps unarchived batches until a block log or the leader's plan memory is this full.

@@ -39,7 +39,7 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
   private static final AlarmType MANIFEST_INVALID =
       new AlarmType(
           "manifest_invalid",
-          "This is a defect of Tallystream. Stop the cluster, and run `tally cluster export-records`.");
+          "This is a defect of Tallystream. Stop the cluster, and run `tally cluster export-records --output exported-records`.");
 
   /** How long outputs that fail a check are kept, before the batch is computed again. */
   static final long DISCARD_DELAY_MILLIS = Timeouts.RESTART_MILLIS;

@@ -21,7 +21,7 @@ public final class UncopiedInputMonitor {
   public static final AlarmType INPUT_UNCOPIED =
       new AlarmType(
           "input_uncopied",
-          "Start it, repair its links to the other workers, or free their disks. Otherwise stop it, keep its data directory, and run 'tally cluster remove-worker --accept-loss NAME'; that loses acknowledged records only if another worker has lost its copy.");
+          "Start it, repair its links to the other workers, or free their disks. Otherwise stop it, keep its data directory, and run 'tally cluster remove-worker --accept-loss {subject}'; that loses acknowledged records only if another worker has lost its copy.");
 
   private record UncopiedBlock(SegmentId segment, long index, String workerName) {}
 

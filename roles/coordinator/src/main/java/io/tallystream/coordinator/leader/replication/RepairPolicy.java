@@ -37,7 +37,7 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
   public static final AlarmType BLOCKS_MISSING =
       new AlarmType(
           "blocks_missing",
-          "Start the nodes that held the data, on their original disks. Before you replace a worker's data directory, save its input with `tally cluster export-records`.");
+          "Start the nodes that held the data, on their original disks. Before you replace a worker's data directory, save its input with `tally cluster export-records --output exported-records`.");
 
   /** The rounds after which the source of a copy changes, in case its target cannot reach one. */
   private static final int ROUNDS_PER_SOURCE = 8;

@@ -16,7 +16,7 @@ final class RegisteredHolds {
   private static final AlarmType WATERMARK_HELD =
       new AlarmType(
           "watermark_held",
-          "Start that sender again, or give up its remaining records with `tally time release ID`.");
+          "Start that sender again, or give up its remaining records with `tally time release {subject}`.");
   private static final long ALARM_DELAY_MILLIS = 60_000;
   private static final int MAX_DESCRIBED_HOLD_COUNT = 10;
 

@@ -38,7 +38,8 @@ public final class TimePlanner {
   private static final String CONFIGURED_OPTION_PREFIX = "job_options.";
   private static final AlarmType INVALID_OPTION =
       new AlarmType(
-          "time_option_invalid", "Correct or rename the option with `tally job upgrade`.");
+          "time_option_invalid",
+          "Correct or rename the option with `tally job upgrade --job-option NAME=VALUE`.");
 
   private final LeaderContext context;
   private final ClusterState state;

@@ -42,11 +42,11 @@ public final class ForkDetector {
   private static final AlarmType HISTORY_FORKED =
       new AlarmType(
           "history_forked",
-          "Run `tally cluster resolve-fork`, which keeps every published batch, or put back the data directories that belong together.");
+          "Run `tally cluster resolve-fork --yes`, which keeps every published batch, or put back the data directories that belong together.");
   private static final AlarmType BILLING_HELD =
       new AlarmType(
           "billing_held",
-          "An earlier release began this hold. Repeat the abandoned upgrades and table loads, `tally send` its exported records.csv, and run `tally cluster end-hold`.");
+          "An earlier release began this hold. Repeat the abandoned upgrades and table loads, send its exported records.csv with `tally send FILE`, and run `tally cluster end-hold`.");
   private static final int MAX_LISTED_DISAGREEMENTS = 5;
 
   private final LeaderContext context;

@@ -24,7 +24,7 @@ final class StartVerifier {
   private static final AlarmType HISTORY_UNVERIFIED =
       new AlarmType(
           "history_unverified",
-          "Start these nodes. Start one whose disk is lost on an empty data directory, or remove such a worker with `tally cluster remove-worker`.");
+          "Start these nodes. Start one whose disk is lost on an empty data directory, or remove such a worker with `tally cluster remove-worker NAME`.");
   private static final AlarmType LINEAGE_UNVERIFIED =
       new AlarmType(
           "history_unverified",
