@@ -28,6 +28,7 @@ import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.Release;
 import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.protocol.proto.StateSource;
 import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerReport;
@@ -249,6 +250,15 @@ public final class TestCluster {
                     .setPartition(partition)
                     .setAppliedBatch(batch)
                     .setCommittedBatch(batch)));
+  }
+
+  /** Starts the target's attempt of a move, which loads the ledger's state of batch 6. */
+  public TestCluster startBackgroundLoad(int partition, int index) {
+    AttemptSpec.Builder spec = AttemptSpec.newBuilder().setPartition(partition);
+    spec.setStateSource(StateSource.newBuilder().setBatch(6).setBackground(true));
+    state.attempts.startAttempt(
+        new StartAttempt(getWorker(index), spec.build(), Command.StartReason.MOVE));
+    return this;
   }
 
   /** Changes the progress of every attempt of a worker. */

@@ -15,6 +15,7 @@ import io.tallystream.coordinator.metadata.Metadata;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,12 +44,19 @@ public record PartitionMovePolicy(ClusterState state, Metadata metadata, long no
 
   private static final int PARTITIONS_PER_MOVE = 16;
 
+  /** The state that one round moves to a worker, about two seconds of a loaded link. */
+  private static final long MAX_ROUND_BYTES_PER_TARGET = 256 << 20;
+
+  /** While a worker has this much state left to load, no round starts. */
+  private static final long MAX_LOADING_BYTES = MAX_ROUND_BYTES_PER_TARGET / 8;
+
   @Override
   public List<Command> planCommands() {
     List<WorkerView> targets = state.workers.listEligible();
     if (targets.isEmpty()
         || !state.balancing.getMoves().isEmpty()
-        || !state.budget.isSettled(nowMillis)) {
+        || !state.budget.isSettled(nowMillis)
+        || targets.stream().anyMatch(worker -> sumLoadingBytes(worker) >= MAX_LOADING_BYTES)) {
       return List.of();
     }
     double[] weights = computeWeights();
@@ -64,6 +72,7 @@ public record PartitionMovePolicy(ClusterState state, Metadata metadata, long no
             loads.keySet().stream().sorted(byUrgency.reversed()).limit(MAX_SOURCE_COUNT).toList());
     List<Command> commands = new ArrayList<>();
     BitSet movedPartitions = new BitSet();
+    Map<WorkerView, Long> movedBytesByTarget = new HashMap<>();
     LedgerDomains domains = new LedgerDomains(state);
     int maxMoveCount = Math.max(1, weights.length / PARTITIONS_PER_MOVE);
     while (movedPartitions.cardinality() < maxMoveCount && !sources.isEmpty()) {
@@ -98,6 +107,8 @@ public record PartitionMovePolicy(ClusterState state, Metadata metadata, long no
               .orElse(null);
       if (moved == null) {
         sources.remove(source);
+      } else if (!reserveBytes(movedBytesByTarget, moved, target)) {
+        break;
       } else {
         loads.merge(source, -weights[moved.partition], Double::sum);
         loads.merge(target, weights[moved.partition], Double::sum);
@@ -107,10 +118,31 @@ public record PartitionMovePolicy(ClusterState state, Metadata metadata, long no
     }
     if (commands.isEmpty() && state.budget.allows(Work.PARTITION_MOVE, nowMillis)) {
       new HomeMovePlanner(domains, targets, weights, loads, HOME_MOVE_TOLERANCE * toleratedGap)
-          .chooseMoves(this::canMoveCheaply, maxMoveCount)
+          .chooseMoves(
+              (attempt, target) ->
+                  canMoveCheaply(attempt, target)
+                      && reserveBytes(movedBytesByTarget, attempt, target),
+              maxMoveCount)
           .forEach((attempt, target) -> commands.addAll(planMove(attempt, target)));
     }
     return commands;
+  }
+
+  private long sumLoadingBytes(WorkerView worker) {
+    return worker.attempts.values().stream()
+        .filter(attempt -> attempt.getProgress().getLoading())
+        .mapToLong(attempt -> state.stateSizes.getStateBytes(attempt.partition))
+        .sum();
+  }
+
+  /** Adds the state of {@code attempt} to the bytes of {@code target}, unless its round is full. */
+  private boolean reserveBytes(
+      Map<WorkerView, Long> movedBytesByTarget, Attempt attempt, WorkerView target) {
+    if (movedBytesByTarget.getOrDefault(target, 0L) >= MAX_ROUND_BYTES_PER_TARGET) {
+      return false;
+    }
+    movedBytesByTarget.merge(target, state.stateSizes.getStateBytes(attempt.partition), Long::sum);
+    return true;
   }
 
   /** Spilling counts as overload, which only moves can end. */

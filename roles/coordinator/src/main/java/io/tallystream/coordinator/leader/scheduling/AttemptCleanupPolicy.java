@@ -33,7 +33,8 @@ public record AttemptCleanupPolicy(ClusterState state, Metadata metadata, long n
           commands.add(new StopAttempt(attempt, StopReason.COMMITS_LOST));
         } else if (spec.getGeneration() != shard.getStatus().getGeneration()
             || attempt.getProgress().getSourceFailed()
-            || needsReleasedBatch(attempt)) {
+            || needsReleasedBatch(attempt)
+            || delaysRecovery(attempt)) {
           commands.add(new StopAttempt(attempt, StopReason.OBSOLETE));
         } else {
           kept.add(attempt);
@@ -55,6 +56,13 @@ public record AttemptCleanupPolicy(ClusterState state, Metadata metadata, long n
         && shard.getStatus().getRequestNumber() > attempt.getCommittedRequestNumber()
         && attempt.getProgress().getCommittedBatch()
             > state.shards.getCommittedBatch(attempt.partition);
+  }
+
+  /** If the source of a move has failed, publication would wait for a load of low priority. */
+  private boolean delaysRecovery(Attempt attempt) {
+    return attempt.isLoadingInBackground()
+        && state.attempts.getAttempts(attempt.partition).stream()
+            .noneMatch(other -> other != attempt && other.worker.isLive());
   }
 
   /** An unconfirmed output may still need its rejected records, which a release deletes. */

@@ -3,7 +3,6 @@ package io.tallystream.coordinator.leader.scheduling;
 import io.tallystream.coordinator.leader.state.Attempt;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command;
-import io.tallystream.coordinator.leader.state.Command.StartAttempt;
 import io.tallystream.coordinator.leader.state.Command.StartReason;
 import io.tallystream.coordinator.leader.state.Command.StopAttempt;
 import io.tallystream.coordinator.leader.state.Command.StopReason;
@@ -13,11 +12,11 @@ import io.tallystream.coordinator.metadata.Metadata;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 
 /**
- * Replaces the attempts that a degraded worker holds up, as if it had failed. An attempt on a slow
- * disk that is still on time needs no replay, so it is left to a partition move.
+ * Replaces the attempts that a degraded worker holds up. Each runs until its replacement has loaded
+ * the state, which can take longer than the degradation lasts. An attempt on a slow disk that is
+ * still on time needs no replay, so it is left to a partition move.
  */
 public record EvacuationPolicy(ClusterState state, Metadata metadata, long nowMillis)
     implements Policy {
@@ -36,17 +35,22 @@ public record EvacuationPolicy(ClusterState state, Metadata metadata, long nowMi
     AttemptPlacer placer = new AttemptPlacer(state, metadata, nowMillis);
     BitSet replacedPartitions = new BitSet();
     for (Attempt attempt : heldUp) {
-      if (state.attempts.getAttempts(attempt.partition).stream()
-          .anyMatch(other -> other.worker.isHealthy())) {
-        replacedPartitions.set(attempt.partition);
-      } else if (!replacedPartitions.get(attempt.partition)) {
-        Optional<StartAttempt> start =
-            placer.placeAttempt(attempt.partition, WorkerView::isHealthy, StartReason.EVACUATION);
-        start.ifPresent(commands::add);
-        replacedPartitions.set(attempt.partition, start.isPresent());
-      }
-      if (replacedPartitions.get(attempt.partition)) {
+      List<Attempt> replacements =
+          state.attempts.getAttempts(attempt.partition).stream()
+              .filter(other -> other.worker.isHealthy())
+              .toList();
+      if (replacements.stream().anyMatch(other -> !other.getProgress().getLoading())) {
         commands.add(new StopAttempt(attempt, StopReason.EVACUATION));
+      } else if (!replacedPartitions.get(attempt.partition)) {
+        replacedPartitions.set(attempt.partition);
+        if (replacements.isEmpty()) {
+          placer
+              .placeAttempt(attempt.partition, WorkerView::isHealthy, StartReason.EVACUATION)
+              .ifPresent(commands::add);
+        } else if (replacements.stream().allMatch(Attempt::isLoadingInBackground)) {
+          // The next round starts a replacement whose load has the priority of publication.
+          replacements.forEach(move -> commands.add(new StopAttempt(move, StopReason.OBSOLETE)));
+        }
       }
     }
     return commands;

@@ -72,6 +72,11 @@ public final class Attempt {
     return hasCommitted(startPlannedBatch);
   }
 
+  /** Returns whether the attempt loads its state at the low priority of a move. */
+  public boolean isLoadingInBackground() {
+    return progress.getLoading() && spec.getStateSource().getBackground();
+  }
+
   public boolean hasApplied(long batch) {
     return worker.live && !progress.getLoading() && getAppliedBatch() >= batch;
   }

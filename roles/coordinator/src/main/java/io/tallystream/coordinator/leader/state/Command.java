@@ -30,7 +30,7 @@ public sealed interface Command {
 
   /** Why an attempt stops. */
   enum StopReason {
-    /** It needs a released batch, or writes to an earlier generation of its shard. */
+    /** It needs a released batch, writes to an earlier generation, or is an overtaken move. */
     OBSOLETE,
     COMMITS_LOST,
     /** The attempt that its replay was to replace has returned. */

@@ -79,8 +79,23 @@ class PartitionMovePolicyTest {
     return Stream.of(
         near.createRow(
             "even", cluster -> runPartitions(cluster, 30), "move p30 to w2", "move p60 to w2"),
+        near.createRow(
+            "one large state fills the round",
+            cluster -> setStateBytes(runPartitions(cluster, 30), 256 << 20),
+            "move p30 to w2"),
+        near.createRow(
+            "large state is still loading",
+            cluster ->
+                setStateBytes(runPartitions(cluster, 30), 32 << 20).startBackgroundLoad(0, 1)),
         near.createRow("at the limit", cluster -> runPartitions(cluster, 32)),
         near.createRow("overload", cluster -> runPartitions(cluster, 30).setLoad(2.5)));
+  }
+
+  private static TestCluster setStateBytes(TestCluster cluster, long stateBytes) {
+    for (int index = 0; index < 3; index++) {
+      cluster.reportProgress(index, progress -> progress.setStateBytes(stateBytes));
+    }
+    return cluster;
   }
 
   /**

@@ -26,6 +26,11 @@ class AttemptCleanupPolicyTest {
   Stream<DynamicTest> plansCommands() {
     return Stream.of(
         table.createRow("only attempt", cluster -> {}),
+        table.createRow("loading move", cluster -> cluster.startBackgroundLoad(0, 1)),
+        table.createRow(
+            "loading move whose source has failed",
+            cluster -> cluster.startBackgroundLoad(0, 1).disconnectWorker(0),
+            "stop p0 on w1: OBSOLETE"),
         table.createRow(
             "shard lost a commit",
             cluster -> cluster.reportShard(shard -> shard.setCommittedBatches(0, 5)),

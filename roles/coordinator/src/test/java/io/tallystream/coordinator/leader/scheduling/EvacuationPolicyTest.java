@@ -26,15 +26,24 @@ class EvacuationPolicyTest {
         table.createRow(
             "slow link",
             cluster -> cluster.degradeWorker(0, true),
-            "start p0 on w1 from 2, committing after 5: EVACUATION",
-            "stop p0 on w0: EVACUATION"),
+            "start p0 on w1 from 2, committing after 5: EVACUATION"),
+        table.createRow(
+            "loading replacement",
+            cluster ->
+                cluster
+                    .runAttempt(0, 1, 2)
+                    .reportProgress(1, progress -> progress.setLoading(true))
+                    .degradeWorker(0, true)),
+        table.createRow(
+            "move that loads at a low priority",
+            cluster -> cluster.startBackgroundLoad(0, 1).degradeWorker(0, true),
+            "stop p0 on w1: OBSOLETE"),
         table.createRow(
             "slow disk, on time", cluster -> cluster.planBatches(7).degradeWorker(0, false)),
         table.createRow(
             "slow disk, late",
             cluster -> cluster.planBatches(7).degradeWorker(0, false).advanceTime(400),
-            "start p0 on w1 from 2, committing after 5: EVACUATION",
-            "stop p0 on w0: EVACUATION"),
+            "start p0 on w1 from 2, committing after 5: EVACUATION"),
         table.createRow(
             "healthy second attempt",
             cluster -> cluster.runAttempt(0, 2, 3).degradeWorker(0, true),
