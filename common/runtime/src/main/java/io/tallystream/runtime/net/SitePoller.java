@@ -5,7 +5,9 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.ThreadAwareExecutor;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -23,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class SitePoller {
   static final int MAX_WAKING_CONNECTIONS = 16;
 
-  /** The waking connections, with those that {@link #promoteSocket} adds. */
-  private static final int MAX_PROMOTED_CONNECTIONS = 128;
+  /** The connections that {@link #promoteSocket} adds to the waking ones. */
+  private static final int MAX_PROMOTED_CONNECTIONS = 1_024;
+
+  /** A promoted socket is polled again after this long without bulk data. */
+  static final long DEMOTION_MILLIS = 10_000;
 
   /** Bounds the time for which a storm of handshakes or backlogs keeps node traffic waiting. */
   private static final int MAX_EVENTS_PER_POLL = 128;
@@ -45,6 +50,10 @@ final class SitePoller {
   private final SingleThreadIoEventLoop mainLoop;
   private final Set<RawSocket> wakingSockets = new HashSet<>();
   private final Set<RawSocket> polledSockets = new HashSet<>();
+
+  /** When each promoted socket last carried bulk data. */
+  private final Map<RawSocket, Long> bulkMillisBySocket = new HashMap<>();
+
   private final PollBacklog backlog = new PollBacklog();
   private @Nullable ManualIoEventLoop polledLoop;
   private @Nullable EpollWakeup wakeup;
@@ -71,6 +80,10 @@ final class SitePoller {
       wakingSockets.add(socket);
       return mainLoop;
     }
+    return addPolledSocket(socket);
+  }
+
+  private IoEventLoop addPolledSocket(RawSocket socket) {
     if (polledLoop == null) {
       ManualIoEventLoop created =
           new ManualIoEventLoop(Thread.currentThread(), this::createHandler);
@@ -84,14 +97,25 @@ final class SitePoller {
 
   /**
    * Returns the loop to which a socket that carries bulk data must move, or null if it stays. One
-   * buffer per poll would limit it to about 15 MB/s.
+   * receive window per poll would limit it to a few MB/s; see journal/heavy-sites.md.
    */
-  @Nullable IoEventLoop promoteSocket(RawSocket socket) {
-    if (wakingSockets.size() >= MAX_PROMOTED_CONNECTIONS || !polledSockets.remove(socket)) {
+  @Nullable IoEventLoop promoteSocket(RawSocket socket, long nowMillis) {
+    if (bulkMillisBySocket.replace(socket, nowMillis) != null
+        || bulkMillisBySocket.size() >= MAX_PROMOTED_CONNECTIONS
+        || !polledSockets.remove(socket)) {
       return null;
     }
-    wakingSockets.add(socket);
+    bulkMillisBySocket.put(socket, nowMillis);
     return mainLoop;
+  }
+
+  /** Returns the loop to which a socket without bulk data must move, or null if it stays. */
+  @Nullable IoEventLoop demoteSocket(RawSocket socket, long nowMillis) {
+    if (nowMillis - bulkMillisBySocket.getOrDefault(socket, nowMillis) < DEMOTION_MILLIS) {
+      return null;
+    }
+    bulkMillisBySocket.remove(socket);
+    return addPolledSocket(socket);
   }
 
   private IoHandler createHandler(ThreadAwareExecutor executor) {
@@ -110,6 +134,7 @@ final class SitePoller {
   void removeSocket(RawSocket socket) {
     wakingSockets.remove(socket);
     polledSockets.remove(socket);
+    bulkMillisBySocket.remove(socket);
   }
 
   long getReadDelayMillis() {

@@ -28,6 +28,9 @@ final class SocketConnection implements Connection, RawSocket.Listener {
 
   private static final long NODE_HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
+  /** Half of Linux's initial receive window. Beside such a read, a wake-up costs little. */
+  private static final int BULK_READ_BYTES = 32 << 10;
+
   private final NettyNetwork network;
   private final Audience audience;
   private final MessageDecoder decoder;
@@ -271,6 +274,7 @@ final class SocketConnection implements Connection, RawSocket.Listener {
   private void readMessages() throws IOException {
     // The quota keeps a flooding peer from delaying the others.
     int remainingReads = audience == Audience.NODES ? 8 : 2;
+    long previousBytes = receivedBytes;
     boolean bufferFilled = true;
     while (bufferFilled && remainingReads-- > 0 && !closed) {
       ByteBuffer input = network.getBuffers().input.clear();
@@ -287,9 +291,6 @@ final class SocketConnection implements Connection, RawSocket.Listener {
         return;
       }
       bufferFilled = !input.hasRemaining() && readEnabled;
-      if (bufferFilled) {
-        promoteIfPolled();
-      }
       receivedBytes += input.flip().remaining();
       if (tls == null) {
         decodeMessages(input);
@@ -300,13 +301,31 @@ final class SocketConnection implements Connection, RawSocket.Listener {
         requestFlush();
       }
     }
-    if (audience == Audience.SITES && (bufferFilled || decoder.getBufferedBytes() > 0)) {
-      network.getSitePoller().expectMoreInput();
-      backlogStartMillis =
-          Math.min(backlogStartMillis, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
-    } else {
-      backlogStartMillis = SiteReadQueue.NO_BACKLOG;
+    if (audience == Audience.SITES && !closed) {
+      recordSiteRead(receivedBytes - previousBytes, bufferFilled || decoder.getBufferedBytes() > 0);
     }
+  }
+
+  private void recordSiteRead(long byteCount, boolean inputLeft) {
+    SitePoller poller = network.getSitePoller();
+    long nowMillis = getMonotonicMillis();
+    // A receive window may be smaller than the buffer, so a backlog need not fill that.
+    boolean bulk =
+        byteCount >= BULK_READ_BYTES
+            || (inputLeft && backlogStartMillis != SiteReadQueue.NO_BACKLOG);
+    backlogStartMillis =
+        inputLeft ? Math.min(backlogStartMillis, nowMillis) : SiteReadQueue.NO_BACKLOG;
+    if (inputLeft) {
+      poller.expectMoreInput();
+    }
+    moveToLoop(
+        bulk
+            ? poller.promoteSocket(getSocket(), nowMillis)
+            : poller.demoteSocket(getSocket(), nowMillis));
+  }
+
+  private static long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   private void decodeMessages(ByteBuffer input) {
@@ -374,8 +393,8 @@ final class SocketConnection implements Connection, RawSocket.Listener {
     }
     if (output.hasRemaining()) {
       unsentBytes = SharedBuffers.copyRemaining(output);
-      if (getQueuedBytes() >= SharedBuffers.CAPACITY) {
-        promoteIfPolled();
+      if (getQueuedBytes() >= SharedBuffers.CAPACITY && audience == Audience.SITES && !closed) {
+        moveToLoop(network.getSitePoller().promoteSocket(getSocket(), getMonotonicMillis()));
       }
     }
     if (wasBlocked != (unsentBytes != null)) {
@@ -383,11 +402,7 @@ final class SocketConnection implements Connection, RawSocket.Listener {
     }
   }
 
-  private void promoteIfPolled() {
-    IoEventLoop loop =
-        audience == Audience.SITES && !closed
-            ? network.getSitePoller().promoteSocket(getSocket())
-            : null;
+  private void moveToLoop(@Nullable IoEventLoop loop) {
     if (loop != null) {
       try {
         getSocket().register(loop, this);

@@ -47,10 +47,28 @@ class SitePollerTest {
   @Test
   void promotedSocketIsReadWithoutAPoll() throws Exception {
     try (Socket peer = connectPolledSocket(TimeUnit.HOURS.toMillis(1))) {
-      loop.submit(() -> registerSocket(poller.promoteSocket(socket))).get();
+      loop.submit(() -> registerSocket(poller.promoteSocket(socket, 0))).get();
       peer.getOutputStream().write(new byte[5]);
       assertThat(readCounts.take()).isEqualTo(5);
-      assertThat(loop.submit(() -> poller.promoteSocket(socket) == null).get()).isTrue();
+      assertThat(loop.submit(() -> poller.promoteSocket(socket, 0) == null).get()).isTrue();
+    }
+  }
+
+  @Test
+  void promotedSocketIsPolledAgainAfterItsLastBulkData() throws Exception {
+    long demotionMillis = 5 + SitePoller.DEMOTION_MILLIS;
+    try (Socket peer = connectPolledSocket(1)) {
+      loop.submit(() -> registerSocket(poller.promoteSocket(socket, 0))).get();
+      loop.submit(() -> poller.promoteSocket(socket, 5)).get();
+      assertThat(loop.submit(() -> poller.demoteSocket(socket, demotionMillis - 1) == null).get())
+          .isTrue();
+
+      loop.submit(() -> registerSocket(poller.demoteSocket(socket, demotionMillis))).get();
+
+      peer.getOutputStream().write(new byte[5]);
+      assertThat(readCounts.take()).isEqualTo(5);
+      assertThat(loop.submit(() -> poller.promoteSocket(socket, demotionMillis) == loop).get())
+          .isTrue();
     }
   }
 
