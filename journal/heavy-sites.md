@@ -7,3 +7,6 @@ Only 4% of the reads had waited for the read window, so the receivers were not f
 
 Loopback cannot show that: without a round trip, the sender refills the window during the read, and this machine's kernel has no netem.
 The smallest cluster is three servers 10 ms apart, two feed machines and a checker, with the same load per worker.
+
+That cluster did not show the deficit with either build, so the question goes to the twelve servers on which it appeared.
+They also answer whether [paced moves](three-data-centres.md) end the stall of a returning centre with a billion keys.
