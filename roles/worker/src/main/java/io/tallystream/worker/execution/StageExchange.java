@@ -13,6 +13,7 @@ import io.tallystream.protocol.transport.Priority;
 import io.tallystream.worker.execution.ShuffleInbox.BatchInput;
 import io.tallystream.worker.execution.StageBuffers.Plan;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,11 +99,14 @@ final class StageExchange {
       return mapOutput;
     }
     StageBuffers.Input input = attempt.stageBuffers.getInput(new Plan(mapOutput.header()));
+    int stageIndex = stages.getStageIndex(attempt.partition);
+    if (input.blocksBySource.size()
+        < stages.getFirstPartition(stageIndex) - stages.getFirstPartition(stageIndex - 1)) {
+      return null;
+    }
     List<ByteSlice> blocks = List.copyOf(input.blocksBySource.values());
-    return listMissingSources(attempt, input).isEmpty()
-        ? new BatchInput(
-            mapOutput.header(), blocks, blocks.stream().mapToLong(ByteSlice::length).sum())
-        : null;
+    return new BatchInput(
+        mapOutput.header(), blocks, blocks.stream().mapToLong(ByteSlice::length).sum());
   }
 
   /** Sends the requests that are due, and the blocks that other workers await. */
@@ -168,7 +172,8 @@ final class StageExchange {
   }
 
   private void sendRows(Subscriber subscriber, Subscription subscription) {
-    for (Integer source : List.copyOf(subscription.unsentSources())) {
+    for (Iterator<Integer> sources = subscription.unsentSources().iterator(); sources.hasNext(); ) {
+      int source = sources.next();
       PartitionAttempt attempt = attempts.findAttempt(source);
       List<ByteSlice> blocks =
           attempt == null ? null : attempt.stageBuffers.findOutput(subscriber.plan());
@@ -188,7 +193,7 @@ final class StageExchange {
                 .setTargetPartition(target)
                 .setRows(ByteStrings.wrapSlice(blocks.get(target - firstTarget))));
       }
-      subscription.unsentSources().remove(source);
+      sources.remove();
       context
           .messenger()
           .sendMessage(subscriber.worker(), Envelope.newBuilder().setStageRows(rows));
