@@ -25,4 +25,25 @@ Backups copied each partition's latest checkpoint, which could be later in an ea
 The review also found that the upgrade check derived the job's schemas from each later stage, which fails when the first of three stages is the default output.
 
 `bin/simulate` runs `session-totals`, and a two-stage job with poison records and refused rows, against models of every output, event and eviction.
-The CPU cost and the latency of `session-totals` have not been measured.
+Trying the commands on a real cluster found two more defects: `time_zone` was refused, and `tally job seal-keys` logged a command after which no batch was published.
+
+## CPU time
+
+The target was 3 times the CPU time of `usage-totals`, with a p99 of 2 s. The CPU target is missed: narrowly with 36 partitions, and by 30% with 1,000.
+
+A client sent 300,000 updates a second, a seventh of the reference load, for 2 million subscribers with a Zipf exponent of 0.5, in 667,000 accounts, to three workers and one ledger node.
+Each run was measured for 20 s after 30 or 40 s, and the exported uplink sums were exact. The runs with 36 partitions alternated on four reserved CPUs; those with 1,000 shared an overloaded machine.
+
+| Partitions | Job and version | Cores of all nodes | p99 of visibility, at most |
+|---|---|---|---|
+| 36 | `usage-totals` | 0.49, 0.45 | 1.1 s |
+| 36 | `session-totals`, at first | 1.65, 1.64 | 1.5 s |
+| 36 | with prefetches, and a merge by column instead of a priority queue (not timed apart) | 1.44, 1.45 | 1.5 s |
+| 1,000 | `usage-totals` | 0.53 | 1.2 s |
+| 1,000 | `session-totals`, as above | 3.23, while it drained a backlog at 393,000 a second | 3 s |
+| 1,000 | with a constant-time check for complete input | 2.08 | 2 s |
+
+With the flight recorder on, the first version took 2.5 cores with 36 partitions, and with 1,000 partitions the second saturated four CPUs, with a p99 of 10 s.
+
+The guess was that empty blocks dominate with 1,000 partitions. The profile instead had a fifth of its samples in the event loop's scans of missing and unsent sources, and 4% in encoding blocks.
+The scan of unsent sources remains. The rest is spread over three row-by-row keyed functions, two joins and string keys.
