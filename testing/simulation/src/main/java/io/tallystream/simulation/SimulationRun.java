@@ -114,7 +114,7 @@ public final class SimulationRun {
           case 2 ->
               new SharedChargesModel(
                   simulator.getRandom().nextBoolean(), shape.getPartitionCount());
-          case 3 -> new FaultyJobModel(allowsStages && simulator.getSeed() % 3 == 0);
+          case 3 -> new FaultyJobModel(allowsStages && simulator.getSeed() % 3 == 1);
           default ->
               allowsStages && simulator.getSeed() % 3 != 0
                   ? new SessionTotalsModel(shape.getPartitionCount())
