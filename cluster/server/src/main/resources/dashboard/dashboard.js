@@ -347,7 +347,7 @@ function renderReport(report) {
     const cause = awaited.length > 0 ? `an answer from ${awaited.join(", ")}` : "a leader";
     const state = report.log.read_failure ? "cannot read its log" : `is waiting for ${cause}`;
     const silentNodes = describeSilentNodes(listNames(coordinators.filter((node) => !node.connected)));
-    renderOutage("Billing has stopped · No leader", `${silentNodes} ${report.name} ${state}.`.trim());
+    renderOutage("No leader", `${silentNodes} ${report.name} ${state}.`.trim());
     return;
   }
   document.body.classList.remove("stale");
