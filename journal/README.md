@@ -63,6 +63,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [The state table](state-table.md) | Rows are dense, in insertion order, behind a tagged index of ints, and are looked up 256 at a time; this beat rows stored in the hash slots on memory, on checkpoints and slightly on speed. |
 | [State memory is admitted against the heaps that survive a domain](state-memory.md) | Input stops while a domain's partitions can still be recovered, and resumes once there is room. |
 | [Workers spill whole partitions](spilling.md) | State beyond the heaps slows batches, and no longer stops input. It replaces the row above. |
+| [Billed records and reversals](billed-records.md) | A replay of the archive yields the billed records, and a reversal is a control command whose ids the metadata log holds. |
 
 ## Storage and the ledger
 
@@ -134,6 +135,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [JVM options: less compilation, and a heap that neither balloons nor shrinks](jvm-options.md) | Twelve JVMs that each compile the same libraries and grow their own heap cost more than the record path; four groups of options cut 0.46 cores and 8 GB. |
 | [Starting many JVMs](class-data-archive.md) | A class data archive made by a one-batch training run cuts a worker's start-up CPU by 43%, and saves memory only once archive relocation is turned off. |
 | [Hundreds of workers on one machine](many-workers-on-one-machine.md) | A worker's cost is its wake-ups, about 250 µs each on cold caches; halving them brought 300 workers from 12 cores to under 8, and let 1,000 nodes keep up once their code is compiled. |
+| [Heavy sites are read at once](heavy-sites.md) | The busiest sites fell behind in three data centres; twelve servers now carry 40 million records/s at a p99 of 2.0 s. |
 
 ## Measurements
 
@@ -169,9 +171,3 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [The external regression scripts after the redesign](outdated-regression-scripts.md) | Of 198 scripts, two showed regressions in the resolution of forks, and 22 needed a new procedure. |
 | [Tests run in parallel, with reserved ports](parallel-tests.md) | Building modules concurrently and running three process tests at a time took `.ci/run` from 19 minutes on 32 idle cores to 14.5 minutes on 10 cores of a busy machine. |
 | [CI builds once, and runs its phases concurrently](concurrent-ci.md) | Two stages of concurrent phases follow one build; 32 cores took 13 to 14 minutes, and a saturated machine 25. |
-
-## Other entries
-
-| Entry | Summary |
-|---|---|
-| [Billed records and reversals](billed-records.md) | A replay of the archive yields the billed records, and a reversal is a control command whose ids the metadata log holds. |
