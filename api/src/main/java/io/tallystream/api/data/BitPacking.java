@@ -82,7 +82,14 @@ public final class BitPacking {
     int loadableCount =
         loadableBits >= (long) count * width ? count : (int) Math.max(0, loadableBits / width);
     long bitIndex = 8L * position;
-    for (int index = 0; index < loadableCount; index++, bitIndex += width) {
+    int pairCount = 2 * width <= MAX_PACKED_WIDTH ? loadableCount / 2 : 0;
+    for (int pair = 0; pair < pairCount; pair++, bitIndex += 2L * width) {
+      long word = (long) ByteWriter.LONG_VIEW.get(source, (int) (bitIndex >>> 3));
+      word >>>= bitIndex & 7;
+      values[start + 2 * pair] = base + (word & mask);
+      values[start + 2 * pair + 1] = base + ((word >>> width) & mask);
+    }
+    for (int index = 2 * pairCount; index < loadableCount; index++, bitIndex += width) {
       long word = (long) ByteWriter.LONG_VIEW.get(source, (int) (bitIndex >>> 3));
       values[start + index] = base + ((word >>> (bitIndex & 7)) & mask);
     }
@@ -141,7 +148,18 @@ public final class BitPacking {
     int position = firstPosition;
     long word = 0;
     int bitCount = 0;
-    for (int index = start; index < end; index++) {
+    int pairCount = 2 * width <= MAX_PACKED_WIDTH ? (end - start) / 2 : 0;
+    for (int pair = 0; pair < pairCount; pair++) {
+      long first = values[start + 2 * pair] - base;
+      long second = values[start + 2 * pair + 1] - base;
+      word |= (first | second << width) << bitCount;
+      bitCount += 2 * width;
+      ByteWriter.LONG_VIEW.set(target, position, word);
+      position += bitCount >>> 3;
+      word >>>= bitCount & ~7;
+      bitCount &= 7;
+    }
+    for (int index = start + 2 * pairCount; index < end; index++) {
       long value = values[index] - base;
       word |= value << bitCount;
       bitCount += width;

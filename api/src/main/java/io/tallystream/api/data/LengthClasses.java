@@ -26,6 +26,17 @@ final class LengthClasses {
   private static final int CLASSES_PER_WORD = 16;
   private static final int CLASS_MASK = (1 << MAX_CLASS_WIDTH) - 1;
 
+  /** Two wider values exceed one store so often that the branch is mispredicted. */
+  private static final int MAX_PAIRED_MEAN_WIDTH = 23;
+
+  private static final int MASK_OFFSET = CLASS_MASK + 1;
+  private static final int ADDEND_OFFSET = 2 * MASK_OFFSET;
+  private static final long NIBBLE_ONES = 0x1111111111111111L;
+  private static final long BYTE_ONES = 0x0101010101010101L;
+
+  /** The most bytes that the loads for one word of classes cover. */
+  private static final int MAX_GROUP_BYTES = CLASSES_PER_WORD * MAX_WIDTH / 8 + 2 * Long.BYTES;
+
   private final int classWidth;
   private final int lowWidth;
   private final int maxWidth;
@@ -94,8 +105,9 @@ final class LengthClasses {
     long base = input.readVarLong();
     ByteSlice body = format.readBody(input, count);
     byte[] source = body.array();
-    long[] table = format.buildTable();
+    long[] table = format.buildTable(base);
     int lastClass = format.getLastClass();
+    long endBit = 8L * (body.offset() + body.length());
     long valueBit = 8L * (body.offset() + format.getClassBytes(count));
     int classPosition = body.offset();
     long classWord = 0;
@@ -106,19 +118,19 @@ final class LengthClasses {
         classWord = (long) ByteWriter.LONG_VIEW.get(source, classPosition);
         classPosition += 2 * format.classWidth;
       }
-      long entry = table[(int) classWord & lastClass & CLASS_MASK];
+      int lengthClass = (int) classWord & lastClass & CLASS_MASK;
       if (index == indexes[selected]) {
         values[start + selected++] =
-            base + readValue(source, body.offset() + body.length(), valueBit, entry);
+            readValue(source, Math.min(endBit, valueBit), table, lengthClass);
       }
-      valueBit += entry & 63;
+      valueBit += table[lengthClass];
     }
   }
 
-  private static long readValue(byte[] source, int endPosition, long valueBit, long entry) {
-    long word =
-        (long) ByteWriter.LONG_VIEW.get(source, Math.min(endPosition, (int) (valueBit >>> 3)));
-    return (entry >>> 8) + ((word >>> (valueBit & 7)) & ((1L << entry) - 1));
+  private static long readValue(byte[] source, long valueBit, long[] table, int lengthClass) {
+    long word = (long) ByteWriter.LONG_VIEW.get(source, (int) (valueBit >>> 3));
+    return table[ADDEND_OFFSET + lengthClass]
+        + ((word >>> (valueBit & 7)) & table[MASK_OFFSET + lengthClass]);
   }
 
   /** Advances {@code input} past the column that follows its marker, and checks its length. */
@@ -126,20 +138,42 @@ final class LengthClasses {
     LengthClasses format = readFormat(input);
     long base = input.readVarLong();
     ByteSlice body = format.readBody(input, count);
-    long[] table = format.buildTable();
+    format.checkLength(body, count, format.countValueBits(body, count));
+    return BitPacking.computeBounds(base, format.maxWidth);
+  }
+
+  /** Returns the sum of the stored widths of {@code count} values. */
+  private long countValueBits(ByteSlice body, int count) {
+    int lastClass = getLastClass();
+    // Unless maxWidth truncates one, each class between the first and the last adds one bit.
+    boolean hasRegularWidths = lowWidth + lastClass - 2 <= maxWidth;
+    long lastClassExcess = (long) maxWidth - (lowWidth + lastClass - 1);
     long bitCount = 0;
-    int lastClass = format.getLastClass();
-    int classPosition = body.offset();
     for (int first = 0; first < count; first += CLASSES_PER_WORD) {
-      long classWord = (long) ByteWriter.LONG_VIEW.get(body.array(), classPosition);
-      classPosition += 2 * format.classWidth;
-      int end = Math.min(count, first + CLASSES_PER_WORD);
-      for (int index = first; index < end; index++, classWord >>>= format.classWidth) {
-        bitCount += table[(int) classWord & lastClass & CLASS_MASK] & 63;
+      long classes = readClasses(body.array(), body.offset() + getClassBytes(first));
+      int classCount = Math.min(CLASSES_PER_WORD, count - first);
+      if (hasRegularWidths && classCount == CLASSES_PER_WORD) {
+        int lastClassCount = classCount - countNonZeroNibbles(classes ^ (NIBBLE_ONES * lastClass));
+        bitCount +=
+            (long) classCount * lowWidth + sumNibbles(classes) - countNonZeroNibbles(classes);
+        bitCount += lastClassCount * lastClassExcess;
+      } else {
+        for (int index = 0; index < classCount; index++, classes >>>= MAX_CLASS_WIDTH) {
+          bitCount += getStoredWidth((int) classes & CLASS_MASK);
+        }
       }
     }
-    format.checkLength(body, count, bitCount);
-    return BitPacking.computeBounds(base, format.maxWidth);
+    return bitCount;
+  }
+
+  private static int countNonZeroNibbles(long word) {
+    long pairs = word | word >>> 2;
+    return Long.bitCount((pairs | pairs >>> 1) & NIBBLE_ONES);
+  }
+
+  private static int sumNibbles(long word) {
+    long lowNibbles = BYTE_ONES * CLASS_MASK;
+    return (int) ((((word & lowNibbles) + ((word >>> 4) & lowNibbles)) * BYTE_ONES) >>> 56);
   }
 
   private static LengthClasses readFormat(ByteReader input) {
@@ -182,23 +216,59 @@ final class LengthClasses {
   /** Returns the number of bits that the values take. It reads nothing beyond the padded body. */
   private long readValues(ByteSlice body, long[] values, int start, int count, long base) {
     byte[] source = body.array();
-    long[] table = buildTable();
-    int lastClass = getLastClass();
+    long[] table = buildTable(base);
     int endPosition = body.offset() + body.length();
     long firstBit = 8L * (body.offset() + getClassBytes(count));
     long valueBit = firstBit;
     int classPosition = body.offset();
     for (int first = start; first < start + count; first += CLASSES_PER_WORD) {
-      long classWord = (long) ByteWriter.LONG_VIEW.get(source, classPosition);
+      long classes = readClasses(source, classPosition);
       classPosition += 2 * classWidth;
+      if (start + count - first >= CLASSES_PER_WORD
+          && (valueBit >>> 3) + MAX_GROUP_BYTES <= source.length) {
+        valueBit = readGroup(source, valueBit, classes, table, values, first);
+        continue;
+      }
       int end = Math.min(start + count, first + CLASSES_PER_WORD);
-      for (int index = first; index < end; index++, classWord >>>= classWidth) {
-        long entry = table[(int) classWord & lastClass & CLASS_MASK];
-        values[index] = base + readValue(source, endPosition, valueBit, entry);
-        valueBit += entry & 63;
+      for (int index = first; index < end; index++, classes >>>= MAX_CLASS_WIDTH) {
+        int lengthClass = (int) classes & CLASS_MASK;
+        values[index] = readValue(source, Math.min(8L * endPosition, valueBit), table, lengthClass);
+        valueBit += table[lengthClass];
       }
     }
     return valueBit - firstBit;
+  }
+
+  /** Reads the values of one word of classes, and returns the index of the bit after them. */
+  private static long readGroup(
+      byte[] source, long firstBit, long classWord, long[] table, long[] values, int start) {
+    long valueBit = firstBit;
+    long classes = classWord;
+    for (int index = 0; index < CLASSES_PER_WORD; index++, classes >>>= MAX_CLASS_WIDTH) {
+      int lengthClass = (int) classes & CLASS_MASK;
+      values[start + index] = readValue(source, valueBit, table, lengthClass);
+      valueBit += table[lengthClass];
+    }
+    return valueBit;
+  }
+
+  /** Returns the 16 classes at {@code position}, each widened to 4 bits. */
+  private long readClasses(byte[] source, int position) {
+    long word = (long) ByteWriter.LONG_VIEW.get(source, position);
+    if (classWidth == MAX_CLASS_WIDTH) {
+      return word;
+    }
+    word = splitLanes(word, 8, 1L);
+    word = splitLanes(word, 4, 0x0000000100000001L);
+    word = splitLanes(word, 2, 0x0001000100010001L);
+    return splitLanes(word, 1, 0x0101010101010101L);
+  }
+
+  /** Moves the second {@code classCount} classes of each lane to the lane's upper half. */
+  private long splitLanes(long word, int classCount, long lowestLaneBits) {
+    int width = classCount * classWidth;
+    long mask = (lowestLaneBits << width) - lowestLaneBits;
+    return (word & mask) | ((word >>> width) & mask) << (classCount * MAX_CLASS_WIDTH);
   }
 
   private void writeValues(long[] values, int start, int count, long base, ByteWriter output) {
@@ -212,44 +282,84 @@ final class LengthClasses {
     byte[] target =
         output.ensureSpace(
             Math.toIntExact(classBytes + (long) count * maxWidth / 8 + 2 * Long.BYTES));
-    byte[] classes = new byte[(count + CLASSES_PER_WORD - 1) & -CLASSES_PER_WORD];
+    byte[] classPairs = new byte[(count + CLASSES_PER_WORD - 1) / CLASSES_PER_WORD * Long.BYTES];
     int firstPosition = output.getLength();
-    int end = packValues(values, start, count, base, classes, target, firstPosition + classBytes);
-    packClasses(classes, target, firstPosition);
+    int end =
+        packValues(values, start, count, base, classPairs, target, firstPosition + classBytes);
+    packClasses(classPairs, target, firstPosition);
     output.setInt(firstPosition - Integer.BYTES, end - firstPosition);
     output.advance(end - firstPosition);
   }
 
   /**
-   * Writes the values, stores their classes, and returns the position after the last byte. Packing
-   * the classes here too would need more registers than x86-64 has.
+   * Writes the values, usually two with one store, and their classes as nibbles to {@code
+   * classPairs}. Returns the position after the last byte.
    */
   private int packValues(
       long[] values,
       int start,
       int count,
       long base,
-      byte[] classes,
+      byte[] classPairs,
       byte[] target,
       int firstPosition) {
     // By leading zeros modulo 64: the class shifted left by 8, plus its stored width; and the mask
     // of that width, whose load is cheaper than a variable shift.
     short[] entries = new short[Long.SIZE];
     long[] masks = new long[Long.SIZE];
-    for (int length = 0; length <= maxWidth; length++) {
-      int lengthClass = Math.min(Math.max(0, length - lowWidth), getLastClass());
-      int width = getStoredWidth(lengthClass);
-      entries[-length & 63] = (short) (lengthClass << 8 | width);
-      masks[-length & 63] = ~(-1L << width);
+    int lastClass = getLastClass();
+    int firstLongLength = Math.min(maxWidth + 1, lowWidth + lastClass);
+    for (int length = 0; length <= lowWidth; length++) {
+      entries[-length & 63] = (short) lowWidth;
+      masks[-length & 63] = -1;
+    }
+    for (int length = lowWidth + 1; length < firstLongLength; length++) {
+      entries[-length & 63] = (short) ((length - lowWidth) << 8 | (length - 1));
+      masks[-length & 63] = ~(-1L << (length - 1));
+    }
+    for (int length = firstLongLength; length <= maxWidth; length++) {
+      entries[-length & 63] = (short) (lastClass << 8 | maxWidth);
+      masks[-length & 63] = -1;
     }
     int position = firstPosition;
     long word = 0;
     int bitCount = 0;
-    for (int index = 0; index < count; index++) {
+    int pairCount = lowWidth + getLastClass() / 2 <= MAX_PAIRED_MEAN_WIDTH ? count / 2 : 0;
+    for (int pair = 0; pair < pairCount; pair++) {
+      long first = values[start + 2 * pair] - base;
+      long second = values[start + 2 * pair + 1] - base;
+      int firstZeros = Long.numberOfLeadingZeros(first) & 63;
+      int secondZeros = Long.numberOfLeadingZeros(second) & 63;
+      first &= masks[firstZeros];
+      second &= masks[secondZeros];
+      int firstEntry = entries[firstZeros];
+      int secondEntry = entries[secondZeros];
+      classPairs[pair] = (byte) (firstEntry >>> 8 | (secondEntry >>> 4 & 0xF0));
+      int width = (firstEntry + secondEntry) & 0xFF;
+      if (width <= MAX_WIDTH) {
+        second = first | second << firstEntry;
+      } else {
+        word |= first << bitCount;
+        bitCount += firstEntry & 63;
+        ByteWriter.LONG_VIEW.set(target, position, word);
+        position += bitCount >>> 3;
+        word >>>= bitCount & ~7;
+        bitCount &= 7;
+        width = secondEntry & 63;
+      }
+      word |= second << bitCount;
+      bitCount += width;
+      ByteWriter.LONG_VIEW.set(target, position, word);
+      position += bitCount >>> 3;
+      word >>>= bitCount & ~7;
+      bitCount &= 7;
+    }
+    for (int index = 2 * pairCount, classes = 0; index < count; index++) {
       long value = values[start + index] - base;
       int zeroCount = Long.numberOfLeadingZeros(value) & 63;
       int entry = entries[zeroCount];
-      classes[index] = (byte) (entry >>> 8);
+      classes = (index & 1) == 0 ? entry >>> 8 : classes | (entry >>> 4 & 0xF0);
+      classPairs[index >> 1] = (byte) classes;
       word |= (value & masks[zeroCount]) << bitCount;
       bitCount += entry & 63;
       ByteWriter.LONG_VIEW.set(target, position, word);
@@ -260,29 +370,44 @@ final class LengthClasses {
     return position + (bitCount + 7) / 8;
   }
 
-  /** Packs eight classes at a time, by merging neighbouring lanes of 1, 2 and 4 bytes. */
-  private void packClasses(byte[] classes, byte[] target, int firstPosition) {
-    int end = firstPosition + getClassBytes(classes.length);
+  /** Narrows the nibbles of {@code classPairs} to {@code classWidth} bits, 16 at a time. */
+  private void packClasses(byte[] classPairs, byte[] target, int firstPosition) {
+    if (classWidth == MAX_CLASS_WIDTH) {
+      System.arraycopy(classPairs, 0, target, firstPosition, classPairs.length);
+      return;
+    }
+    int end = firstPosition + getClassBytes(2 * classPairs.length);
     // The last store overwrites the start of the values.
     long firstValues = (long) ByteWriter.LONG_VIEW.get(target, end);
     for (int index = 0, position = firstPosition;
         position < end;
-        index += Long.BYTES, position += classWidth) {
-      long word = (long) ByteWriter.LONG_VIEW.get(classes, index);
-      word = (word | word >>> (8 - classWidth)) & 0x00FF00FF00FF00FFL;
-      word = (word | word >>> (16 - 2 * classWidth)) & 0x0000FFFF0000FFFFL;
-      ByteWriter.LONG_VIEW.set(target, position, word | word >>> (32 - 4 * classWidth));
+        index += Long.BYTES, position += 2 * classWidth) {
+      long word = (long) ByteWriter.LONG_VIEW.get(classPairs, index);
+      word = mergeLanes(word, 1, 0x0F0F0F0F0F0F0F0FL);
+      word = mergeLanes(word, 2, 0x00FF00FF00FF00FFL);
+      word = mergeLanes(word, 4, 0x0000FFFF0000FFFFL);
+      ByteWriter.LONG_VIEW.set(target, position, mergeLanes(word, 8, 0x00000000FFFFFFFFL));
     }
     ByteWriter.LONG_VIEW.set(target, end, firstValues);
   }
 
-  /** Returns, by class, its implied top bit shifted left by 8, plus its stored width. */
-  private long[] buildTable() {
-    long[] table = new long[CLASS_MASK + 1];
+  /** The inverse of {@link #splitLanes}. */
+  private long mergeLanes(long word, int classCount, long lowerHalves) {
+    return (word & lowerHalves)
+        | (word & ~lowerHalves) >>> (classCount * (MAX_CLASS_WIDTH - classWidth));
+  }
+
+  /**
+   * Returns the stored width of each class, then the masks, then base plus the implied top bits.
+   */
+  private long[] buildTable(long base) {
+    long[] table = new long[ADDEND_OFFSET + CLASS_MASK + 1];
     for (int lengthClass = 0; lengthClass <= getLastClass(); lengthClass++) {
       int width = getStoredWidth(lengthClass);
       boolean hasTopBit = lengthClass > 0 && lengthClass < getLastClass() && width < maxWidth;
-      table[lengthClass] = (hasTopBit ? 1L << (width + 8) : 0) | width;
+      table[lengthClass] = width;
+      table[MASK_OFFSET + lengthClass] = ~(-1L << width);
+      table[ADDEND_OFFSET + lengthClass] = base + (hasTopBit ? 1L << width : 0);
     }
     return table;
   }

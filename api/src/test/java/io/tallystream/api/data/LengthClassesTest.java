@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.api.sink.PackedRows;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 class LengthClassesTest {
@@ -55,6 +56,18 @@ class LengthClassesTest {
     assertThat(compactCount).isGreaterThan(5_000);
   }
 
+  /** Output hashes of plan version 3 cover these bytes. The checksum is that of release 0.3.0. */
+  @Test
+  void writesTheBytesOfEarlierReleases() {
+    CRC32C checksum = new CRC32C();
+    for (int seed = 0; seed < 5_000; seed++) {
+      long[] values = drawValues(new Random(seed));
+      checksum.update(encodeColumn(values, true));
+      checksum.update(encodeColumn(values, false));
+    }
+    assertThat(checksum.getValue()).isEqualTo(3105333404L);
+  }
+
   /** A receiver only skips a column, so whatever passes that must decode, within its bounds. */
   @Test
   void damagedColumnIsRefusedOrDecodesWithinItsBounds() {
@@ -101,9 +114,15 @@ class LengthClassesTest {
     return output.asSlice().toByteArray();
   }
 
+  /** The reader takes another path near the end of an array, so this runs both. */
   private static long[] decodeColumn(byte[] encoded, int count) {
     long[] values = new long[count];
     BitPacking.readColumn(new ByteReader(ByteSlice.wrap(encoded)), values, 0, count);
+    ByteSlice padded =
+        new ByteSlice(Arrays.copyOf(encoded, encoded.length + 256), 0, encoded.length);
+    long[] paddedValues = new long[count];
+    BitPacking.readColumn(new ByteReader(padded), paddedValues, 0, count);
+    assertThat(Arrays.equals(paddedValues, values)).isTrue();
     return values;
   }
 }
