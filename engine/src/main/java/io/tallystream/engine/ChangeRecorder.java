@@ -19,6 +19,7 @@ import io.tallystream.table.RowStore;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +124,7 @@ final class ChangeRecorder {
     values.clear();
     rows.gatherTrailingFields(slots, updatedCount, values);
     addBatchStep(
+        subtractSavedValues(),
         rows,
         firstNewRow,
         slots,
@@ -143,14 +145,14 @@ final class ChangeRecorder {
     int updatedCount = sortSavedRows(rows, firstNewRow);
     int firstRow = output.getRowCount();
     rows.gatherRows(slots, count, output);
-    copyValues(output, firstRow, updatedCount, values);
-    addBatchStep(rows, firstNewRow, slots, ByteString.EMPTY);
+    copyValues(output, firstRow, updatedCount);
+    addBatchStep(subtractSavedValues(), rows, firstNewRow, slots, ByteString.EMPTY);
   }
 
   /** Saves the values of a {@link SortedRows} copy that is about to change. */
   void saveCopy(Columns copy) {
     if (steps != null) {
-      copyValues(copy, 0, copy.getRowCount(), savedValues);
+      copyValues(copy, 0, copy.getRowCount());
     }
   }
 
@@ -159,21 +161,34 @@ final class ChangeRecorder {
     if (steps == null) {
       return;
     }
-    int updatedCount = copy.getRowCount() - (rows.getRowCount() - firstNewRow);
-    copyValues(copy, 0, updatedCount, values);
-    savedIndexes = RowBatch.ensureLength(savedIndexes, updatedCount);
-    for (int index = 0; index < updatedCount; index++) {
-      savedIndexes[index] = index;
+    int count = copy.getRowCount() - (rows.getRowCount() - firstNewRow);
+    StateStep.Builder step = StateStep.newBuilder();
+    values.truncateRows(count);
+    for (int column = 0; count > 0 && column < valueCount; column++) {
+      long[] current = copy.getColumn(keyFieldCount + column);
+      long[] saved = values.getColumn(column);
+      if (isDifferenceNarrower(current, count, index -> saved[index])) {
+        replaceByDifferences(current, saved, count);
+        step.addRelativeColumns(column);
+      } else {
+        System.arraycopy(current, 0, saved, 0, count);
+      }
     }
-    addBatchStep(rows, firstNewRow, sortedRows, ByteString.EMPTY);
+    addBatchStep(step, rows, firstNewRow, sortedRows, ByteString.EMPTY);
   }
 
-  private void copyValues(Columns source, int firstRow, int count, Columns target) {
-    target.clear();
-    target.addRows(count);
+  private static void replaceByDifferences(long[] current, long[] saved, int count) {
+    for (int index = 0; index < count; index++) {
+      saved[index] = current[index] - saved[index];
+    }
+  }
+
+  private void copyValues(Columns source, int firstRow, int count) {
+    values.clear();
+    values.addRows(count);
     for (int column = 0; column < valueCount; column++) {
       System.arraycopy(
-          source.getColumn(keyFieldCount + column), firstRow, target.getColumn(column), 0, count);
+          source.getColumn(keyFieldCount + column), firstRow, values.getColumn(column), 0, count);
     }
   }
 
@@ -188,10 +203,13 @@ final class ChangeRecorder {
 
   /** {@code unreportedRows} is null if the batch reports no row. */
   private void addBatchStep(
-      RowStore rows, int firstNewRow, int[] sortedRows, @Nullable ByteString unreportedRows) {
+      StateStep.Builder step,
+      RowStore rows,
+      int firstNewRow,
+      int[] sortedRows,
+      @Nullable ByteString unreportedRows) {
     int appendedCount = rows.getRowCount() - firstNewRow;
-    StateStep.Builder step = StateStep.newBuilder().setRowCount(firstNewRow);
-    addUpdates(step, sortedRows, /* saved= */ true);
+    addUpdates(step.setRowCount(firstNewRow), sortedRows);
     if (appendedCount > 0) {
       appendedRows.clear();
       rows.exportRows(firstNewRow, appendedCount, appendedRows);
@@ -210,7 +228,7 @@ final class ChangeRecorder {
       StateStep.Builder step = StateStep.newBuilder().setRowCount(rows.getRowCount());
       values.clear();
       rows.gatherTrailingFields(changedRows.getMembers(), changedRows.getSize(), values);
-      addUpdates(step, changedRows.getMembers(), /* saved= */ false);
+      addUpdates(step, changedRows.getMembers());
       steps.addSteps(step);
     }
   }
@@ -243,7 +261,7 @@ final class ChangeRecorder {
   }
 
   /** Adds {@link #values}, which are those of the rows at {@code rowIndexes}. */
-  private void addUpdates(StateStep.Builder step, int[] rowIndexes, boolean saved) {
+  private void addUpdates(StateStep.Builder step, int[] rowIndexes) {
     int count = values.getRowCount();
     if (count == 0) {
       return;
@@ -253,12 +271,6 @@ final class ChangeRecorder {
     long[] gapColumn = gaps.getColumn(0);
     for (int index = 0, nextSlot = 0; index < count; nextSlot = rowIndexes[index++] + 1) {
       gapColumn[index] = (long) rowIndexes[index] - nextSlot;
-    }
-    for (int column = 0; saved && column < valueCount; column++) {
-      if (values.getSchema().getField(column).type() != FieldType.STRING
-          && subtractIfNarrower(column, count)) {
-        step.addRelativeColumns(column);
-      }
     }
     step.setSlotGaps(encodeUpdates(gaps)).setUpdatedValues(encodeUpdates(values));
   }
@@ -274,27 +286,34 @@ final class ChangeRecorder {
         .build();
   }
 
+  /** Returns a step that lists the columns of {@link #values} which now hold differences. */
+  private StateStep.Builder subtractSavedValues() {
+    StateStep.Builder step = StateStep.newBuilder();
+    int count = values.getRowCount();
+    for (int column = 0; count > 0 && column < valueCount; column++) {
+      long[] current = values.getColumn(column);
+      long[] saved = savedValues.getColumn(column);
+      if (values.getSchema().getField(column).type() != FieldType.STRING
+          && isDifferenceNarrower(current, count, index -> saved[savedIndexes[index]])) {
+        for (int index = 0; index < count; index++) {
+          current[index] -= saved[savedIndexes[index]];
+        }
+        step.addRelativeColumns(column);
+      }
+    }
+    return step;
+  }
+
   /** A sum changes by less than it is, but the latest times of all rows are near each other. */
-  private boolean subtractIfNarrower(int column, int count) {
-    long[] current = values.getColumn(column);
-    long firstDifference = current[0] - getSavedValue(0, column);
+  private static boolean isDifferenceNarrower(long[] current, int count, IntToLongFunction saved) {
+    long firstDifference = current[0] - saved.applyAsLong(0);
     long valueBitCount = 0;
     long differenceBitCount = 0;
     for (int index = 0; index < count; index += 1 + count / SAMPLE_COUNT) {
-      long difference = current[index] - getSavedValue(index, column);
+      long difference = current[index] - saved.applyAsLong(index);
       valueBitCount -= Long.numberOfLeadingZeros(Math.abs(current[index] - current[0]));
       differenceBitCount -= Long.numberOfLeadingZeros(Math.abs(difference - firstDifference));
     }
-    if (differenceBitCount > valueBitCount) {
-      return false;
-    }
-    for (int index = 0; index < count; index++) {
-      current[index] -= getSavedValue(index, column);
-    }
-    return true;
-  }
-
-  private long getSavedValue(int slotIndex, int column) {
-    return savedValues.getLong(column, savedIndexes[slotIndex]);
+    return differenceBitCount <= valueBitCount;
   }
 }
