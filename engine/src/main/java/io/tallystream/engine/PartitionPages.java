@@ -8,7 +8,7 @@ import java.util.Arrays;
  * main memory once, where a sort would copy it twice more.
  */
 final class PartitionPages {
-  private static final int PAGE_ROWS = 32;
+  static final int PAGE_ROWS = 32;
 
   private final int[] firstPages;
   private final int[] pageCounts;
@@ -38,6 +38,15 @@ final class PartitionPages {
 
   int getRowCount(int partition) {
     return pageCounts[partition] * PAGE_ROWS - (-endPositions[partition] & (PAGE_ROWS - 1));
+  }
+
+  int getFirstPage(int partition) {
+    return firstPages[partition];
+  }
+
+  /** The result is undefined for a partition's last page. */
+  int getNextPage(int page) {
+    return nextPages[page];
   }
 
   void assignPositions(int[] partitions, int count, int[] positions) {

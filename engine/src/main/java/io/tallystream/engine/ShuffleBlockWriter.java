@@ -3,8 +3,6 @@ package io.tallystream.engine;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
-import io.tallystream.api.data.Columns;
-import io.tallystream.api.data.FieldType;
 import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.engine.operator.RowBatch;
@@ -34,7 +32,7 @@ final class ShuffleBlockWriter {
   private final Program program;
   private final RowBatch source;
   private final int[] sourceFields;
-  private final Columns rows;
+  private final PagedRows rows;
 
   private final PartitionPages pages;
 
@@ -73,7 +71,7 @@ final class ShuffleBlockWriter {
     this.source = source;
     sourceFields =
         Program.getFieldIndexes(source.getColumns().getSchema(), program.shuffleSchema.fields());
-    rows = new Columns(program.shuffleSchema, 0);
+    rows = new PagedRows(program.shuffleSchema);
     pages = new PartitionPages(program.partitionCount);
   }
 
@@ -109,9 +107,7 @@ final class ShuffleBlockWriter {
     pages.assignPositions(partitions, count, positions);
     reservePositions(pages.getPositionLimit());
     rowCount += count;
-    for (int fieldIndex = 0; fieldIndex < sourceFields.length; fieldIndex++) {
-      appendField(fieldIndex);
-    }
+    rows.storeRows(source.getColumns(), sourceFields, positions, pages.getPositionLimit());
     appendRecordIndexes(reader.getFirstRecordIndex());
     if (writesSplits) {
       appendSplits(partitions);
@@ -187,17 +183,6 @@ final class ShuffleBlockWriter {
     return Integer.toUnsignedLong(Checksums.computeCrc32c(encodedRows) * (2 * partition + 1));
   }
 
-  private void appendField(int fieldIndex) {
-    Columns columns = source.getColumns();
-    if (rows.getSchema().getField(fieldIndex).type() != FieldType.STRING) {
-      scatterColumn(columns.getColumn(sourceFields[fieldIndex]), rows.getColumn(fieldIndex));
-      return;
-    }
-    for (int index = 0; index < columns.getRowCount(); index++) {
-      rows.copyCell(fieldIndex, positions[index], columns, sourceFields[fieldIndex], index);
-    }
-  }
-
   private void appendRecordIndexes(long firstRecordIndex) {
     if (ranks == null) {
       int[] origins = source.getOrigins();
@@ -271,12 +256,8 @@ final class ShuffleBlockWriter {
     if (count == 0) {
       return;
     }
-    int firstRow = pages.getJoinedPosition(partition);
-    reservePositions(firstRow + count);
-    for (int fieldIndex = 0; fieldIndex < sourceFields.length; fieldIndex++) {
-      pages.joinPages(partition, rows.getColumn(fieldIndex));
-    }
-    rows.writeRows(firstRow, count, compact, target);
+    reservePositions(pages.getJoinedPosition(partition) + count);
+    rows.loadRows(pages, partition).writeRows(0, count, compact, target);
     if (mayWriteRanks) {
       target.writeByte(ranks != null ? 1 : 0);
     }
@@ -308,12 +289,9 @@ final class ShuffleBlockWriter {
   }
 
   private void reservePositions(int limit) {
-    if (limit > rows.getRowCount()) {
-      rows.addRows(limit - rows.getRowCount());
-      recordIndexes = RowBatch.ensureLength(recordIndexes, limit);
-      siteIds = RowBatch.ensureLength(siteIds, writesSiteIds ? limit : 0);
-      splits = RowBatch.ensureLength(splits, writesSplits ? limit : 0);
-    }
+    recordIndexes = RowBatch.ensureLength(recordIndexes, limit);
+    siteIds = RowBatch.ensureLength(siteIds, writesSiteIds ? limit : 0);
+    splits = RowBatch.ensureLength(splits, writesSplits ? limit : 0);
   }
 
   private void clearRows() {
