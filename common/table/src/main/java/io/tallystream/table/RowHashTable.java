@@ -23,6 +23,9 @@ public final class RowHashTable {
   /** The number of lookups whose cache misses are issued together. */
   private static final int GROUP_SIZE = 256;
 
+  /** Larger, because a group's last rounds of probes cost the same for any size. */
+  private static final int CANDIDATE_GROUP_SIZE = 1024;
+
   private static final int MIN_SLOT_COUNT = 4;
   private static final int MAX_SLOT_COUNT = 1 << 30;
 
@@ -98,9 +101,9 @@ public final class RowHashTable {
    */
   public void findCandidateRows(Columns keys, int[] rowIndexes) {
     int keyCount = keys.getRowCount();
-    long[] hashes = new long[Math.min(keyCount, GROUP_SIZE)];
+    long[] hashes = new long[Math.min(keyCount, CANDIDATE_GROUP_SIZE)];
     int[] pending = new int[hashes.length];
-    for (int start = 0; start < keyCount; start += GROUP_SIZE) {
+    for (int start = 0; start < keyCount; start += CANDIDATE_GROUP_SIZE) {
       probeGroup(keys, start, hashes, pending, rowIndexes);
     }
   }
@@ -207,7 +210,7 @@ public final class RowHashTable {
 
   /** Finds the candidates for the group of keys from {@code start}, and returns its size. */
   private int probeGroup(Columns keys, int start, long[] hashes, int[] pending, int[] rowIndexes) {
-    int count = Math.min(GROUP_SIZE, keys.getRowCount() - start);
+    int count = Math.min(hashes.length, keys.getRowCount() - start);
     KeyHash.hashRows(keys, keyFieldCount, start, count, SEED, hashes);
     prefetchSlots(hashes, count);
     probeTags(hashes, count, pending, rowIndexes, start);
@@ -234,25 +237,48 @@ public final class RowHashTable {
    * row. Each round advances all unresolved probes by one slot, with no branch to mispredict.
    */
   private void probeTags(long[] hashes, int count, int[] pending, int[] rowIndexes, int start) {
+    int remaining = probeFirstSlots(hashes, count, pending, rowIndexes, start);
+    for (int distance = 1; remaining > 0; distance++) {
+      remaining = probeLaterSlots(hashes, remaining, pending, distance, rowIndexes, start);
+    }
+  }
+
+  /** Lists the unresolved probes in {@code pending}, and returns their number. */
+  private int probeFirstSlots(
+      long[] hashes, int count, int[] pending, int[] rowIndexes, int start) {
     int[] table = slots;
     int mask = table.length - 1;
+    int remaining = 0;
     for (int index = 0; index < count; index++) {
-      pending[index] = index;
+      long hash = hashes[index];
+      int entry = table[(int) hash & mask];
+      rowIndexes[start + index] = (entry & mask) - 1;
+      pending[remaining] = index;
+      remaining += countUnresolved(entry, hash, mask);
     }
-    for (int distance = 0, remaining = count; remaining > 0; distance++) {
-      int roundCount = remaining;
-      remaining = 0;
-      for (int position = 0; position < roundCount; position++) {
-        int index = pending[position];
-        long hash = hashes[index];
-        int entry = table[((int) hash + distance) & mask];
-        int tagDifference = (entry ^ (int) (hash >>> 32)) & ~mask;
-        rowIndexes[start + index] = (entry & mask) - 1;
-        pending[remaining] = index;
-        // The sign bit of (x | -x) is set unless x is 0.
-        remaining += ((tagDifference | -tagDifference) & (entry | -entry)) >>> 31;
-      }
+    return remaining;
+  }
+
+  private int probeLaterSlots(
+      long[] hashes, int count, int[] pending, int distance, int[] rowIndexes, int start) {
+    int[] table = slots;
+    int mask = table.length - 1;
+    int remaining = 0;
+    for (int position = 0; position < count; position++) {
+      int index = pending[position];
+      long hash = hashes[index];
+      int entry = table[((int) hash + distance) & mask];
+      rowIndexes[start + index] = (entry & mask) - 1;
+      pending[remaining] = index;
+      remaining += countUnresolved(entry, hash, mask);
     }
+    return remaining;
+  }
+
+  /** Returns 1 if {@code entry} is occupied and has another tag, and otherwise 0. */
+  private static int countUnresolved(int entry, long hash, int mask) {
+    // Neither term is negative, so its negation has the sign bit unless it is 0.
+    return (-(((entry ^ (int) (hash >>> 32)) & ~mask) >>> 1) & -(entry & mask)) >>> 31;
   }
 
   private int probeKey(long hash, Columns keys, int keyRow) {
