@@ -153,7 +153,8 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [Scaling figures of 0.1.0 to 0.3.0](scaling-figures.md) | Runs with 4 to 1,000 nodes, and the stalls while workers are added, removed and restarted. |
 | [Performance before release 0.4](performance-before-0.4.md) | The earlier releases' figures, with their targets, overload and the cost of each stage. |
 | [Other figures of releases before 0.4](earlier-figures.md) | The cost of jobs, and of one ledger shard. |
-| [Ten times the brief in three data centres](three-data-centres.md) | A billion keys are exact; checkpoints wait for their replication, and moves and TCP windows are the next limits. |
+| [Ten times the brief in three data centres](three-data-centres.md) | A billion keys are exact at 20 million records/s; checkpoints wait for their replication, and moves are paced by bytes. |
+| [Heavy sites](heavy-sites.md) | A socket with bulk data is read at once, and polled again when that ends. |
 | [The two-hour soak](soak.md) | Two hours at 2 million records/s with 360 random faults were exact on the release candidate; workers, the ledger and recovery time showed no upward trend, while the coordinators' audit archive grew, as it should, and their memory rose by a fifth. |
 
 ## Testing

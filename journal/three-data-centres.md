@@ -39,8 +39,32 @@ The other three changes have no measurement of their own:
 
 The reader's count stood still for 10 s after a centre was cut off in run 1, which suggested empty batches. The batches were full. The checker's 10 s timeout for a manifest is the likely cause.
 
+## A returning centre
+
+The first guess for run 4's stall of 20 s was that shard moves and partition moves feed each other. The status samples showed a longer chain.
+Within 10 s of the return, the leader started 320 moves of 64 MB each, beside the repair. That made one worker's link look slow, and the leader evacuated it:
+it stopped 111 running attempts at once, and publication waited 15 s for their replacements to load. The loads then degraded the next worker.
+
+- An evacuated attempt now runs until its replacement has loaded.
+- One round moves at most 256 MiB to a worker, and no round starts while a worker has 32 MiB left to load.
+- A move loads at a low priority. If its source fails or is held up, it is replaced by a load at the priority of publication.
+
+These were measured only together, and with [the fix for heavy sites](heavy-sites.md), which has run 5. Run 6 had a billion keys, and was exact over 4.08 billion records:
+
+| Phase | Seconds | Million records/s | Visible p99, s | Longest stall, s |
+|---|---|---|---|---|
+| every key is created | 100 | 10 | 3.0 | 2.1 |
+| the 20 s after that | 20 | 10 | 2.9 | 1.7 |
+| steady, on 17.5 cores and with 66 disk bytes per record | 60 | 20 | 1.72 | below 1.5 |
+| the leader's centre is cut off | 30 | 10 | 5.9 | 5.7 |
+| it is still absent | 20 | 10 | 2.3 | 1.8 |
+| it returns | 30 | 10 | 1.85 | below 1.5 |
+| shards and partitions move back | 60 | 10 | 2.0 | 1.7 |
+
+The cluster first reported full replication 80 s after the return. No shard moved before the fault, and 12 partitions did. Whether the 20 million/s hold for 5 minutes was not measured.
+
 ## The next limits
 
-- **Heavy sites wait for TCP's receive window.** In run 3, the connections with the longest send queues mostly had windows of 70 to 230 KB, and waited for them 83 to 99% of the time, for up to 13 s at once. Few were older than 25 s, and a new connection loses its backlog's age.
-- **Moves feed each other.** A shard move makes a sixth of the partitions follow it, and each loads a million keys from the ledger. Run 4 had 595 partition moves before the fault, and 635 after the return, beside three shard moves. Publication then waited for loading partitions.
+- **A lost centre's states** are 21 GB, and its loss stalls billing for 5.7 s, against a target of 5.
 - **A growing worker is suspected** after 300 ms of silence: seven times in run 2, and four before the fault in run 4. Garbage collection is the suspect; no pause was logged.
+- **Shards move without a fault** at 40 million records/s: six times in run 5.
