@@ -221,10 +221,7 @@ public final class RecordLog implements Closeable {
    * @throws UnreadableDataException if the disk reports an error
    */
   public ByteSlice readRecord(RecordLocation location) throws IOException {
-    return readRecord(filesById.get(location.fileId()), location);
-  }
-
-  private ByteSlice readRecord(@Nullable LogFile file, RecordLocation location) throws IOException {
+    LogFile file = filesById.get(location.fileId());
     try {
       ByteSlice payload =
           file == null ? null : file.readPayload(location.offset(), location.length());
@@ -239,21 +236,40 @@ public final class RecordLog implements Closeable {
     if (file == null || !filesById.containsKey(location.fileId())) {
       throw new DeletedRecordException(location);
     }
-    throw new CorruptDataException("%s in %s is damaged".formatted(location, file.name()));
+    throw createDamageFailure(location, file);
   }
 
   /**
-   * Like {@link #readRecord} for a synced record, but bypasses the page cache, which would hide
-   * damage on the device. It holds up writes.
+   * Checks synced, consecutive records of one file with one read, and throws like {@link
+   * #readRecord}. It bypasses the page cache, which would hide damage on the device, and holds up
+   * writes.
    */
-  public synchronized void verifyRecord(RecordLocation location) throws IOException {
-    LogFile file = filesById.get(location.fileId());
+  public synchronized void verifyRecords(List<RecordLocation> locations) throws IOException {
+    RecordLocation first = locations.get(0);
+    LogFile file = filesById.get(first.fileId());
     if (file == null || !disk.hasFile(file.name())) {
-      throw new DeletedRecordException(location);
+      throw new DeletedRecordException(first);
     }
+    int length =
+        Math.toIntExact(locations.get(locations.size() - 1).getEndOffset() - first.offset());
+    ByteSlice bytes;
     try (DiskFile handle = disk.openUncached(file.name())) {
-      readRecord(new LogFile(file.name(), file.id(), file.salt(), handle), location);
+      bytes = DiskReads.readBytes(handle, file.name(), first.offset(), length);
+    } catch (EOFException truncated) {
+      throw createDamageFailure(locations.get(locations.size() - 1), file);
     }
+    for (RecordLocation location : locations) {
+      ByteSlice record =
+          bytes.slice(
+              (int) (location.offset() - first.offset()), RecordHeader.BYTES + location.length());
+      if (file.verifyPayload(location.offset(), record) == null) {
+        throw createDamageFailure(location, file);
+      }
+    }
+  }
+
+  private static CorruptDataException createDamageFailure(RecordLocation location, LogFile file) {
+    return new CorruptDataException("%s in %s is damaged".formatted(location, file.name()));
   }
 
   /**

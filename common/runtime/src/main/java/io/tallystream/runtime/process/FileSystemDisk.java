@@ -53,6 +53,9 @@ public final class FileSystemDisk implements Disk, Closeable {
   private final Object lockFileKey;
   private final long capacityBytes;
 
+  /** The file system's block size, or 0 until it is read, which parses the mount table. */
+  private volatile long blockBytes;
+
   private FileSystemDisk(Path directory, FileChannel lockFile, Object lockFileKey) {
     this.directory = directory;
     this.lockFile = lockFile;
@@ -125,7 +128,9 @@ public final class FileSystemDisk implements Disk, Closeable {
   @Override
   public DiskFile openDirect(String name) throws IOException {
     try {
-      long blockBytes = Files.getFileStore(directory).getBlockSize();
+      if (blockBytes == 0) {
+        blockBytes = Files.getFileStore(directory).getBlockSize();
+      }
       if (DirectFile.PAGE_BYTES % blockBytes != 0) {
         throw new IOException(
             "directory=%s has blockBytes=%d, and direct I/O needs a divisor of %d"

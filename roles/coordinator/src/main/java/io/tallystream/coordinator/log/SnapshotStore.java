@@ -29,6 +29,9 @@ final class SnapshotStore {
   /** An earlier file is kept only if the next snapshot uses one part in this many of it. */
   private static final int MAX_FILE_BYTES_PER_USED_BYTE = 4;
 
+  /** The scrub verifies consecutive records with one read, up to about this size. */
+  private static final int SCRUB_READ_BYTES = 256 << 10;
+
   /** A store and its newest complete snapshot, or {@link Snapshot#NONE}. */
   record Recovered(
       SnapshotStore store, Snapshot snapshot, Optional<UnreadableDataException> readFailure) {}
@@ -106,12 +109,12 @@ final class SnapshotStore {
    * writes the whole snapshot again from memory, and returns the failure.
    */
   synchronized Optional<IOException> scrubRecords(long maxBytes) throws IOException {
-    for (long byteCount = 0; unverifiedCount > 0 && byteCount < maxBytes; unverifiedCount--) {
-      RecordLocation location = locations.remove();
-      locations.add(location);
-      byteCount += location.length();
+    for (long byteCount = 0; unverifiedCount > 0 && byteCount < maxBytes; ) {
+      List<RecordLocation> records =
+          takeConsecutiveRecords(Math.min(SCRUB_READ_BYTES, maxBytes - byteCount));
+      byteCount += records.stream().mapToLong(RecordLocation::length).sum();
       try {
-        files.verifyRecord(location);
+        files.verifyRecords(records);
       } catch (IOException failure) {
         unverifiedCount = 0;
         storedChunks = Map.of();
@@ -122,11 +125,29 @@ final class SnapshotStore {
     return Optional.empty();
   }
 
+  /** Advances the pass by at least one record. */
+  private List<RecordLocation> takeConsecutiveRecords(long maxBytes) {
+    List<RecordLocation> records = new ArrayList<>();
+    long startOffset = locations.getFirst().offset();
+    RecordLocation last;
+    do {
+      last = locations.remove();
+      locations.add(last);
+      records.add(last);
+    } while (--unverifiedCount > 0
+        && last.getEndOffset() - startOffset < maxBytes
+        && locations.getFirst().fileId() == last.fileId()
+        && locations.getFirst().offset() == last.getEndOffset());
+    return records;
+  }
+
   private long writeChunks(Snapshot snapshot) throws IOException {
     List<ChunkKey> keys = snapshot.chunks().stream().map(ChunkKey::new).toList();
     Map<ChunkKey, Position> positions = findReusableChunks(keys);
     files.startNewFile();
     long writtenBytes = 0;
+    // The records that refer to stored chunks are tiny, and share the next record's write.
+    List<ByteSlice[]> records = new ArrayList<>();
     for (int chunkIndex = 0; chunkIndex < keys.size(); chunkIndex++) {
       RaftSnapshotChunk chunk = snapshot.getChunk(chunkIndex);
       Position position = positions.get(keys.get(chunkIndex));
@@ -138,10 +159,14 @@ final class SnapshotStore {
                 .setDataOffset(position.offset())
                 .build();
       }
-      RecordLocation location = files.appendRecord(ByteSlice.wrap(chunk.toByteArray()));
-      locations.add(location);
-      positions.putIfAbsent(
-          keys.get(chunkIndex), new Position(location.fileId(), location.offset()));
+      records.add(new ByteSlice[] {ByteSlice.wrap(chunk.toByteArray())});
+      if (position == null || chunkIndex == keys.size() - 1) {
+        locations.addAll(files.appendRecords(records));
+        records.clear();
+        RecordLocation location = locations.getLast();
+        positions.putIfAbsent(
+            keys.get(chunkIndex), new Position(location.fileId(), location.offset()));
+      }
       writtenBytes += chunk.getData().size();
     }
     files.sync();

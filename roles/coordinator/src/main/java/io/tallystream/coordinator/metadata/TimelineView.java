@@ -8,6 +8,7 @@ import io.tallystream.protocol.proto.LogPosition;
 import io.tallystream.protocol.proto.TimelineBranch;
 import io.tallystream.protocol.proto.TimelineMark;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.ToLongFunction;
 
 /** Decides whether what another node has seen or stored is part of {@code metadata}. */
@@ -127,8 +128,8 @@ public record TimelineView(Metadata metadata) {
   }
 
   private boolean matchesBranch(long batch, int branchId) {
-    return TimelineMarks.findBranchId(metadata.getTimeline().getBranches(), batch).stream()
-        .anyMatch(loggedId -> loggedId == 0 || loggedId == branchId);
+    OptionalInt loggedId = TimelineMarks.findBranchId(metadata.getTimeline().getBranches(), batch);
+    return loggedId.isPresent() && (loggedId.getAsInt() == 0 || loggedId.getAsInt() == branchId);
   }
 
   private boolean hasOtherPlan(long batch, long planHash, ToLongFunction<BatchHeader> hashField) {

@@ -7,7 +7,6 @@ import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_RETRY;
 import static io.tallystream.protocol.proto.CommitStatus.COMMIT_STATUS_STALE_EPOCH;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PartitionHead;
@@ -17,7 +16,6 @@ import io.tallystream.api.sink.SinkManifest;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.api.sink.SinkState;
 import io.tallystream.api.sink.WriteToken;
-import io.tallystream.ledger.audit.AuditSchemas;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.audit.ControlTotalsCheck;
 import io.tallystream.ledger.audit.DamagedItemException;
@@ -25,7 +23,6 @@ import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.ManifestCheck;
-import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -49,8 +46,10 @@ import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.runtime.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +66,8 @@ public final class ContractEnforcer {
   /** Bounds the unpublished commits of one partition. */
   private static final int MAX_UNPUBLISHED_BATCHES = 1024;
 
+  private record PlanKey(long batch, long planHash) {}
+
   private final SinkSpec spec;
   private final Sink sink;
   private final AuditStore audit;
@@ -81,6 +82,11 @@ public final class ContractEnforcer {
   private final BootstrapAssembler bootstraps = new BootstrapAssembler();
   private final List<StateCommit> bufferedCommits = new ArrayList<>();
   private List<PartitionChain> chains = List.of();
+
+  // Every group of writes ends with a view, but only a new base changes these two.
+  private @Nullable List<Long> baseHashes;
+  private @Nullable NextBatch nextBatch;
+
   private WriteToken token = new WriteToken(0, 0);
   private long publishedBatch;
   private long publishedPlanHash;
@@ -217,7 +223,7 @@ public final class ContractEnforcer {
         || !chains.stream().allMatch(chain -> chain.matchesPlan(header))
         || (publish.hasOutputDigest()
             && !rebuilding
-            && publish.getOutputDigest() != computeNextDigest())
+            && publish.getOutputDigest() != getNextBatch().digest())
         || audit.hasOtherPlan(batch, header.getPlanHash())) {
       return;
     }
@@ -225,7 +231,7 @@ public final class ContractEnforcer {
       ManifestCheck.checkManifest(publish.getManifest());
       if (!rebuilding) {
         ControlTotalsCheck.checkTotals(
-            publish, sumNextTotals(), spec.shardIndex(), spec.shardCount());
+            publish, getNextBatch().totals(), spec.shardIndex(), spec.shardCount());
       }
     } catch (MalformedDataException mismatch) {
       reportConflict("batch=%d: %s".formatted(batch, mismatch.getMessage()));
@@ -256,6 +262,7 @@ public final class ContractEnforcer {
     }
     jobVersionNumber = header.getJobVersion().getNumber();
     chains.forEach(chain -> chain.publishCommits(batch));
+    invalidateSummaries();
     publishedBatch = batch;
     publishedPlanHash = header.getPlanHash();
     publishedMark = TimelineMarks.createMark(header);
@@ -333,31 +340,16 @@ public final class ContractEnforcer {
     bootstrapViewFile
         .findMessage()
         .ifPresent(view -> status.setBootstrapViewNumber(view.getViewNumber()));
-    chains.forEach(chain -> status.addCommittedBatches(chain.getLastBatch()));
-    chains.stream()
-        .filter(chain -> chain.getLastBatch() > chain.getBaseBatch())
-        .map(
-            chain ->
-                CommittedPlan.newBuilder()
-                    .setBatch(chain.getLastBatch())
-                    .setPlanHash(chain.getPlanHash(chain.getLastBatch()))
-                    .build())
-        .distinct()
-        .forEach(status::addCommittedPlans);
+    addCommittedBatches(status);
     if (rebuilding) {
       status.setLatestBootstrapBatch(
           chains.stream().mapToLong(PartitionChain::getBaseBatch).reduce(0, Math::max));
     }
     if (!rebuilding && canPublish(publishedBatch + 1)) {
-      status.setNextTotals(sumNextTotals()).setNextDigest(computeNextDigest());
+      NextBatch next = getNextBatch();
+      status.setNextTotals(next.totals()).setNextDigest(next.digest());
       if (status.getFenced() && !copy) {
-        Columns winners = new Columns(AuditSchemas.WINNERS, chains.size());
-        chains.forEach(chain -> chain.appendNextWinner(winners));
-        status.setNextWinners(RowCodec.encodeRows(winners));
-        chains.stream()
-            .map(PartitionChain::getNextSplitRecords)
-            .filter(parts -> parts.getRowCount() > 0)
-            .forEach(status::addNextSplitRecords);
+        status.setNextWinners(next.winners()).addAllNextSplitRecords(next.splitRecords());
       }
     }
     return new DurableShardState(
@@ -365,7 +357,43 @@ public final class ContractEnforcer {
         leader,
         status.getFenced() && !copy && !rebuilding && publishedBatch >= requiredBatch,
         primary,
-        chains.stream().map(PartitionChain::getBaseHash).toList());
+        listBaseHashes());
+  }
+
+  private void addCommittedBatches(ShardStatus.Builder status) {
+    Set<PlanKey> plans = new LinkedHashSet<>();
+    for (PartitionChain chain : chains) {
+      long batch = chain.getLastBatch();
+      status.addCommittedBatches(batch);
+      if (batch > chain.getBaseBatch()) {
+        plans.add(new PlanKey(batch, chain.getPlanHash(batch)));
+      }
+    }
+    for (PlanKey plan : plans) {
+      status.addCommittedPlans(
+          CommittedPlan.newBuilder().setBatch(plan.batch()).setPlanHash(plan.planHash()));
+    }
+  }
+
+  private List<Long> listBaseHashes() {
+    if (baseHashes == null) {
+      baseHashes = chains.stream().map(PartitionChain::getBaseHash).toList();
+    }
+    return baseHashes;
+  }
+
+  /** Requires a commit after the base of every chain. */
+  private NextBatch getNextBatch() {
+    if (nextBatch == null) {
+      nextBatch = NextBatch.summarizeChains(chains);
+    }
+    return nextBatch;
+  }
+
+  /** Call it after any chain's base has changed. */
+  private void invalidateSummaries() {
+    baseHashes = null;
+    nextBatch = null;
   }
 
   static CommitResult createResult(PartitionCommit commit, CommitStatus status) {
@@ -403,6 +431,7 @@ public final class ContractEnforcer {
     state
         .unpublishedCommits()
         .forEach(commit -> getChain(commit.head().partition()).addCommit(commit));
+    invalidateSummaries();
     if (!copy) {
       metrics.publishedBatch().set(publishedBatch);
     }
@@ -499,6 +528,7 @@ public final class ContractEnforcer {
       sink.seedPartition(token, head, chunks.get());
     }
     chain.setBase(head, 0);
+    invalidateSummaries();
     metrics.bootstraps().increment();
     return Optional.of(COMMIT_STATUS_COMMITTED);
   }
@@ -524,7 +554,8 @@ public final class ContractEnforcer {
   }
 
   private SinkManifest describeManifest(Manifest manifest) {
-    ControlTotals totals = rebuilding ? ControlTotals.getDefaultInstance() : sumNextTotals();
+    ControlTotals totals =
+        rebuilding ? ControlTotals.getDefaultInstance() : getNextBatch().totals();
     return new SinkManifest(
         ByteSlice.wrap(manifest.toByteArray()),
         manifest.getHeader().getCutTimeMillis(),
@@ -542,16 +573,6 @@ public final class ContractEnforcer {
         : manifest.getSplitOutcomes().getSitesList().stream()
             .mapToLong(SplitOutcomes.Site::getRejectedCount)
             .sum();
-  }
-
-  private long computeNextDigest() {
-    return DurableShardState.computeDigest(
-        chains.stream().map(PartitionChain::getNextHash).toList());
-  }
-
-  private ControlTotals sumNextTotals() {
-    return ControlTotalsCheck.sumTotals(
-        chains.stream().map(PartitionChain::getNextTotals).toList());
   }
 
   /** Returns COMMITTED if a request with this token may write. */

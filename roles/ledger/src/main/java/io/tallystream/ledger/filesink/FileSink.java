@@ -22,6 +22,7 @@ import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.HistoryEntry;
+import io.tallystream.protocol.proto.RecordReference;
 import io.tallystream.protocol.proto.SinkChange;
 import io.tallystream.protocol.proto.StatePosition;
 import io.tallystream.protocol.proto.StoredCommit;
@@ -32,6 +33,7 @@ import io.tallystream.protocol.proto.StoredSnapshot;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -164,31 +166,13 @@ public final class FileSink implements StateSink {
   public void commitStates(WriteToken token, List<StateCommit> commits) throws IOException {
     synchronized (files) {
       checkToken(token);
+      long firstFileId = commitLog.getActiveFileId();
+      List<PackedRows> records = new ArrayList<>();
+      commits.forEach(commit -> records.addAll(listRecords(commit)));
+      Iterator<RecordReference> references = commitLog.appendAll(records).iterator();
       StoredCommitList.Builder stored = StoredCommitList.newBuilder();
-      for (StateCommit stateCommit : commits) {
-        Commit commit = stateCommit.commit();
-        PartitionHead head = commit.summary().head();
-        StoredCommit.Builder entry =
-            StoredCommit.newBuilder()
-                .setPartition(head.partition())
-                .setBatch(head.batch())
-                .setOutputHash(head.outputHash())
-                .setDetails(ByteStrings.wrapSlice(commit.summary().details()))
-                .setFirstFileId(commitLog.getActiveFileId())
-                .setRows(commitLog.appendRows(commit.rows()));
-        // An absent reference reads as an empty one, and is cheaper to encode.
-        if (stateCommit.changes().length() > 0) {
-          entry
-              .setStateChanges(commitLog.appendBytes(stateCommit.changes()))
-              .setRowsOmitted(stateCommit.rowsOmitted());
-        }
-        if (commit.finalRows().rowCount() > 0) {
-          entry.setFinalRows(commitLog.appendRows(commit.finalRows()));
-        }
-        if (commit.rejects().rowCount() > 0) {
-          entry.setRejects(commitLog.appendRows(commit.rejects()));
-        }
-        stored.addCommits(entry);
+      for (StateCommit commit : commits) {
+        stored.addCommits(describeCommit(commit, references).setFirstFileId(firstFileId));
       }
       commitLog.sync();
       files.writeChange(SinkChange.newBuilder().setCommitted(stored));
@@ -451,6 +435,46 @@ public final class FileSink implements StateSink {
     if (!token.equals(index.getToken())) {
       throw new StaleTokenException(token, index.getToken());
     }
+  }
+
+  private static List<PackedRows> listRecords(StateCommit stateCommit) {
+    Commit commit = stateCommit.commit();
+    List<PackedRows> records = new ArrayList<>(4);
+    records.add(commit.rows());
+    records.add(new PackedRows(0, stateCommit.changes()));
+    if (commit.finalRows().rowCount() > 0) {
+      records.add(commit.finalRows());
+    }
+    if (commit.rejects().rowCount() > 0) {
+      records.add(commit.rejects());
+    }
+    return records;
+  }
+
+  /** Takes one of {@code references} for each result of {@link #listRecords}. */
+  private static StoredCommit.Builder describeCommit(
+      StateCommit stateCommit, Iterator<RecordReference> references) {
+    Commit commit = stateCommit.commit();
+    PartitionHead head = commit.summary().head();
+    StoredCommit.Builder entry =
+        StoredCommit.newBuilder()
+            .setPartition(head.partition())
+            .setBatch(head.batch())
+            .setOutputHash(head.outputHash())
+            .setDetails(ByteStrings.wrapSlice(commit.summary().details()))
+            .setRows(references.next());
+    RecordReference changes = references.next();
+    // An absent reference reads as an empty one, and is cheaper to encode.
+    if (changes.getLength() > 0) {
+      entry.setStateChanges(changes).setRowsOmitted(stateCommit.rowsOmitted());
+    }
+    if (commit.finalRows().rowCount() > 0) {
+      entry.setFinalRows(references.next());
+    }
+    if (commit.rejects().rowCount() > 0) {
+      entry.setRejects(references.next());
+    }
+    return entry;
   }
 
   private HistoryEntry writeHistoryEntry(ByteSlice manifest) throws IOException {

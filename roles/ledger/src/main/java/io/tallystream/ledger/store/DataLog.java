@@ -11,7 +11,9 @@ import io.tallystream.runtime.log.RecordLocation;
 import io.tallystream.runtime.log.RecordLog;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -34,15 +36,38 @@ public final class DataLog implements Closeable {
   }
 
   public RecordReference appendRows(PackedRows rows) throws IOException {
-    if (rows.bytes().length() == 0) {
-      return RecordReference.getDefaultInstance();
+    return appendAll(List.of(rows)).get(0);
+  }
+
+  /**
+   * Appends {@code records} with one write per file, and returns their references in the same
+   * order. An empty record is not stored, and has the default reference.
+   */
+  public List<RecordReference> appendAll(List<PackedRows> records) throws IOException {
+    List<ByteSlice[]> payloads = new ArrayList<>();
+    for (PackedRows rows : records) {
+      if (rows.bytes().length() > 0) {
+        payloads.add(new ByteSlice[] {rows.bytes()});
+      }
     }
-    RecordLocation location = log.appendRecord(rows.bytes());
+    Iterator<RecordLocation> locations =
+        payloads.isEmpty() ? Collections.emptyIterator() : log.appendRecords(payloads).iterator();
+    List<RecordReference> references = new ArrayList<>(records.size());
+    for (PackedRows rows : records) {
+      references.add(
+          rows.bytes().length() == 0
+              ? RecordReference.getDefaultInstance()
+              : createReference(locations.next(), rows.rowCount()));
+    }
+    return references;
+  }
+
+  private static RecordReference createReference(RecordLocation location, int rowCount) {
     return RecordReference.newBuilder()
         .setFileId(location.fileId())
         .setOffset(location.offset())
         .setLength(location.length())
-        .setRowCount(rows.rowCount())
+        .setRowCount(rowCount)
         .build();
   }
 

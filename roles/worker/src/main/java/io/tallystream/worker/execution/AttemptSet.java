@@ -2,7 +2,6 @@ package io.tallystream.worker.execution;
 
 import io.tallystream.protocol.proto.Assignment;
 import io.tallystream.protocol.proto.AttemptSpec;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,14 +17,22 @@ final class AttemptSet {
 
   private final ExecutorContext context;
   private final Map<Integer, PartitionAttempt> attemptsByPartition = new TreeMap<>();
+
+  /** The map's values, or null after a change. Every event visits them several times. */
+  private @Nullable List<PartitionAttempt> orderedAttempts;
+
   private long highestAttemptId;
 
   AttemptSet(ExecutorContext context) {
     this.context = context;
   }
 
-  Collection<PartitionAttempt> getAttempts() {
-    return attemptsByPartition.values();
+  /** Returns the attempts in partition order. A later change does not affect the list. */
+  List<PartitionAttempt> getAttempts() {
+    if (orderedAttempts == null) {
+      orderedAttempts = List.copyOf(attemptsByPartition.values());
+    }
+    return orderedAttempts;
   }
 
   @Nullable PartitionAttempt findAttempt(int partition) {
@@ -42,7 +49,7 @@ final class AttemptSet {
         assignment.getAttemptsList().stream()
             .map(AttemptSpec::getAttempt)
             .collect(Collectors.toSet());
-    List.copyOf(getAttempts()).stream()
+    getAttempts().stream()
         .filter(attempt -> !assignedIds.contains(attempt.spec.getAttempt()))
         .forEach(this::removeAttempt);
     long previousHighestId = highestAttemptId;
@@ -50,6 +57,7 @@ final class AttemptSet {
       if (spec.getAttempt() > previousHighestId) {
         attemptsByPartition.put(
             spec.getPartition(), new PartitionAttempt(spec, context.stateCache().createState()));
+        orderedAttempts = null;
         highestAttemptId = Math.max(highestAttemptId, spec.getAttempt());
       }
       PartitionAttempt attempt = findAttempt(spec.getPartition(), spec.getAttempt());
@@ -76,6 +84,7 @@ final class AttemptSet {
 
   private boolean removeAttempt(PartitionAttempt attempt) {
     attempt.markEnded();
+    orderedAttempts = null;
     return attemptsByPartition.remove(attempt.partition, attempt);
   }
 }

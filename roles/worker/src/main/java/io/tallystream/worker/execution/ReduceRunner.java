@@ -85,15 +85,17 @@ final class ReduceRunner {
 
   /** Starts the next task of every idle attempt that has one. */
   void startTasks() {
-    long seedCount =
-        attempts.getAttempts().stream().filter(PartitionAttempt::holdsBootstrap).count();
-    long loadCount = countRunningTasks(Task.LOAD);
-    long imageCount = countRunningTasks(Task.CHECKPOINT);
+    long seedCount = 0;
+    long loadCount = 0;
+    long imageCount = 0;
+    long imageBytes = 0;
+    for (PartitionAttempt attempt : attempts.getAttempts()) {
+      seedCount += attempt.holdsBootstrap() ? 1 : 0;
+      loadCount += attempt.isRunning(Task.LOAD) ? 1 : 0;
+      imageCount += attempt.isRunning(Task.CHECKPOINT) ? 1 : 0;
+      imageBytes += attempt.checkpoints.getImageBytes();
+    }
     StateCache cache = context.stateCache();
-    long imageBytes =
-        attempts.getAttempts().stream()
-            .mapToLong(attempt -> attempt.checkpoints.getImageBytes())
-            .sum();
     int maxLoadCount = cache.limitLoadCount(MAX_CONCURRENT_LOADS);
     int maxImageCount =
         imageBytes <= context.environment().getMaxHeapBytes() / IMAGE_HEAP_DIVISOR
@@ -150,10 +152,6 @@ final class ReduceRunner {
     if (!group.isEmpty()) {
       reduceGroup(group);
     }
-  }
-
-  private long countRunningTasks(Task task) {
-    return attempts.getAttempts().stream().filter(attempt -> attempt.isRunning(task)).count();
   }
 
   /** Spilled states load a few at a time, and publication waits for the one that is most behind. */

@@ -66,8 +66,10 @@ final class StateFetcher {
         Objects.requireNonNull(fetches.remove(attempt)).call().cancelRequest();
       }
     }
-    sendMissingRequests(/* background= */ false);
-    sendMissingRequests(/* background= */ true);
+    if (attempts.getAttempts().stream().anyMatch(StateFetcher::needsState)) {
+      sendMissingRequests(/* background= */ false);
+      sendMissingRequests(/* background= */ true);
+    }
   }
 
   /** Each priority has its own limit, so that a recovery never waits for a move. */
