@@ -382,7 +382,7 @@ public final class SiteServer {
       readWindow.recordAnswer(chargedBytes, durable, answerMillis);
       busyConnectionCount -= pendingBytes == 0 ? 1 : 0;
       if (durable) {
-        lastAcknowledgementMillis = context.getMonotonicMillis();
+        lastAcknowledgementMillis = answerMillis;
         sendAnswer(new Acknowledgement(requestId));
       } else {
         deferRequest(requestId, Deferral.TIMED_OUT);

@@ -107,6 +107,11 @@ record JvmSizing(MachineLimits machine, List<NodeSpec> localNodes) {
               "-XX:FreqInlineSize=150",
               "-XX:InlineSmallCode=1000",
               "-XX:MaxInlineLevel=9",
+              // Code that runs a few times a second would stay interpreted for a minute.
+              "-XX:Tier0InvokeNotifyFreqLog=5",
+              "-XX:Tier3InvocationThreshold=40",
+              "-XX:Tier3MinInvocationThreshold=20",
+              "-XX:Tier3CompileThreshold=400",
               "-XX:ParallelGCThreads=" + Math.min(4, machine.coreCount()),
               "-XX:ConcGCThreads=1"));
       // G1 would otherwise answer short-lived garbage by growing the heap by gigabytes.
