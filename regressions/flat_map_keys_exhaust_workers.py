@@ -2,6 +2,7 @@
 
 --control has no flatMap, and sends the same rows as separate records."""
 import glob
+import time
 
 from harness import Cluster, IS_CONTROL, START_MILLIS, format_job_configuration, read_file, report_result, run_isolated, wait_until
 
@@ -31,7 +32,10 @@ def run_case(work_directory):
         if not wait_until(lambda: cluster.send_request("worker-0", "/v1/records", body)[0] == 200, 3):
             break
         acknowledged_count = sequence + 200
+    observation_deadline = time.monotonic() + 45
     wait_until(lambda: has_exhausted_heap(cluster) or cluster.read_audit_totals().get("billed", 0) >= acknowledged_count, 400)
+    # A checkpoint after the last batch can exhaust a heap too.
+    wait_until(lambda: has_exhausted_heap(cluster), observation_deadline - time.monotonic())
     is_exhausted, billed_count = has_exhausted_heap(cluster), cluster.read_audit_totals().get("billed", 0)
     return report_result(f"heap_exhausted=False billed={acknowledged_count}", f"heap_exhausted={is_exhausted} billed={billed_count} alarms={cluster.list_alarm_codes()}",
                          not is_exhausted and billed_count >= acknowledged_count)
