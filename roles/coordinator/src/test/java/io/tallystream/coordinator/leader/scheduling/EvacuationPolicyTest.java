@@ -45,6 +45,15 @@ class EvacuationPolicyTest {
             cluster -> cluster.planBatches(7).degradeWorker(0, false).advanceTime(400),
             "start p0 on w1 from 2, committing after 5: EVACUATION"),
         table.createRow(
+            "slow disk, late, with a loaded replacement",
+            cluster ->
+                cluster.planBatches(7).runAttempt(0, 1, 2).degradeWorker(0, false).advanceTime(400),
+            "stop p0 on w0: EVACUATION"),
+        table.createRow(
+            "two degraded attempts get one replacement",
+            cluster -> cluster.runAttempt(0, 1, 6).degradeWorker(0, true).degradeWorker(1, true),
+            "start p0 on w2 from 2, committing after 5: EVACUATION"),
+        table.createRow(
             "healthy second attempt",
             cluster -> cluster.runAttempt(0, 2, 3).degradeWorker(0, true),
             "stop p0 on w0: EVACUATION"),
