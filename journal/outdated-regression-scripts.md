@@ -57,3 +57,23 @@ Each adapted copy keeps its trigger and its expected result. Each ran once, and 
 | `core/bad_sector_start.py` | A bad sector in a block log now keeps `fully_replicated` false. | Require `disk_unreadable` and that both nodes run. Then replace the worker's disk with an empty one; the coordinator keeps its bad sector. | Both nodes run, and the cluster is fully replicated. |
 
 Some fork scripts that pass unchanged now check less than before: no batch is abandoned, so the export that they send can be empty.
+
+## The second run
+
+On commit `cdd731bd`, 167 scripts passed, 2 failed and 29 ended with an error. The table above explains 22 of those 31. The other nine were examined on commit `752d95ab`, and none showed a regression.
+
+Five needed `libfaketime`, which was not installed, and pass unchanged with it: `user-leads/clock_jump_replaces_final_total.py`, `jobs/accept_reopens_closed_window.py`,
+`known/docs30_wrong_clocks_at_start.py`, `known/docs30_wrong_clocks_close_period.py` and `stress/expired_credential_resumes.py`.
+
+`reports/ipv6_hosts.py` got no leader from `cluster status`, like `stress/ipv6_hosts.py` before. The script discards the note that names the cause, so the 2 s timeout remains a guess.
+One more run, unchanged, passed. So did 12 of 12 status commands on the same cluster shape at a load average of about 100.
+
+Three are outdated. Each adapted copy ran once, and passed.
+
+| Script | What outdated it | Change of procedure | Result |
+|---|---|---|---|
+| `operator/window_records_late_after_restore.py` | Beside restored coordinators, `export-records` now refuses to run without `--after-batch`. It used to write an export that lacked the published records. | Require the refusal, and pass the batch that it prints. | 24,700 of 24,700 billed, and none `late`. The 10,800 exported records that were already billed become `unverified_duplicate`. |
+| `operator/corrected_rejects_billed_twice.py` | The same | The same. Rolling forward keeps the corrections' batch, which hides the trigger, so a second copy restores every node instead. | 110 billed in both. In the first, `blocks_missing` is raised for batches that are already published, and later batches are published. |
+| `jobs/expired_state_blocks_input.py` | `state_memory_full` now means that a worker spills, at about 380 MB of state here. The script's 2,000 sessions a second reach 292 MB before they expire, and two more runs raised no alarm either. | Keep the first frames' size of 10,000 records until the alarm. | The alarm came at 200,000 sessions, and 45 s later input was accepted. The alarm was still raised then, although the keys were past their 40 s. |
+
+`operator/export_with_reused_id_unsendable.py` and `operator/exported_text_keys_change.py` now meet the same refusal. With the printed batch, they give the results of the first table.
