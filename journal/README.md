@@ -131,6 +131,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [The engine's loops](engine-loops.md) | Pages per partition and a sorted copy of a batch's rows make map and reduce 1.35 times as fast; aligned rows and buckets gained nothing. |
 | [CPU per record after the correctness work](cpu-per-record.md) | Longer blocks and eight small changes pay for what was added since 0.1, but the target of 0.8 times its CPU is missed. |
 | [A last profile of the reference load, and the idle latency](cpu-profile.md) | A flat sequence index saves 0.03 of the 0.22 cores that separate the reference load from its target, a third of the CPU is socket calls, and the idle acknowledgement p99 fell from 52 to 29 ms. |
+| [Fixed costs are diffuse, and the kernel sets the floor](fixed-costs.md) | Grouped ledger writes and compiler options save 2 to 3% each; the targets for CPU, disk bytes and an idle cluster are missed. |
 | [Batches of 100 ms: the tail was the ledger's index image](short-batches.md) | The median batch was already fast enough; the p99 came from a busy machine and from an index rewrite that stopped commits for 130 ms. |
 | [JVM options: less compilation, and a heap that neither balloons nor shrinks](jvm-options.md) | Twelve JVMs that each compile the same libraries and grow their own heap cost more than the record path; four groups of options cut 0.46 cores and 8 GB. |
 | [Starting many JVMs](class-data-archive.md) | A class data archive made by a one-batch training run cuts a worker's start-up CPU by 43%, and saves memory only once archive relocation is turned off. |
