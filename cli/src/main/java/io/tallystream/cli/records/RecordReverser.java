@@ -44,6 +44,9 @@ public final class RecordReverser {
     }
   }
 
+  /** {@code billed} excludes the reversed records. */
+  public record Counts(long billed, long reversed) {}
+
   private final ArchivedJob archive;
   private final JobClient client;
   private final Consumer<String> notes;
@@ -74,6 +77,11 @@ public final class RecordReverser {
       throw new ClusterException(
           "the archive is paused; first run 'tally archive resume' (nothing was reversed)");
     }
+  }
+
+  public Counts countRecords(RecordIdSet ids, long lastBatch) throws IOException {
+    Columns records = archive.createFinder().findByIds(ids, lastBatch).records();
+    return new Counts(selectOriginals(records).getRowCount(), listReversedIds(records).countIds());
   }
 
   /**

@@ -16,6 +16,7 @@ import io.tallystream.protocol.sources.SourceStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +33,16 @@ final class FileRegistrar {
    *
    * @param billedRowCount the number of first rows that are billed already. It also states that all
    *     other unregistered rows are new usage.
+   * @param allowsCopyOf whether the file may start with all rows of another registered file
    */
-  record Declaration(@Nullable String sourceName, @Nullable Long billedRowCount) {}
+  record Declaration(
+      @Nullable String sourceName,
+      @Nullable Long billedRowCount,
+      Predicate<FileEntry> allowsCopyOf) {
+    Declaration(@Nullable String sourceName, @Nullable Long billedRowCount) {
+      this(sourceName, billedRowCount, other -> billedRowCount != null);
+    }
+  }
 
   /** The ids under which the file may be sent, once {@link #commitUpdate} has succeeded. */
   record Registration(
@@ -57,6 +66,7 @@ final class FileRegistrar {
   private final RowSample sample;
   private final @Nullable String sourceName;
   private final @Nullable Long billedRowCount;
+  private final Predicate<FileEntry> allowsCopyOf;
 
   FileRegistrar(SourceStore registry, IdStore ids, FileRows rows, Declaration declaration) {
     this.registry = registry;
@@ -66,6 +76,7 @@ final class FileRegistrar {
     sample = new RowSample(registry, earlierFiles, rows);
     sourceName = declaration.sourceName();
     billedRowCount = declaration.billedRowCount();
+    allowsCopyOf = declaration.allowsCopyOf();
   }
 
   /**
@@ -122,7 +133,7 @@ final class FileRegistrar {
     if (!prefixes.containsAll(entry.getVersionsList())) {
       throw FileRefusals.createChangedFile(entry);
     }
-    Optional<FileEntry> original =
+    List<FileEntry> originals =
         listedEntries.stream()
             .filter(
                 other ->
@@ -133,9 +144,11 @@ final class FileRegistrar {
                                     && prefixes.stream()
                                         .anyMatch(
                                             prefix -> prefix.getSha256().equals(each.getSha256()))))
-            .findFirst();
-    if (original.isPresent() && billedRowCount == null) {
-      throw FileRefusals.createRenamedFile(original.get());
+            .toList();
+    for (FileEntry original : originals) {
+      if (!allowsCopyOf.test(original)) {
+        throw FileRefusals.createRenamedFile(original);
+      }
     }
 
     // This precedes the checks, so that a concurrent edited copy fails either them or the update.
@@ -157,12 +170,12 @@ final class FileRegistrar {
     }
     // The stream that release 0.1 derives for a declared copy belongs to its original.
     SentPrefixes sentPrefixes =
-        original.isPresent() ? SentPrefixes.NONE : earlierFiles.findSentPrefixes();
+        originals.isEmpty() ? earlierFiles.findSentPrefixes() : SentPrefixes.NONE;
     adoptLongestPrefix(entry, sentPrefixes.versions());
     checkNewRows(source, entry, value.isEmpty(), sentPrefixes, summaries, update);
     summaries.addSummary(update);
     addVersion(entry, version);
-    if (original.isEmpty()
+    if (originals.isEmpty()
         && !sentPrefixes.versions().contains(version)
         && entry.getFirstSequence() < rows.getRowCount()) {
       blockStream(EarlierFiles.deriveWholeFileStream(version), update);

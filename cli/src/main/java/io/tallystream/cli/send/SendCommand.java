@@ -132,9 +132,9 @@ public final class SendCommand implements Callable<Integer> {
     if (billedRowCount != null && !assignIds) {
       throw new ConfigurationException("--billed-rows needs --assign-ids");
     }
-    if (replace && (sourceName == null || billedRowCount != null)) {
+    if (replace && (sourceName == null || (billedRowCount != null && billedRowCount != 0))) {
       throw new ConfigurationException(
-          "--replace needs --assign-ids and --source-name, and excludes --billed-rows");
+          "--replace needs --assign-ids and --source-name, and excludes --billed-rows other than 0");
     }
     if (billedRowCount != null && billedRowCount < 0) {
       throw new ConfigurationException(
@@ -276,19 +276,21 @@ public final class SendCommand implements Callable<Integer> {
             timeout,
             runs -> acceptedIds.countAccepted(runs, Duration.ZERO).orElse(0));
     SourceStore registry = new SourceRegistryClient(config, httpClient, timeout);
-    Optional<FileReplacement> replacement = planReplacement(spool, fileRows, registry);
+    ReplacementNames names = new ReplacementNames(registry);
+    Optional<FileReplacement> replacement = createReplacement(config, spool, fileRows, names);
+    Declaration declaration = new Declaration(sourceName, billedRowCount);
+    if (replacement.isPresent()) {
+      declaration = replacement.get().planReplacement(fileRows, billedRowCount != null);
+    } else if (sourceName != null && fileRows.getRowCount() > 0) {
+      names.checkCurrentName(sourceName, "nothing was sent");
+    }
     FileRegistrar registrar =
         new FileRegistrar(
-            registry,
-            new ClusterIdStore(config, acceptedIds, timeout),
-            fileRows,
-            replacement
-                .map(FileReplacement::declaration)
-                .orElse(new Declaration(sourceName, billedRowCount)));
+            registry, new ClusterIdStore(config, acceptedIds, timeout), fileRows, declaration);
     if (replacement.isPresent()) {
       // A refused file must reverse nothing.
       prepareRegistration(path, registrar);
-      replacement.get().reverseRecords(config, timeout, command.commandLine().getErr()::println);
+      replacement.get().reverseRecords();
     }
 
     try (ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Sending");
@@ -302,19 +304,35 @@ public final class SendCommand implements Callable<Integer> {
         // The entry of a refused file would cause the refusal of its sorted version.
         holdPlan = planHold(path, spool, prefixes, target);
       } while (!registration.commitUpdate(registry));
+      if (replacement.isPresent()) {
+        // A concurrent send that ends after the registration fails checkNotReplaced instead.
+        replacement.get().reverseRecords();
+      }
       AssignedIds ids = registration.ids();
       spool.startReading(ids);
       OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
       spool.startReading(ids);
       boolean published =
           sender.sendRecords(job.pipeline().window().isPresent(), holdPlan, publicationTimeout);
+      if (published && fileRows.getRowCount() > 0) {
+        checkNotReplaced(names, declaration.sourceName());
+      }
       return new Outcome(
           duplicateCount.stream().map(count -> count + ids.skippedCount()).findAny(), published);
     }
   }
 
-  private Optional<FileReplacement> planReplacement(
-      ChunkSpool spool, FileRows fileRows, SourceStore registry) throws IOException {
+  private static void checkNotReplaced(ReplacementNames names, @Nullable String sentName) {
+    Optional<String> successor = Optional.ofNullable(sentName).flatMap(names::findSuccessor);
+    if (successor.isPresent()) {
+      throw new ClusterException(
+          "--source-name=%s was replaced by '%s' during this send, so the totals may include both files; repeat 'tally send --replace' with the file that should be billed"
+              .formatted(sentName, successor.get()));
+    }
+  }
+
+  private Optional<FileReplacement> createReplacement(
+      ClusterConfig config, ChunkSpool spool, FileRows fileRows, ReplacementNames names) {
     if (!replace || sourceName == null) {
       return Optional.empty();
     }
@@ -323,7 +341,9 @@ public final class SendCommand implements Callable<Integer> {
           "%s: --replace needs at least one record, and none with its own id; use 'tally records reverse --file' (nothing was sent)"
               .formatted(file));
     }
-    return Optional.of(FileReplacement.planReplacement(sourceName, fileRows, registry));
+    return Optional.of(
+        new FileReplacement(
+            config, timeout, names, sourceName, command.commandLine().getErr()::println));
   }
 
   private static Optional<HoldPlan> planHold(

@@ -51,6 +51,9 @@ public final class SentFile {
         writer.awaitWrite();
       }
       if (rows.getRowCount() > 0) {
+        if (sourceName != null) {
+          new ReplacementNames(registry).checkCurrentName(sourceName, "nothing was reversed");
+        }
         StreamKey source =
             sourceName == null
                 ? rows.deriveFirstRowStream()
