@@ -20,6 +20,7 @@ several rows would have been credited in part, and is now refused.
 | Problem | Options | Choice |
 |---|---|---|
 | `send --replace` must be repeatable | Give the registry entry a new stream; or register each replacement under a derived name | A derived name. The registry's format and its checks of earlier releases stay. |
+| `send --replace` compared only the content with the latest entry. A replaced replacement and a copy of another file were billed twice, reversed content not at all, and a replaced name still took rows | Register before reversing; or check the names and the archive | Check. An early registration would leave a name replaced whose reversal was refused. The command reverses again after it registers, and every named send looks for a successor when it ends, so one of two concurrent commands sees the other. |
 | An invoice's batch number can be used again after a restore | The batch's cut time; or the branch that planned it | The branch, which the log keeps for ever, while a cut time expires with its manifest. A bare number is refused after any restore, because the log does not record where a timeline began. |
 | Kafka loses the last cursors | Log each cursor; store offsets in the cursor; or read the events after it | Read them. Logging leaves a window after each commit, and offsets change the cursor's format. Increasing timestamps separate these events from those before a reset. |
 
