@@ -14,7 +14,7 @@ public final class InputAlarms {
   public static final AlarmType INPUT_POSSIBLY_LOST =
       new AlarmType(
           "input_possibly_lost",
-          "Start any of these workers on its former disk, or make the senders resend that period; duplicates are not billed. Then run 'tally cluster dismiss-loss {subject}'. Until then, no window closes and no key expires.");
+          "Make the senders resend that period; duplicates are not billed. If this alarm names workers, you can instead start one of them on its former disk. Then run 'tally cluster dismiss-loss {subject}'. Until then, no window closes and no key expires.");
 
   public static final AlarmType INPUT_UNREADABLE =
       new AlarmType(
