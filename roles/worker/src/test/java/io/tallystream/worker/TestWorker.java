@@ -21,6 +21,7 @@ import io.tallystream.simulation.runtime.Simulator;
 import io.tallystream.worker.TestRecords.StoredRow;
 import io.tallystream.worker.admission.InputRateLimiter;
 import io.tallystream.worker.context.InputReporter;
+import io.tallystream.worker.context.InputSchemaTracker;
 import io.tallystream.worker.context.TimelineStore;
 import io.tallystream.worker.context.WorkerContext;
 import io.tallystream.worker.ingest.HttpIngest;
@@ -38,6 +39,8 @@ import java.util.function.Function;
 
 /** A simulated worker without an executor. The test takes the leader's role. */
 public final class TestWorker {
+  public static final long INCARNATION = 1;
+
   public final NodeSpec node;
   public final SimulatedHost host;
   public InputRateLimiter inputLimiter;
@@ -49,6 +52,7 @@ public final class TestWorker {
   private StorageService storage;
   private HttpRoutes routes;
   private TimelineStore timeline;
+  private InputSchemaTracker schemas;
 
   TestWorker(Simulator simulator, MessageFaults faults, ClusterSpec cluster, NodeSpec node) {
     this.simulator = simulator;
@@ -65,9 +69,10 @@ public final class TestWorker {
           inputReporter = context.inputReporter();
           timeline = context.timeline();
           timeline.markVerified();
-          context
-              .schemas()
-              .handlePoll(WorkerPoll.newBuilder().setSchemaConfirmedIncarnation(1).build(), 1);
+          schemas = context.schemas();
+          schemas.handlePoll(
+              WorkerPoll.newBuilder().setSchemaConfirmedIncarnation(INCARNATION).build(),
+              INCARNATION);
           StorageService service = StorageService.start(context);
           MembershipTracker tracker = context.membership().getTracker();
           tracker.applyMembership(Members.createInitial(cluster, Membership.getDefaultInstance()));
@@ -104,6 +109,22 @@ public final class TestWorker {
 
   public StorageInventory getInventory() {
     return applyCommands(StorageCommands.newBuilder());
+  }
+
+  public void announceSchemaChange() {
+    deliverSchemaPoll(WorkerPoll.newBuilder().setSchemaChangePending(true).build());
+  }
+
+  public void confirmSchema(long incarnation) {
+    deliverSchemaPoll(WorkerPoll.newBuilder().setSchemaConfirmedIncarnation(incarnation).build());
+  }
+
+  private void deliverSchemaPoll(WorkerPoll poll) {
+    host.callOnEventLoop(
+        () -> {
+          schemas.handlePoll(poll, INCARNATION);
+          return poll;
+        });
   }
 
   public void resolveFork(int historyNumber) {

@@ -9,6 +9,7 @@ import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.runtime.Principal;
 import io.tallystream.worker.TestRecords.StoredRow;
+import io.tallystream.worker.TestWorker;
 import io.tallystream.worker.TestWorkers;
 import io.tallystream.worker.context.StorageSettings;
 import java.util.ArrayList;
@@ -120,6 +121,24 @@ class HttpIngestTest {
     assertThat(getText(postRecords("text/plain", csv, Principal.LOCAL))).startsWith("415");
     cluster.simulator.runFor(1_000);
     assertThat(cluster.getWorker(0).readAllRows()).isEmpty();
+  }
+
+  @Test
+  void defersUnknownFieldAndInvalidValueUntilSchemaIsConfirmed() {
+    String unknownFieldCsv = HEADER.strip() + ",cell\n1,1,0,01,0,5,north\n";
+    String invalidValueCsv = HEADER + "1,1,1,01,0,lots\n";
+    TestWorker worker = cluster.getWorker(0);
+    worker.announceSchemaChange();
+    worker.confirmSchema(TestWorker.INCARNATION + 1);
+    assertThat(postRecords("text/csv", unknownFieldCsv, Principal.LOCAL).status()).isEqualTo(503);
+    assertThat(postRecords("text/csv", invalidValueCsv, Principal.LOCAL).status()).isEqualTo(503);
+    assertThat(postRecords("text/csv", HEADER + "1,1,2,01,0,7\n", Principal.LOCAL).status())
+        .isEqualTo(200);
+    assertThat(worker.readAllRows()).containsExactly(new StoredRow(1, 1, 2, 7));
+
+    worker.confirmSchema(TestWorker.INCARNATION);
+    assertThat(postRecords("text/csv", unknownFieldCsv, Principal.LOCAL).status()).isEqualTo(200);
+    assertThat(postRecords("text/csv", invalidValueCsv, Principal.LOCAL).status()).isEqualTo(400);
   }
 
   @Test

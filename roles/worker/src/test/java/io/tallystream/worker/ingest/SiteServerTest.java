@@ -35,6 +35,17 @@ class SiteServerTest {
   }
 
   @Test
+  void defersOnlyInvalidFrameWhileSchemaIsUnconfirmed() {
+    TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
+    cluster.getWorker(0).announceSchemaChange();
+    TestSite site = cluster.connectSite(0);
+    site.sendMessage(TRUNCATED_FRAME);
+    site.sendAcknowledgedFrames(1, 4);
+    assertThat(site.waitForAnswer(77, 0)).isInstanceOf(RetryLater.class);
+    assertThat(cluster.getWorker(0).readAllRows()).isEqualTo(site.acknowledgedRows);
+  }
+
+  @Test
   void namesItsClusterInVersion3() {
     TestWorkers cluster = new TestWorkers(1, "ab", Map.of());
     TestSite site = cluster.openConnection(0);
