@@ -125,7 +125,7 @@ class HttpIngestTest {
 
   @Test
   void defersUnknownFieldAndInvalidValueUntilSchemaIsConfirmed() {
-    String unknownFieldCsv = HEADER.strip() + ",cell\n1,1,0,01,0,5,north\n";
+    String unknownFieldCsv = HEADER.strip() + ",note,cell\n1,1,0,01,0,5,,north\n";
     String invalidValueCsv = HEADER + "1,1,1,01,0,lots\n";
     TestWorker worker = cluster.getWorker(0);
     worker.announceSchemaChange();
