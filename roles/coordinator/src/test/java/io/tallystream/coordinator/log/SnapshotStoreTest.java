@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.proto.RaftPosition;
+import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.runtime.process.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotStoreTest {
   private static final int CHUNK_BYTES = 1_000;
@@ -74,6 +77,27 @@ class SnapshotStoreTest {
     }
 
     assertThat(recoverStore().snapshot()).isEqualTo(Snapshot.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 255, 599})
+  void scrubRepairsAnyOfManyConsecutiveRecords(int damagedIndex) throws IOException {
+    ByteString[] chunks =
+        IntStream.range(0, 600).mapToObj(SnapshotStoreTest::createChunk).toArray(ByteString[]::new);
+    SnapshotStore store = recoverStore().store();
+    store.writeSnapshot(createSnapshot(1, chunks));
+    Path firstFile = directory.resolve(disk.listFiles().get(0));
+    store.writeSnapshot(createSnapshot(2, chunks));
+    store.startScrubPass();
+    assertThat(store.scrubRecords(Long.MAX_VALUE)).isEmpty();
+
+    byte[] content = Files.readAllBytes(firstFile);
+    content[(2 * damagedIndex + 1) * content.length / (2 * chunks.length)] ^= 1;
+    Files.write(firstFile, content);
+    store.startScrubPass();
+
+    assertThat(store.scrubRecords(Long.MAX_VALUE)).containsInstanceOf(CorruptDataException.class);
+    assertThat(recoverStore().snapshot()).isEqualTo(createSnapshot(2, chunks));
   }
 
   private SnapshotStore.Recovered recoverStore() throws IOException {
