@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigException;
@@ -35,7 +36,8 @@ public final class EventDelivery {
   private static final String INITIAL_CURSOR = "start";
 
   private static final Duration LOG_INTERVAL = Duration.ofMinutes(1);
-  private static final long RETRY_DELAY_MILLIS = 1_000;
+  private static final long MIN_BACKOFF_MILLIS = 1_000;
+  private static final long MAX_BACKOFF_MILLIS = 16_000;
 
   /** Batches without events advance the stored cursor in steps of this size. */
   private static final long MAX_UNSTORED_BATCH_COUNT = 100;
@@ -66,6 +68,7 @@ public final class EventDelivery {
   private final SourceStore registry;
   private final String name;
   private final String registryKey;
+  private long backoffMillis = MIN_BACKOFF_MILLIS;
 
   public EventDelivery(String name, Destination destination, EventFeed feed, SourceStore registry) {
     this.name = name;
@@ -174,10 +177,15 @@ public final class EventDelivery {
     }
   }
 
-  /** Each attempt has a new producer, because a failed commit may still have taken effect. */
+  /**
+   * Each attempt has a new producer, because a failed commit may still have taken effect. That
+   * producer fences any other process of the delivery, so the backoff is random and doubles until a
+   * commit: with a fixed delay, two processes can abort all of each other's transactions.
+   */
   private void retryTask(TopicTask task) throws IOException, InterruptedException {
     while (true) {
-      try (EventTopic topic = new EventTopic(destination)) {
+      try (EventTopic topic =
+          new EventTopic(destination, () -> backoffMillis = MIN_BACKOFF_MILLIS)) {
         task.runTask(topic);
         return;
       } catch (KafkaException | ExecutionException failure) {
@@ -187,7 +195,8 @@ public final class EventDelivery {
         }
         LOGGER.warn("Retrying the delivery to topic {}: {}", destination.topic(), description);
       }
-      Thread.sleep(RETRY_DELAY_MILLIS);
+      Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis, 2 * backoffMillis));
+      backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
     }
   }
 

@@ -55,6 +55,7 @@ final class EventTopic implements AutoCloseable {
       Pattern.compile("([0-9]{1,18})/([0-9]{1,9})/(.+)/([0-9]{1,9})");
 
   private final EventDelivery.Destination destination;
+  private final Runnable onCommit;
   private final TopicPartition cursorPartition;
   private final KafkaProducer<String, String> producer;
 
@@ -63,8 +64,9 @@ final class EventTopic implements AutoCloseable {
    */
   private long timestampMillis;
 
-  EventTopic(EventDelivery.Destination destination) {
+  EventTopic(EventDelivery.Destination destination, Runnable onCommit) {
     this.destination = destination;
+    this.onCommit = onCommit;
     cursorPartition = new TopicPartition(destination.getCursorTopic(), 0);
     Map<String, Object> properties = new HashMap<>(destination.properties());
     properties.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, destination.transactionalId());
@@ -169,6 +171,7 @@ final class EventTopic implements AutoCloseable {
         new ProducerRecord<>(
             cursorPartition.topic(), 0, timestampMillis, destination.transactionalId(), cursor));
     producer.commitTransaction();
+    onCommit.run();
   }
 
   void commitCursor(String cursor) throws IOException {
