@@ -43,14 +43,28 @@ class RecoveryFromLedgerTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void usesNoWarmStateWithoutFaultOrJobUpgrade(long seed) {
+    configureMachines();
+    createCluster(seed);
+    run.stopCommands();
+    run.waitForBatches(70);
+
+    assertThat(getCount("warm_states_used_total")).isZero();
+    run.finishRun();
+  }
+
+  @SeededTest
   void takesOverLostMachineFromWarmStatesWithoutOldInput(long seed) {
     startMachines(seed);
+    // Shards reopen at a schema change, and the late batch can start a speculative attempt.
+    long initialCount = getCount("warm_states_used_total");
     long publishedBatch = run.getPublishedBatch();
     List<Long> mappedBatches = recordMappedBatches();
     ActiveFault outage = faults.cutPower(listMachine(0));
     run.waitForBatches(5);
 
-    assertThat(getCount("warm_states_used_total")).isEqualTo(shape.getPartitionCount() / 3);
+    assertThat(getCount("warm_states_used_total") - initialCount)
+        .isEqualTo(shape.getPartitionCount() / 3);
     assertThat(mappedBatches).isNotEmpty().allMatch(batch -> batch >= publishedBatch - 1);
     outage.endFault();
     run.finishRun();
@@ -118,14 +132,18 @@ class RecoveryFromLedgerTest extends ScenarioTestBase {
   }
 
   private void startMachines(long seed) {
+    configureMachines();
+    startCluster(seed);
+    simulator.runFor(10_000);
+  }
+
+  private void configureMachines() {
     shape
         .setWorkerCount(3)
         .setShardCount(3)
         .setDomainCount(3)
         .putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 3_600_000);
     model = new WindowedUsageModel(shape.getPartitionCount());
-    startCluster(seed);
-    simulator.runFor(10_000);
   }
 
   private List<Long> recordMappedBatches() {
