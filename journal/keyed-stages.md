@@ -27,6 +27,16 @@ The review also found that the upgrade check derived the job's schemas from each
 `bin/simulate` runs `session-totals`, and a two-stage job with poison records and refused rows, against models of every output, event and eviction.
 Trying the commands on a real cluster found two more defects: `time_zone` was refused, and `tally job seal-keys` logged a command after which no batch was published.
 
+## Restarted counters and account changes
+
+A separate model, written from the manual, agreed with real processes on 31,406 reordered and repeated updates under kills, pauses and closes. The same test found three defects.
+
+| Defect | Chosen | Rejected |
+|---|---|---|
+| A counter that restarted under the same id was billed only above its old maximum, without a reject. | A later update with a lower counter is rejected. That costs one private field. | Billing the restart needs every update of the session, because their order is unknown. Rejecting an earlier update with a greater counter too would withhold usage whenever clocks differ. |
+| `sessions_closed_through` rejected an update that was acknowledged before the command. | The command waits for planning, as for `closed_through`. | |
+| After an account change, a delayed update subtracts usage from the wrong account. | A known issue. | The fix forwards one record's rows to two accounts, and so to two partitions, which stages do not allow. |
+
 ## CPU time
 
 The target was 3 times the CPU time of `usage-totals`, with a p99 of 2 s. The CPU target is missed: narrowly with 36 partitions, and by 30% with 1,000.

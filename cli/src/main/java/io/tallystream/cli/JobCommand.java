@@ -15,6 +15,7 @@ import io.tallystream.cluster.job.command.JobStatus;
 import io.tallystream.formats.FormulaEscape;
 import io.tallystream.formats.RowWriter;
 import io.tallystream.formats.TextFormat;
+import io.tallystream.metering.SessionTotalsJob;
 import io.tallystream.metering.admin.CycleDayUpload;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -127,11 +129,14 @@ final class JobCommand {
         throw new ConfigurationException("give --job-jar, --job, --job-option or --drop-table");
       }
       JobClient client = options.createClient();
-      if (parameterChanges.containsKey(KeyBound.CLOSED_THROUGH)
-          && !client.waitUntilInputIsPlanned()) {
+      List<String> boundNames =
+          Stream.of(KeyBound.CLOSED_THROUGH, SessionTotalsJob.SESSIONS_CLOSED_THROUGH)
+              .filter(parameterChanges::containsKey)
+              .toList();
+      if (!boundNames.isEmpty() && !client.waitUntilInputIsPlanned()) {
         throw new ClusterException(
             "acknowledged records may still be without a batch, and %s could reject them; see 'tally cluster status', or raise --timeout (nothing was changed)"
-                .formatted(KeyBound.CLOSED_THROUGH));
+                .formatted(String.join(" and ", boundNames)));
       }
       client.waitForUpgrade(
           client.upgradeJob(

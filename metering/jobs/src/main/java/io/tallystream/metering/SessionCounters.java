@@ -1,6 +1,7 @@
 package io.tallystream.metering;
 
 import static io.tallystream.metering.UsageRecord.DOWNLINK_BYTES;
+import static io.tallystream.metering.UsageRecord.EVENT_TIME;
 import static io.tallystream.metering.UsageRecord.RATING_GROUP;
 import static io.tallystream.metering.UsageRecord.SUBSCRIBER_ID;
 import static io.tallystream.metering.UsageRecord.UPLINK_BYTES;
@@ -10,6 +11,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.KeyedState;
 import io.tallystream.api.job.KeyedStream;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.api.job.RecordRejectedException;
 import io.tallystream.api.job.Row;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +37,7 @@ final class SessionCounters {
           SUBSCRIBER_ID, BILLING_PERIOD, RATING_GROUP, UPLINK_DELTA, DOWNLINK_DELTA, RECORD_COUNT);
 
   private static final Field LATEST_PERIOD = Field.ofDate("latest_period");
+  private static final Field LATEST_EVENT_TIME = Field.ofTimestamp("latest_event_time");
 
   /**
    * The epoch day and the two counters of each earlier period with an update, each followed by a
@@ -60,7 +63,7 @@ final class SessionCounters {
   static Pipeline defineStage(KeyedStream sessions) {
     return sessions.process(
         List.of(UPLINK_BYTES, DOWNLINK_BYTES),
-        List.of(LATEST_PERIOD, EARLIER_PERIODS),
+        List.of(LATEST_PERIOD, LATEST_EVENT_TIME, EARLIER_PERIODS),
         SessionCounters::applyUpdate);
   }
 
@@ -68,6 +71,13 @@ final class SessionCounters {
     long period = update.getLong(BILLING_PERIOD);
     Counters previous = readCounters(session);
     Counters latest = previous.takeMaximum(readCounters(update));
+    if (session.isNew() || update.getLong(EVENT_TIME) > session.getLong(LATEST_EVENT_TIME)) {
+      if (!latest.equals(readCounters(update))) {
+        // The counter has restarted or wrapped, and the maximum would omit the usage since then.
+        throw new RecordRejectedException("counter_decreased");
+      }
+      session.setLong(LATEST_EVENT_TIME, update.getLong(EVENT_TIME));
+    }
     if (session.isNew() || period == session.getLong(LATEST_PERIOD)) {
       session.setLong(LATEST_PERIOD, period);
       forwardDelta(update, session, period, latest.subtractCounters(previous));

@@ -3,6 +3,7 @@ package io.tallystream.metering;
 import static io.tallystream.engine.testkit.JobTester.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tallystream.engine.testkit.JobTester;
 import java.time.Duration;
@@ -125,6 +126,51 @@ class SessionTotalsJobTest {
     assertThat(berlin.getLedgerRows())
         .containsExactlyInAnyOrder(
             createRow("1", DECEMBER, 0, 0, 5, 5, 1), createRow("1", JANUARY, 0, 0, 2, 2, 1));
+  }
+
+  @Test
+  void rejectsLaterUpdateIfEitherCounterHasDecreased() {
+    addUpdate("1", 0, 5000);
+    addUpdate("1", 0, 4000);
+    addUpdate("1", 1, 100);
+    tester.addRecord("1", Instant.parse("2025-12-31T01:00:00Z"), 0, 6000, 100, "session", START);
+    tester.addRecord("1", Instant.parse("2025-12-31T02:00:00Z"), 0, 100, 6000, "session", START);
+    addUpdate("1", 1, 5000);
+    assertThat(tester.runBatch().getRejectReasons()).hasSize(3).containsOnly("counter_decreased");
+    assertThat(tester.getLedgerRows())
+        .containsExactly(createRow("1", DECEMBER, 0, 0, 5000, 5000, 3));
+  }
+
+  /** Expected to fail; see docs/known-issues.md. */
+  @Test
+  void reportsRestartedCounterThatArrivesBeforeEarlierUpdate() {
+    addUpdate("1", 1, 100);
+    addUpdate("1", 0, 5000);
+    List<String> reasons = tester.runBatch().getRejectReasons();
+    assumeFalse(
+        reasons.isEmpty()
+            && tester.getLedgerRows().contains(createRow("1", DECEMBER, 0, 0, 5000, 5000, 2)),
+        "failed as expected: 100 bytes are neither billed nor rejected");
+    assertThat(reasons).containsExactly("counter_decreased");
+  }
+
+  /** Expected to fail; see docs/known-issues.md. */
+  @Test
+  void subtractsMovedUsageFromAccountThatWasBilledForIt() {
+    tester.loadLookupTable(SessionTotalsJob.ACCOUNTS, List.of(createRow("1", "former")));
+    addUpdate("1", 2, 3500);
+    tester.runBatch();
+    tester.loadLookupTable(SessionTotalsJob.ACCOUNTS, List.of(createRow("1", "current")));
+    addUpdate("1", 1, 3000);
+    tester.runBatch();
+    assertThat(tester.getLedgerRows()).contains(createRow("1", JANUARY, 0, 0, 500, 500, 1));
+    List<List<Object>> rows = tester.getLedgerRows("accounts");
+    assumeFalse(
+        rows.contains(createRow("current", JANUARY, 0, -3000, -3000, 0)),
+        "failed as expected: rows=" + rows);
+    assertThat(rows)
+        .filteredOn(row -> row.get(1).equals(JANUARY))
+        .containsExactly(createRow("former", JANUARY, 0, 500, 500, 1));
   }
 
   private void addUpdate(String subscriberId, int dayIndex, long counterBytes) {

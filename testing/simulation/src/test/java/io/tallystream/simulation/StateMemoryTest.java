@@ -74,7 +74,8 @@ class StateMemoryTest extends ScenarioTestBase {
     model = new SessionTotalsModel(PARTITION_COUNT);
     startWithGrowingState(seed);
     setHeaps(measureWorkerState() / 10);
-    run.waitUntil("spill files", () -> countSpillFiles() > shape.getPartitionCount() * 2 / 3);
+    // The stages have 10, 11 and 11 partitions, so two stages alone have at most 22.
+    run.waitUntil("spill files", () -> countSpillFiles() > 22);
     ActiveFault loss = faults.killNodes(List.of(getWorker(0)));
     waitForNewRecords();
     loss.endFault();

@@ -65,6 +65,7 @@ public final class SessionTotalsModel implements JobModel {
   /** By session and month: the greatest counters of that month's updates, and their count. */
   private final Map<List<Object>, long[][]> maximaBySession = new HashMap<>();
 
+  private final Map<List<Object>, Long> latestEventTimesBySession = new HashMap<>();
   private final Map<Object, Object> accountsBySubscriber = new HashMap<>();
   private final Map<Object, Object> allowancesByAccount = new HashMap<>();
   private final Set<List<Object>> alerts = new HashSet<>();
@@ -100,7 +101,7 @@ public final class SessionTotalsModel implements JobModel {
       if (startDay <= lastClosedStart) {
         output.addReject(record, startDay == 0 ? "session_start_date_missing" : "key_finalized");
       } else {
-        applyUpdate(header, record.getUsage(), output);
+        applyUpdate(header, record, output);
       }
     }
     sessions.evictKeys(version.getNumber(), 3, lastClosedStart, output);
@@ -184,7 +185,8 @@ public final class SessionTotalsModel implements JobModel {
     }
   }
 
-  private void applyUpdate(BatchHeader header, SentRecord.Usage usage, ExpectedOutput output) {
+  private void applyUpdate(BatchHeader header, SentRecord record, ExpectedOutput output) {
+    SentRecord.Usage usage = record.getUsage();
     List<Object> session =
         List.of(
             usage.subscriberId(),
@@ -192,6 +194,14 @@ public final class SessionTotalsModel implements JobModel {
             usage.ratingGroup(),
             getStartDay(usage.uplinkBytes()));
     long[][] maxima = maximaBySession.computeIfAbsent(session, key -> new long[PERIODS.size()][3]);
+    List<Long> counters = computeUsageOfFirst(maxima, PERIODS.size());
+    long eventTime = getEventTime(usage.downlinkBytes());
+    if (eventTime > latestEventTimesBySession.getOrDefault(session, Long.MIN_VALUE)
+        && (usage.uplinkBytes() < counters.get(0) || usage.downlinkBytes() < counters.get(1))) {
+      output.addReject(record, "counter_decreased");
+      return;
+    }
+    latestEventTimesBySession.merge(session, eventTime, Math::max);
     List<List<Long>> previous =
         IntStream.range(0, PERIODS.size()).mapToObj(index -> computeUsage(maxima, index)).toList();
     long[] month = maxima[(int) (usage.downlinkBytes() % PERIODS.size())];
@@ -261,15 +271,16 @@ public final class SessionTotalsModel implements JobModel {
     return START_DATES.get((int) (uplinkBytes / 2 % START_DATES.size())).toEpochDay();
   }
 
-  private static void convertRecord(Row usage, MutableRow update) {
-    UsageRecord.SCHEMA.fields().forEach(field -> update.setLong(field, usage.getLong(field)));
-    long downlinkBytes = usage.getLong(DOWNLINK_BYTES);
+  private static long getEventTime(long downlinkBytes) {
     LocalDate period = PERIODS.get((int) (downlinkBytes % PERIODS.size()));
     long monthOffset = downlinkBytes % 2;
+    return Duration.ofDays(period.plusMonths(monthOffset).toEpochDay()).toMillis() - monthOffset;
+  }
+
+  private static void convertRecord(Row usage, MutableRow update) {
+    UsageRecord.SCHEMA.fields().forEach(field -> update.setLong(field, usage.getLong(field)));
     update
-        .setLong(
-            EVENT_TIME,
-            Duration.ofDays(period.plusMonths(monthOffset).toEpochDay()).toMillis() - monthOffset)
+        .setLong(EVENT_TIME, getEventTime(usage.getLong(DOWNLINK_BYTES)))
         .setLong(SessionTotalsJob.SESSION_START_DATE, getStartDay(usage.getLong(UPLINK_BYTES)))
         .setString(SessionTotalsJob.SESSION_ID, "session-" + usage.getLong(UPLINK_BYTES) % 2);
   }
