@@ -86,18 +86,43 @@ public record StagePolicy(ClusterState state, Metadata metadata, long nowMillis)
     long maxStartBatch = findResumeBatch(state, metadata, stages, stageIndex + 1);
     long resumeBatch = Long.MAX_VALUE;
     for (int partition : stages.listPartitions(stageIndex).toArray()) {
-      long appliedBatch =
-          listLiveAttempts(state, partition).mapToLong(Attempt::getAppliedBatch).max().orElse(0);
-      long storedBatch =
-          StateSources.listSources(state, metadata, partition, maxStartBatch).stream()
-              .mapToLong(StateSource::getBatch)
-              .min()
-              .orElse(0);
+      long stateBatch = findStateBatch(state, metadata, partition, maxStartBatch);
       long checkpointBatch = metadata.getPlans().getReleasedCheckpointBatch(partition);
-      resumeBatch =
-          Math.min(resumeBatch, Math.max(appliedBatch, Math.max(storedBatch, checkpointBatch)));
+      resumeBatch = Math.min(resumeBatch, Math.max(stateBatch, checkpointBatch));
     }
     return resumeBatch;
+  }
+
+  /**
+   * Returns the latest batch of the partition's state in an attempt or in the ledger.
+   *
+   * <p>During a replay the ledger's state does not count, because it may be unreadable. Otherwise
+   * the previous stage could start from a later batch, which would stop the replay each time.
+   */
+  private static long findStateBatch(
+      ClusterState state, Metadata metadata, int partition, long maxStartBatch) {
+    boolean isReplaying =
+        listLiveAttempts(state, partition)
+            .anyMatch(attempt -> !attempt.getSpec().hasStateSource() && !attempt.isEstablished());
+    long appliedBatch =
+        listLiveAttempts(state, partition)
+            .filter(attempt -> !isReplaying || !isFetchingState(attempt))
+            .mapToLong(Attempt::getAppliedBatch)
+            .max()
+            .orElse(0);
+    if (isReplaying) {
+      return appliedBatch;
+    }
+    long storedBatch =
+        StateSources.listSources(state, metadata, partition, maxStartBatch).stream()
+            .mapToLong(StateSource::getBatch)
+            .min()
+            .orElse(0);
+    return Math.max(appliedBatch, storedBatch);
+  }
+
+  private static boolean isFetchingState(Attempt attempt) {
+    return attempt.getSpec().hasStateSource() && attempt.getProgress().getLoading();
   }
 
   private static Stream<Attempt> listLiveAttempts(ClusterState state, int partition) {
