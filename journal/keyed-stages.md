@@ -37,6 +37,10 @@ A separate model, written from the manual, agreed with real processes on 31,406 
 | `sessions_closed_through` rejected an update that was acknowledged before the command. | The command waits for planning, as for `closed_through`. | |
 | After an account change, a delayed update subtracts usage from the wrong account. | A known issue. | The fix forwards one record's rows to two accounts, and so to two partitions, which stages do not allow. |
 
+With the new reject, simulator seed 196 stopped publishing. A second-stage partition's state in the ledger was unreadable, so it started from a checkpoint. That load reset its count of failed fetches,
+the first stage restarted from the ledger's later batch, and `StagePolicy` stopped the replay again. The policy now ignores the ledger's state of a partition that is replaying.
+Resetting the count later was rejected, because it would also change the recovery of jobs with one stage.
+
 ## CPU time
 
 The target was 3 times the CPU time of `usage-totals`, with a p99 of 2 s. The CPU target is missed: narrowly with 36 partitions, and by 30% with 1,000.
