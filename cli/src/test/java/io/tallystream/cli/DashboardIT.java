@@ -86,7 +86,7 @@ class DashboardIT {
   @Test
   void isNotFullyReplicatedWithUnreachableLedgerNode() {
     assertThat(renderReport(createLeader(List.of()), List.of("ledger-2"), 200))
-        .contains("Not fully replicated<", "ledger-2 does not answer");
+        .contains(">60 open rejects · Not fully replicated<", "ledger-2 does not answer");
   }
 
   @Test
