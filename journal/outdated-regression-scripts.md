@@ -73,7 +73,21 @@ Three are outdated. Each adapted copy ran once, and passed.
 | Script | What outdated it | Change of procedure | Result |
 |---|---|---|---|
 | `operator/window_records_late_after_restore.py` | Beside restored coordinators, `export-records` now refuses to run without `--after-batch`. It used to write an export that lacked the published records. | Require the refusal, and pass the batch that it prints. | 24,700 of 24,700 billed, and none `late`. The 10,800 exported records that were already billed become `unverified_duplicate`. |
-| `operator/corrected_rejects_billed_twice.py` | The same | The same. Rolling forward keeps the corrections' batch, which hides the trigger, so a second copy restores every node instead. | 110 billed in both. In the first, `blocks_missing` is raised for batches that are already published, and later batches are published. |
+| `operator/corrected_rejects_billed_twice.py` | The same | The same. Rolling forward keeps the corrections' batch, which hides the trigger, so a second copy restores every node instead. | 110 billed in both. In the first, `blocks_missing` is raised although batches are published; in another run it cleared by itself after 52 s. |
 | `jobs/expired_state_blocks_input.py` | `state_memory_full` now means that a worker spills, at about 380 MB of state here. The script's 2,000 sessions a second reach 292 MB before they expire, and two more runs raised no alarm either. | Keep the first frames' size of 10,000 records until the alarm. | The alarm came at 200,000 sessions, and 45 s later input was accepted. The alarm was still raised then, although the keys were past their 40 s. |
 
 `operator/export_with_reused_id_unsendable.py` and `operator/exported_text_keys_change.py` now meet the same refusal. With the printed batch, they give the results of the first table.
+
+## The planted bugs
+
+On commit `752d95ab`, all 70 patches applied, and 66 were caught: 51 by a random seed, at the latest by seed 102, and 15 by their tests.
+`bin/plant-bugs` took about a minute for each on the loaded machine, so it ran only 7. The other seeds ran in one JVM that redefined the patched classes, and the other tests with those classes first on the classpath.
+Each failing seed or test passed without its patch. Time ended before the other four reached the script's 3,000 seeds.
+
+| Patch | Random seeds | Another test |
+|---|---|---|
+| `early-fully-replicated` | 400 passed. It once took 940. | `RepairTest.survivesNextDiskLossAsSoonAsFullyReplicated` passes with it too. |
+| `intent-of-replaced-plan`, `replan-after-intent` | 400 passed. | Each fails one case of `ReplannerTest`. |
+| `spool-deletes-before-state` | No failure of the spool in about 210. It once took at most 4; the reason was not examined. | It fails 27 of the 430 cases of `SpoolTest`. |
+
+With the last patch, seed 211 stalled a staged job. That does not count as caught, since the seed passes once the fix of `StagePolicy` in `4c888b1b` is added.
