@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import signal
+import ssl
 import subprocess
 import time
 import urllib.parse
@@ -35,6 +36,26 @@ class Response:
         return [json.loads(line) for line in self.body.splitlines()]
 
 
+class ClientCredentials:
+    """The default credentials of a TLS cluster. A changed file applies to the next connection."""
+
+    def __init__(self):
+        self.directory = Path()
+        self.contexts_by_content: dict[bytes, ssl.SSLContext] = {}
+
+    def get_context(self, kind: str) -> ssl.SSLContext:
+        path = self.directory / kind / "default.pem"
+        content = path.read_bytes()
+        if content not in self.contexts_by_content:
+            context = ssl.create_default_context(cafile=path)
+            context.load_cert_chain(path)
+            self.contexts_by_content[content] = context
+        return self.contexts_by_content[content]
+
+
+client_credentials = ClientCredentials()
+
+
 def send_request(
     url: str, body=None, content_type: str | None = None, timeout_s: float = 10
 ) -> Response:
@@ -42,6 +63,9 @@ def send_request(
     parts = urllib.parse.urlsplit(url)
     connection = http.client.HTTPConnection(parts.netloc, timeout=timeout_s)
     try:
+        if parts.scheme == "https":
+            context = client_credentials.get_context("reader" if body is None else "gateway")
+            connection = http.client.HTTPSConnection(parts.netloc, timeout=timeout_s, context=context)
         connection.request(
             "GET" if body is None else "POST",
             parts.path + (f"?{parts.query}" if parts.query else ""),
@@ -138,11 +162,11 @@ class Cluster:
     def get_data_directory(self, name: str) -> Path:
         return Path(self.nodes[name]["data_directory"])
 
-    def sum_worker_counter(self, name: str) -> float:
-        """Sums the counter over the current processes of the workers that answer."""
+    def sum_counter(self, role: str, name: str) -> float:
+        """Sums the counter over the current processes of the role that answer."""
         return sum(
             float(line.rpartition(" ")[2])
-            for url in self.list_urls("worker")
+            for url in self.list_urls(role)
             for line in send_request(url + "/metrics").body.decode().splitlines()
             if line.startswith(f"tallystream_{name}")
         )

@@ -78,10 +78,10 @@ class RecordedRun:
 
         wait_until("every acknowledged record to be visible", is_complete)
 
-    def deliver_originals(self, record_count: int) -> list[Record]:
+    def deliver_originals(self, record_count: int, **values) -> list[Record]:
         """Sends new records, and returns them once a running reader has seen their batch."""
         site = self.probe_site
-        originals = [site.create_record() for _ in range(record_count)]
+        originals = [site.create_record(**values) for _ in range(record_count)]
         earlier_batches = set(self.history.manifests)
         site.deliver_records(originals)
         site.open_stream()
@@ -223,7 +223,7 @@ def inject_faults(run: RecordedRun, options: argparse.Namespace) -> Iterator[str
             run.wait_for_new_batch()
             logging.info("%s: recovered after %.1f s", description, time.monotonic() - start_time)
             for name, samples in samples_by_counter.items():
-                samples.append(cluster.sum_worker_counter(name))
+                samples.append(cluster.sum_counter("worker", name))
     yield from check_coverage(samples_by_counter)
     run.wait_for_records()
     run.send_probes()

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 MAX_INT64 = 2**63 - 1
 MAX_VOLUME_BYTES = 2**50
+EVENT_UPLINK_DIVISOR = 64
 JSON_LINES_TYPE = "application/x-ndjson"
 CSV_TYPE = "text/csv"
 CONFLICT_REASON = "sequence_conflict"
@@ -101,6 +102,14 @@ class TotalsRead(NamedTuple):
     digest: int
 
 
+class Event(NamedTuple):
+    batch: int
+    partition: int
+    index: int
+    subscriber_id: str
+    downlink_bytes: int
+
+
 @dataclass
 class History:
     job: str
@@ -125,5 +134,10 @@ class History:
     open_rejects: set[tuple[Record, str, RecordId]] | None = None
     # Row history up to this batch may answer 410, because a shard's disk was damaged after it.
     last_lost_batch: int = 0
+    # What each reader of EventTotalsJob's events received, in order.
+    event_streams: list[list[Event]] = field(default_factory=list)
+    # The ids that were given to `records reverse`, and the id, batch and sign of `records get`.
+    reversed_ids: set[RecordId] = field(default_factory=set)
+    itemized_rows: list[tuple[RecordId, int, int]] = field(default_factory=list)
     # Responses that violate the interface by themselves.
     response_errors: list[str] = field(default_factory=list)

@@ -1,10 +1,11 @@
 """Shows that the verifier can fail: each mutation of a valid history must be detected."""
 
 import copy
+import dataclasses
 from collections.abc import Iterator
 
 from history import UNVERIFIED_REASON, History, Record, VisibilityRead
-from verifier import find_violations, list_manifest_ids
+from verifier import LedgerModel, find_violations, list_manifest_ids
 
 UNSENT_RECORD = Record(1, 2, 3, "4", 5, 6, 7, 8)
 
@@ -82,3 +83,23 @@ def find_undetected_mutations(history: History) -> Iterator[str]:
         mutate_history(mutated_history)
         if not any(text.startswith(promise) for text in find_violations(mutated_history)):
             yield f"verifier: mutation={mutate_history.__name__} was not detected"
+
+
+def find_undetected_output_mutations(history: History) -> Iterator[str]:
+    """Falsifies the events and the itemized rows of a valid history."""
+    model = LedgerModel(history)
+    list(model.check_batches())
+    rows = history.itemized_rows
+    changes_by_name: dict[str, dict] = {}
+    for events in history.event_streams[:1]:
+        changes_by_name["lost event"] = {"event_streams": [events[1:]]}
+        changes_by_name["repeated event"] = {"event_streams": [events + events[-1:]]}
+        changes_by_name["reordered events"] = {"event_streams": [events[::-1]]}
+    for sign in {sign for _, _, sign in rows}:
+        row = next(row for row in rows if row[2] == sign)
+        changes_by_name[f"lost row with sign={sign}"] = {"itemized_rows": [r for r in rows if r != row]}
+        changes_by_name[f"repeated row with sign={sign}"] = {"itemized_rows": [*rows, row]}
+    for name, changes in changes_by_name.items():
+        model.history = dataclasses.replace(history, **changes)
+        if not [*model.check_events(), *model.check_reversals()]:
+            yield f"verifier: mutation={name!r} was not detected"

@@ -7,6 +7,7 @@ import time
 from cluster import Response, send_request
 from history import (
     MAX_INT64,
+    Event,
     History,
     TotalsRead,
     VisibilityRead,
@@ -118,3 +119,33 @@ class ShardReader:
                 self.read_batch(self.random.randint(1, self.visible_batch + 1))
             else:
                 self.read_path(f"/v1/batches/{self.next_batch}", self.next_batch)
+
+
+class EventReader:
+    """Follows one cursor, and sends each request to the next ledger node."""
+
+    def __init__(self, history: History, urls: list[str]):
+        self.history = history
+        self.urls = urls
+        self.request_count = 0
+        self.cursor = ""
+        self.events: list[Event] = []
+        history.event_streams.append(self.events)
+
+    def read_new_events(self) -> bool:
+        """Reads one page, and returns whether it was the last visible one."""
+        self.request_count += 1
+        url = self.urls[self.request_count % len(self.urls)] + "/v1/events?output_name=samples"
+        response = send_request(url + (f"&cursor={self.cursor}" if self.cursor else ""), timeout_s=5)
+        if response.status != 200:
+            if response.status not in (0, 503):
+                self.history.response_errors.append(f"GET {url}: {response.status} {response.body[:200]}")
+            return False
+        names = ("event_batch", "event_partition", "event_index", "subscriber_id", "downlink_bytes")
+        self.events += [Event(*(row[name] for name in names)) for row in response.parse_lines()]
+        self.cursor = response.headers["Tally-Cursor"]
+        return self.cursor.startswith(response.headers["Tally-Batch"] + "-")
+
+    def follow_events(self, stop_event: threading.Event) -> None:
+        while not stop_event.wait(0.2):
+            self.read_new_events()

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from history import (
     CONFLICT_REASON,
+    EVENT_UPLINK_DIVISOR,
     MAX_INT64,
     MAX_VOLUME_BYTES,
     UNVERIFIED_REASON,
@@ -120,6 +121,7 @@ class LedgerModel:
         self.history = history
         self.totals: dict[tuple, tuple] = {}
         self.batches_by_id: dict[RecordId, int] = {}
+        self.events: Counter[tuple[int, str, int]] = Counter()
 
     def check_manifest(self, batch: int, manifest: dict, reasons: list[str]) -> Iterator[str]:
         expected = {
@@ -163,6 +165,13 @@ class LedgerModel:
             else:
                 key = get_record_key(history.job, record)
                 changed_totals[key] = self.totals[key] = self.add_record(record)
+                if history.event_streams and record.uplink_bytes % EVENT_UPLINK_DIVISOR == 0:
+                    self.events[batch, record.subscriber_id, record.downlink_bytes] += 1
+        for record_id, row_batch, sign in history.itemized_rows:
+            if (row_batch, sign) == (batch, -1):
+                record = history.sent_records[record_id]
+                key = get_record_key(history.job, record)
+                changed_totals[key] = self.totals[key] = self.add_record(record, sign)
         for record in overflowed_records:
             if max(self.add_record(record)) <= MAX_INT64:
                 yield f"rejects: batch={batch} rejected the billable {record}"
@@ -177,15 +186,42 @@ class LedgerModel:
         if sum(entry["row_count"] for entry in manifest["partitions"]) != len(changed_totals):
             yield f"manifest: row_count of batch={batch} does not sum to {len(changed_totals)}"
 
-    def add_record(self, record: Record) -> tuple[int, int, int]:
+    def add_record(self, record: Record, sign: int = 1) -> tuple[int, int, int]:
         """Returns the totals of the record's key, as they would be with the record billed."""
         key = get_record_key(self.history.job, record)
         uplink_bytes, downlink_bytes, record_count = self.totals.get(key, (0, 0, 0))
         return (
-            uplink_bytes + record.uplink_bytes,
-            downlink_bytes + record.downlink_bytes,
-            record_count + 1,
+            uplink_bytes + sign * record.uplink_bytes,
+            downlink_bytes + sign * record.downlink_bytes,
+            record_count + sign,
         )
+
+    def check_events(self) -> Iterator[str]:
+        for events in self.history.event_streams:
+            for earlier, later in zip(events, events[1:]):
+                if earlier[:3] >= later[:3]:
+                    yield f"events: {later} follows {earlier}"
+            actual = Counter((e.batch, e.subscriber_id, e.downlink_bytes) for e in events)
+            if actual != self.events:
+                missing, surplus = list(self.events - actual), list(actual - self.events)
+                yield f"events: missing={missing[:3]} of {len(missing)}, surplus={surplus[:3]} of {len(surplus)}"
+        if any(events != self.history.event_streams[0] for events in self.history.event_streams):
+            yield "events: two readers received different events"
+
+    def check_reversals(self) -> Iterator[str]:
+        """apply_batch has subtracted each listed reversal, so the totals confirm its batch."""
+        history = self.history
+        listed_ids = sorted(record_id for record_id, _, sign in history.itemized_rows if sign == -1)
+        if listed_ids != sorted(history.reversed_ids):
+            yield f"reversal: listed_ids={listed_ids}, expected={sorted(history.reversed_ids)}"
+        subscriber_ids = {history.sent_records[i].subscriber_id for i in history.reversed_ids}
+        expected = sorted(
+            (record_id, self.batches_by_id.get(record_id), 1)
+            for record_id, record in history.sent_records.items()
+            if record.subscriber_id in subscriber_ids
+        )
+        if (actual := sorted(row for row in history.itemized_rows if row[2] == 1)) != expected:
+            yield f"itemized: rows differ from the billed records in {set(actual) ^ set(expected)}"
 
     def check_batches(self) -> Iterator[str]:
         history = self.history
@@ -204,6 +240,8 @@ class LedgerModel:
                     yield f"prefix: {read} differs from the {len(rows)} rows of the model"
         if lost_ids := history.acknowledged_ids - self.batches_by_id.keys():
             yield f"saved: {len(lost_ids)} acknowledged records are in no batch: {min(lost_ids)}"
+        yield from self.check_events()
+        yield from self.check_reversals()
 
 
 def find_violations(history: History) -> list[str]:
