@@ -61,6 +61,17 @@ class TallyCommandTest {
     assertThat(directory).isEmptyDirectory();
   }
 
+  @Test
+  void refusesToStartEmptyNodesBesideRestoredHostData() throws IOException {
+    writeConfig();
+    Files.createDirectories(directory.resolve("hosts/127.0.0.1/data/worker-0"));
+    String expectedMessage = "the restored data of worker-0 is in";
+    assertThat(runCommand("cluster", "start", "-d", directory)).contains(expectedMessage);
+    assertFails(
+        ExitCode.USAGE, expectedMessage, "cluster", "start", "-d", directory, "--node=ledger-0");
+    assertThat(directory.resolve("data")).doesNotExist();
+  }
+
   @ParameterizedTest
   @CsvSource({"--partitions, 8", "--job, period-totals", "--ledger-shards, 2"})
   void refusesToChangeImmutableOption(String option, String value) throws IOException {

@@ -194,8 +194,7 @@ public final class LocalCluster {
   /** Starts every stopped node, and returns once the cluster accepts and publishes records. */
   public void startCluster() {
     // The first start creates a cluster whose configuration was written or edited by hand.
-    if (config.spec().nodes().stream()
-        .noneMatch(node -> Files.exists(config.getDataDirectory(node.name())))) {
+    if (isFirstStart()) {
       DeterminismScanner.checkJob(JobLoader.loadClusterJob(config));
     }
     startNodes(config.spec().nodes());
@@ -244,8 +243,29 @@ public final class LocalCluster {
     stopNodes(List.of(config.getNode(nodeName)));
   }
 
+  private boolean isFirstStart() {
+    return config.spec().nodes().stream()
+        .noneMatch(node -> Files.exists(config.getDataDirectory(node.name())));
+  }
+
+  /** A restore for several hosts leaves no data here, so the nodes would form an empty cluster. */
+  private void checkNoRestoredHostData() {
+    for (NodeSpec node : config.spec().nodes()) {
+      Path bundle =
+          directory.resolve(SecureClusterSetup.BUNDLES_DIRECTORY_NAME).resolve(node.host());
+      if (Files.exists(bundle.resolve("data").resolve(node.name()))) {
+        throw new ConfigurationException(
+            "the restored data of %s is in %s; copy each host's directory to that host, and start its nodes there"
+                .formatted(node.name(), bundle));
+      }
+    }
+  }
+
   /** The file lock keeps two commands from starting one node twice. */
   private synchronized void startNodes(List<NodeSpec> nodes) {
+    if (isFirstStart()) {
+      checkNoRestoredHostData();
+    }
     JvmSizing sizing = checkLimits(config);
     Path runDirectory = directory.resolve(RUN_DIRECTORY_NAME);
     try (FileChannel lockFile =
