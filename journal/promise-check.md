@@ -214,3 +214,43 @@ These tests were not run as part of the two rounds.
 | TLS, PostgreSQL, Kafka, audits, other jobs, stored formats | `SecurityIT`, `PostgresLedgerIT`, `KafkaFaultsIT`, `AuditIT`, `ExampleJobsIT`, `StoredFormatsIT` |
 | Coordinator replacement and rolling restarts | `ScalingIT` |
 | Stall times, 2 million records/s, 90 million keys, 1,000 nodes: the check sends 4,000 records/s | `StallTest`, [performance](../docs/performance.md), [scaling](../docs/scaling.md) |
+
+## The repeat for release 0.4
+
+No record was lost or counted twice. The check's author for this round wrote none of the code under test. The new `domains` check adds these promises:
+
+| Promise | Stated in | How the record is checked |
+|---|---|---|
+| The four promises hold with TLS while a whole failure domain fails | `guarantees.md` | The leader's host, with a ledger node and two workers, is killed, paused, isolated and wiped. |
+| They hold for the binary protocol, with light and heavy sites | `protocol.md` | 2,000 connections. Four send bursts of 480 KB every 14 to 21 s, and 2% of all frames arrive in three parts. |
+| They hold while partitions move | `scaling.md` | Workers are killed or slowed during drains and evacuations. |
+| The authority rotates while the cluster runs | `security.md` | All three steps, with a worker killed after each. |
+| A restore has every batch that a reader saw | `backup.md` | Every disk is deleted. The same readers continue, and no answer may change or go backward. |
+| A publication query names what a restore lost | `protocol.md` | Sites forget every other record, and resend only the missing ones. None may be missing before the restore. |
+| Events are visible once, with their batch | `events.md` | One cursor runs through the faults and the restore, and a second reads from the start. Both equal the model. |
+| A record is reversed once, and listed with its batch | `records.md` | Reversals run during the domain faults, and one is repeated after the restore. |
+
+All runs shared a 32-core machine at a load average of about 85 to 150.
+
+| Commit | Check, seed | Faults | Acknowledged records | Batches | Reads | Also | Result |
+|---|---|---|---|---|---|---|---|
+| 4afd0647 | `verifier`, 71 | | 24,096 | 6 | 228 | 12 mutations detected | pass |
+| 4afd0647 | `faults`, 71 | 27 | 1,805,107 | 489 | 25,641 | | pass |
+| 4afd0647 | `domains`, 81 and 82 | 9 and 1, restore | | | | | **fail**: finding 8 |
+| 71a8b2a7 | `faults`, 72 | 27 | 1,713,960 | 458 | 25,099 | | pass |
+| 71a8b2a7 | `domains`, 81 | 9, restore | 1,689,235 | 349 | 18,717 | 40 reversals; 17,763 records reported missing and resent | pass |
+| 71a8b2a7 | `domains --events --faults domain`, 82 | 4, restore | 610,800 | 135 | 7,527 | 17,692 events; 17,822 records resent | pass |
+| 71a8b2a7 with `no-duplicate-exclusion.patch` | `domains --events`, 84 | restore | | | | 15,031 violations of `once` | fails, as it must |
+
+Each passing `domains` run also falsifies its own events or itemized rows, and requires a violation. In the last run of seed 81, samples of the workers' epoll sets showed
+about 3,400 promotions and 3,000 demotions of sockets. One of its two evacuations did not start within 20 s, which was not analyzed; the worker was killed anyway.
+The first version ran all binary sites in the checker's process. It was so slow that workers closed about 1,000 connections without a fault; with four processes they closed none.
+
+**8. `cluster start` in a directory that was restored for several hosts started an empty cluster.** The data was in `hosts/`. The cluster had the restored id, showed batch 0
+and acknowledged input; only the archive's alarm kept it from publishing. The check had followed the first sentence of the manual's step, which was meant for one host.
+The command now refuses (44ab6231), and the check copies the data first. Two related risks remain:
+
+- Nodes that `tally node` starts with every disk empty are not covered by that refusal.
+- `hosts/` keeps the restored data, so a later copy of it could overwrite a node's files. The manual now says to delete it. This was not reproduced.
+
+These runs do not cover power loss, S3, Kafka, PostgreSQL, the Java spool, staged jobs, large states or rates above about 5,000 records/s on average.
