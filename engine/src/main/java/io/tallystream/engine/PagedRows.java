@@ -12,13 +12,16 @@ import io.tallystream.engine.operator.RowBatch;
 final class PagedRows {
   private static final int CELLS_PER_CACHE_LINE = 8;
 
+  /** A small range opens a page for almost every row, and never fills it. */
+  private static final int MAX_PREFETCHED_POSITIONS_PER_ROW = 4;
+
   private final int fieldCount;
 
   /** The rows of one partition, and the strings of all. */
   private final Columns partitionRows;
 
   private long[] cells = new long[0];
-  private int endCell;
+  private int previousLimit;
 
   /** Keeps the compiler from removing the loads that only warm the cache. */
   @SuppressWarnings("UnusedVariable")
@@ -35,7 +38,7 @@ final class PagedRows {
 
   void clear() {
     partitionRows.clear();
-    endCell = 0;
+    previousLimit = 0;
   }
 
   /** Stores {@code sourceFields} of each row of {@code source} at its position. */
@@ -51,8 +54,10 @@ final class PagedRows {
         columns[field] = partitionRows.getColumn(field);
       }
     }
-    prefetchCells(endCell, positionLimit * fieldCount);
-    endCell = positionLimit * fieldCount;
+    if (positionLimit - previousLimit <= MAX_PREFETCHED_POSITIONS_PER_ROW * (long) count) {
+      prefetchCells(previousLimit * fieldCount, positionLimit * fieldCount);
+    }
+    previousLimit = positionLimit;
     for (int field = 0; field < fieldCount; field += 3) {
       scatterThreeFields(columns, field, positions, count);
     }
@@ -64,7 +69,7 @@ final class PagedRows {
     partitionRows.addRows(pages.getRowCount(partition));
     int pageCells = PartitionPages.PAGE_ROWS * fieldCount;
     for (int start = 0, page = pages.getFirstPage(partition);
-        start < partitionRows.getRowCount();
+        start + PartitionPages.PAGE_ROWS <= partitionRows.getRowCount();
         start += PartitionPages.PAGE_ROWS, page = pages.getNextPage(page)) {
       prefetchCells(page * pageCells, (page + 1) * pageCells);
     }
