@@ -129,6 +129,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [Where one leader stops being enough](leader-capacity.md) | The leader needs 0.2 cores at 1,000 workers and 0.35 with 400,000 sites as well; it falls behind between 3,000 and 5,000 workers, and from about 800,000 sites a snapshot can cost it the leadership. |
 | [Site sockets are polled at an interval and bypass Netty's channels](site-socket-polling.md) | Reading a frame and acknowledging it costs about 24 µs, against 18 for a bare C loop; most of it is cache misses in the kernel, on a connection that is used once a second. |
 | [The engine's loops](engine-loops.md) | Pages per partition and a sorted copy of a batch's rows make map and reduce 1.35 times as fast; aligned rows and buckets gained nothing. |
+| [The per-record path](per-record-path.md) | A profile of the whole cluster; cheaper codec loops and prefetched pages save 23% of the map and 9% of the reduce, and the target is missed. |
 | [CPU per record after the correctness work](cpu-per-record.md) | Longer blocks and eight small changes pay for what was added since 0.1, but the target of 0.8 times its CPU is missed. |
 | [A last profile of the reference load, and the idle latency](cpu-profile.md) | A flat sequence index saves 0.03 of the 0.22 cores that separate the reference load from its target, a third of the CPU is socket calls, and the idle acknowledgement p99 fell from 52 to 29 ms. |
 | [Fixed costs are diffuse, and the kernel sets the floor](fixed-costs.md) | Grouped ledger writes and compiler options save 2 to 3% each; the targets for CPU, disk bytes and an idle cluster are missed. |
