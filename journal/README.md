@@ -156,6 +156,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [Performance before release 0.4](performance-before-0.4.md) | The earlier releases' figures, with their targets, overload and the cost of each stage. |
 | [Other figures of releases before 0.4](earlier-figures.md) | The cost of jobs, and of one ledger shard. |
 | [Ten times the brief in three data centres](three-data-centres.md) | A billion keys are exact at 20 million records/s; checkpoints wait for their replication, and moves are paced by bytes. |
+| [0.4 beside 0.3.0 and Flink](comparison-with-0.3.md) | Peak efficiency rose 1.36 times; the reference workload's CPU time and the peak rate did not improve. |
 | [Heavy sites](heavy-sites.md) | A socket with bulk data is read at once, and polled again when that ends. |
 | [The two-hour soak](soak.md) | Two hours at 2 million records/s with 360 random faults were exact on the release candidate; workers, the ledger and recovery time showed no upward trend, while the coordinators' audit archive grew, as it should, and their memory rose by a fifth. |
 

@@ -1,6 +1,6 @@
 # Heavy sites are read at once
 
-In [three data centres](three-data-centres.md), twelve servers carried 37 million records/s, yet at 30 million their heaviest sites fell behind by 36 s. With this change they carry 40 million at a p99 of 2.0 s.
+In [three data centres](three-data-centres.md), twelve servers carried 37 million records/s, yet at 30 million their heaviest sites fell behind by 36 s. With this change the p99 at 30 million is 1.4 s, and 40 million hold 2 s for a minute, but not for five.
 
 ## The cause
 
@@ -30,3 +30,9 @@ The smallest cluster was three servers 10 ms apart, with the same load per worke
 
 Each row is one exact run, on other machines of a shared pool, so the rows were not alternated. Two more runs on three servers failed by errors of the run script.
 In the last row, 40 million/s lasted 60 s and took 22.5 cores and 42.5 disk bytes per record. Shards still moved six times without a fault. That build also had the [paced moves](three-data-centres.md#a-returning-centre).
+
+## Five minutes at 40 million records/s
+
+Does the p99 hold for five minutes? `ee211092` ran on twelve other servers, and was exact over 13.16 billion records, on 15.5 to 18.3 cores.
+It carried the rate, but its p99 by minute was 1.5, 15.3, 12.7, 8.1 and 8.1 s, so **the target is missed**. The median stayed at or below 0.9 s, the longest stall was 1.3 s, and the slowest record took 74 s.
+The acknowledgement p99 was 8.3 s, so the remaining tail is before the acknowledgement. Its cause was not isolated.

@@ -174,3 +174,48 @@ bin/tally bench benchmarks/workloads/tuvara.json --json
 
 - A [defect of the JDK's class data archive](class-data-archive.md) can cost an installation of 0.1 a few percent of CPU.
 - The restart kills processes, so the page cache stays warm.
+
+## One machine, release 0.3.0
+
+Release 0.3.0 on 32 cores, with the reference workload. Each figure is the median of three runs, with the worst in parentheses. Every run had exact totals.
+
+| measure | result |
+|---|---|
+| cores, all roles | 2.20 (2.40) |
+| acknowledgement p99, ms | 71 (72) |
+| send-to-visible p99, ms | 1,175 (1,203) |
+| bytes per record to disk | 47 (47) |
+| bytes per record between nodes | 38 (38) |
+| time without a new batch after a worker is killed, s | 1.4 (1.4) |
+| after the leader is killed, s | 1.1 (1.1) |
+| after a restart of every node, s | 6.9 (7.8) |
+| longest time without an acknowledgement in those runs, s | 2.7 (2.7) |
+
+## Peak and Flink, release 0.1.0
+
+Release 0.1.0. `benchmarks/peers/compare.sh 3` runs both engines in turn on CPUs 0 to 15 with 90 million keys and Zipf exponent 0.8. Tallystream takes
+1,000-record frames at an offered 21 million records/s, and its figures include ingest, three synced copies and the ledger. Flink runs
+unthrottled with an in-process source and none of those. Each cell has three runs.
+
+| engine | million records/s | records per CPU-second | visible p99, ms |
+|---|---|---|---|
+| Flink, heap state and changelog, 1 s checkpoints | 10.7, 9.6, 9.0 | 745,000, 669,000, 623,000 | not measured |
+| Flink, heap state, 10 s checkpoints | 13.0, 9.0, 7.8 | 899,000, 704,000, 614,000 | not measured |
+| Tallystream, `peak.json` | 21.1, 21.0, 21.0 | 2,616,000, 2,419,000, 2,536,000 | 1,922, 2,149, 1,884 |
+
+**That rate needs a disk that sustains 1.1 GB/s.** On other machines of the same size, the p99 was above 2 s in three runs of three,
+and one of them carried 14 million records/s. A disk that sustains 0.5 GB/s carried 12 million.
+
+## Several machines, release 0.2
+
+Release 0.2. Each row is one run with TLS, 90 million keys and the ledger's standbys. Bytes are per record, and cores are the nodes' total.
+
+| machines, and million records/s offered | visible p99, s | cores | bytes to disks | bytes between machines |
+|---|---|---|---|---|
+| 6 of 8 cores, 2, `tuvara-realistic.json` | 1.22 | 3.56 | 55 | 41 |
+| 6 of 8 cores, 20 for five minutes, by minute | 10.7, 1.7, 1.7, 34, 6.9 | 13.4 | 46 | 35 |
+| the same with `ledger_shards_per_node = 5` | 2.8, 1.8, 2.3, 1.7, 1.8 | 15.3 | 47 | 35 |
+| 30 of 4 cores, 65 for two minutes, by minute | 8.7, 2.1 | 36 to 40 | 40 | 36 |
+
+At 20 million records/s, each of the six machines wrote 160 MB/s and received 150 MB/s; the cause of their latency tail was not isolated. Thirty machines level off at 85 million, limited by CPU.
+Only the manifests were checked in these runs. The feed and the checker had their own machines, and [the journal](peak-rate.md) has the method.

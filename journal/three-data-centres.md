@@ -67,4 +67,5 @@ The cluster first reported full replication 80 s after the return. No shard move
 
 - **A lost centre's states** are 21 GB, and its loss stalls billing for 5.7 s, against a target of 5.
 - **A growing worker is suspected** after 300 ms of silence: seven times in run 2, and four before the fault in run 4. Garbage collection is the suspect; no pause was logged.
+- **Some input still waits** for up to 74 s in [five minutes at 40 million records/s](heavy-sites.md#five-minutes-at-40-million-recordss).
 - **Shards move without a fault** at 40 million records/s: six times in run 5.
