@@ -25,6 +25,10 @@ public final class IntervalSet {
     return endsByStart.isEmpty();
   }
 
+  public int countIntervals() {
+    return endsByStart.size();
+  }
+
   public void addInterval(long start, long end) {
     if (start >= end) {
       return;

@@ -132,6 +132,10 @@ public final class RecordIdSet {
         .sum();
   }
 
+  public long countIntervals() {
+    return intervalsByStream.values().stream().mapToLong(IntervalSet::countIntervals).sum();
+  }
+
   private IntervalSet getIntervals(StreamKey stream) {
     return intervalsByStream.computeIfAbsent(stream, absent -> new IntervalSet());
   }

@@ -30,6 +30,9 @@ public final class ParquetExporter {
   /** A checkpoint is due once the records since the last one are this many times the keys. */
   private static final int CHECKPOINT_RECORDS_PER_KEY = 2;
 
+  /** An interval of ids takes up to 32 bytes of the footer, which readers limit to 100 MiB. */
+  private static final int MAX_INTERVAL_COUNT = 500_000;
+
   private final RecordFiles files;
   private final ArchiveReplay replay;
   private final String sortFieldName;
@@ -75,9 +78,7 @@ public final class ParquetExporter {
         return;
       }
       bufferManifest(manifest.get());
-      if ((long) buffer.getRowCount() * buffer.getSchema().getFieldCount() * Long.BYTES
-              + buffer.getStringByteCount()
-          >= maxBufferBytes) {
+      if (isBufferFull()) {
         writeFile();
         if (exportedRowCount - checkpointRowCount
             >= CHECKPOINT_RECORDS_PER_KEY * replay.countKeys()) {
@@ -93,6 +94,13 @@ public final class ParquetExporter {
     if (exportedRowCount > checkpointRowCount && replay.getPosition().equals(exportedEnd)) {
       writeCheckpoint();
     }
+  }
+
+  private boolean isBufferFull() {
+    long byteCount =
+        (long) buffer.getRowCount() * buffer.getSchema().getFieldCount() * Long.BYTES
+            + buffer.getStringByteCount();
+    return byteCount >= maxBufferBytes || bufferedIds.countIntervals() >= MAX_INTERVAL_COUNT;
   }
 
   private void writeCheckpoint() throws IOException {
