@@ -10,12 +10,13 @@ final class FileRefusals {
 
   static MalformedDataException createChangedFile(FileEntryOrBuilder entry) {
     return new MalformedDataException(
-        "it does not start with the %d rows that are registered for %s, so its rows may be billed already; restore those rows and put new ones at the end, or give a new --source-name if all its rows are new usage"
+        "it does not start with the %d rows that are registered for %s, so its rows may be billed already; restore those rows and put new ones at the end, %sor give a new --source-name if all its rows are new usage"
             .formatted(
                 FileKeys.getRowCount(entry),
                 entry.hasSourceName()
                     ? "--source-name=" + entry.getSourceName()
-                    : "a file with the same first record"));
+                    : "a file with the same first record",
+                entry.hasSourceName() ? "give --replace if it corrects them, " : ""));
   }
 
   static MalformedDataException createRenamedFile(FileEntryOrBuilder original) {

@@ -34,8 +34,12 @@ public final class InputFile implements Closeable {
 
   private final @Nullable Path regularFile;
   private final long sizeBytes;
+  private final boolean isGzip;
   private final InputStream content;
   private long readBytes;
+
+  /** The last stored byte that is neither padding nor the zero byte of a UTF-16 code unit. */
+  private byte lastSignificantByte = '\n';
 
   /** Opens {@code file}, where {@code -} is standard input. */
   public InputFile(Path file) throws IOException {
@@ -52,10 +56,8 @@ public final class InputFile implements Closeable {
         new BufferedInputStream(
             new CountingStream(standardInput ? System.in : new FileInputStream(file.toFile())),
             BUFFER_BYTES);
-    content =
-        peekText(raw).startsWith(GZIP_MAGIC)
-            ? new BufferedInputStream(new GzipContent(raw), BUFFER_BYTES)
-            : raw;
+    isGzip = peekText(raw).startsWith(GZIP_MAGIC);
+    content = isGzip ? new BufferedInputStream(new GzipContent(raw), BUFFER_BYTES) : raw;
   }
 
   /** Returns whether {@code file} can be read only once. */
@@ -75,6 +77,14 @@ public final class InputFile implements Closeable {
 
   public InputStream getContent() {
     return content;
+  }
+
+  /**
+   * Returns whether the text ends without a line break, once all content is read. The trailer of a
+   * gzip file already proves that its writer has finished.
+   */
+  boolean hasUnterminatedLine() {
+    return !isGzip && lastSignificantByte != '\n' && lastSignificantByte != '\r';
   }
 
   /** Returns the stored size, or 0 for a pipe. */
@@ -107,6 +117,12 @@ public final class InputFile implements Closeable {
     public int read(byte[] target, int offset, int length) throws IOException {
       int count = super.read(target, offset, length);
       readBytes += Math.max(0, count);
+      for (int index = offset + count - 1; index >= offset; index--) {
+        if (target[index] != 0 && target[index] != ' ' && target[index] != '\t') {
+          lastSignificantByte = target[index];
+          break;
+        }
+      }
       if (count < 0 && regularFile != null && readBytes != sizeBytes) {
         throw new MalformedDataException(
             "the file went from %d to %d bytes while it was read; use it once it is complete"

@@ -19,6 +19,7 @@ import io.tallystream.cluster.job.LoadedJob;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Lines;
+import io.tallystream.formats.TextFormat;
 import io.tallystream.protocol.sources.SourceStore;
 import io.tallystream.runtime.Principal;
 import java.io.IOException;
@@ -57,6 +58,9 @@ public final class SendCommand implements Callable<Integer> {
 
   /** {@code duplicateCount} counts the ids that the cluster already had, if a leader answered. */
   private record Outcome(OptionalLong duplicateCount, boolean published) {}
+
+  /** {@code mayBeTruncated} is true if the last value of a file without ids may lack its end. */
+  private record CheckResult(boolean hasUnknownField, boolean mayBeTruncated) {}
 
   /** The output of {@code --json}. The two counts are null if no leader answered. */
   record Result(
@@ -101,6 +105,12 @@ public final class SendCommand implements Callable<Integer> {
       description =
           "With --source-name, reverse the records that were sent under that name, and bill this file instead.")
   private boolean replace;
+
+  @Option(
+      names = "--complete",
+      description =
+          "With --assign-ids, state that a CSV file is complete although its last line has no line break.")
+  private boolean isComplete;
 
   @Option(names = "--check", description = "Check the file, and send nothing.")
   private boolean checkOnly;
@@ -153,7 +163,7 @@ public final class SendCommand implements Callable<Integer> {
         RecordPrefixes prefixes = new RecordPrefixes()) {
       Outcome outcome = new Outcome(OptionalLong.empty(), false);
       if (checkOnly) {
-        checkFileOffline(spool, fileRows);
+        checkNotTruncated(checkFileOffline(spool, fileRows));
       } else {
         outcome = sendFile(file, config, job, spool, fileRows, prefixes);
       }
@@ -185,9 +195,17 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private void checkFileOffline(ChunkSpool spool, FileRows fileRows)
+  private void checkNotTruncated(CheckResult checked) {
+    if (checked.mayBeTruncated() && !isComplete) {
+      throw new MalformedDataException(
+          "%s: its last line has no line break, so its writer may not have finished the last value; send it again once that line has ended, or give --complete if nothing is missing (nothing was sent)"
+              .formatted(file));
+    }
+  }
+
+  private CheckResult checkFileOffline(ChunkSpool spool, FileRows fileRows)
       throws IOException, InterruptedException {
-    checkFile(
+    return checkFile(
         file,
         spool.getSchema(),
         spool,
@@ -196,11 +214,8 @@ public final class SendCommand implements Callable<Integer> {
         new CorrectionCheck(ids -> OptionalLong.empty()));
   }
 
-  /**
-   * Parses the file into {@code spool}, and adds its records without an id to {@code fileRows}.
-   * Returns whether it has an unknown field.
-   */
-  private boolean checkFile(
+  /** Parses the file into {@code spool}, and adds its records without an id to {@code fileRows}. */
+  private CheckResult checkFile(
       Path path,
       Schema schema,
       ChunkSpool spool,
@@ -211,7 +226,8 @@ public final class SendCommand implements Callable<Integer> {
     try (InputFile input = new InputFile(path);
         ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Checking");
         SpoolWriter writer = new SpoolWriter(spool, schema)) {
-      RecordReader reader = new RecordReader(input.detectFormat(), input.getContent(), schema);
+      TextFormat format = input.detectFormat();
+      RecordReader reader = new RecordReader(format, input.getContent(), schema);
       if (assignIds) {
         reader.allowMissingIds(fileRows::addRow);
       }
@@ -238,7 +254,9 @@ public final class SendCommand implements Callable<Integer> {
                 "Left out %,d rejects that keep their own ids and stay open. To bill them, export them with --bill-anyway.%n",
                 reader.getSkippedRejectCount());
       }
-      return reader.hasUnknownField();
+      return new CheckResult(
+          reader.hasUnknownField(),
+          format == TextFormat.CSV && fileRows.getRowCount() > 0 && input.hasUnterminatedLine());
     } catch (MalformedDataException invalid) {
       throw createRefusal(path, String.valueOf(invalid.getMessage()), invalid);
     }
@@ -254,7 +272,7 @@ public final class SendCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     ClientOptions options = senderOptions.createClientOptions(config);
     AcceptedIds acceptedIds = new AcceptedIds(config, options.credential());
-    boolean hasUnknownField =
+    CheckResult checked =
         checkFile(
             path,
             spool.getSchema(),
@@ -262,7 +280,7 @@ public final class SendCommand implements Callable<Integer> {
             fileRows,
             job.pipeline().window().isPresent() ? prefixes : null,
             new CorrectionCheck(ids -> acceptedIds.countIds(ids, Duration.ZERO)));
-    if (hasUnknownField) {
+    if (checked.hasUnknownField()) {
       senderOptions.requireCurrentSchema(config, timeout);
     }
 
@@ -289,7 +307,7 @@ public final class SendCommand implements Callable<Integer> {
             registry, new ClusterIdStore(config, acceptedIds, timeout), fileRows, declaration);
     if (replacement.isPresent()) {
       // A refused file must reverse nothing.
-      prepareRegistration(path, registrar);
+      prepareRegistration(path, registrar, checked);
       replacement.get().reverseRecords();
     }
 
@@ -299,7 +317,7 @@ public final class SendCommand implements Callable<Integer> {
       Registration registration;
       Optional<HoldPlan> holdPlan;
       do {
-        registration = prepareRegistration(path, registrar);
+        registration = prepareRegistration(path, registrar, checked);
         spool.startReading(registration.ids());
         // The entry of a refused file would cause the refusal of its sorted version.
         holdPlan = planHold(path, spool, prefixes, target);
@@ -356,13 +374,19 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private static Registration prepareRegistration(Path path, FileRegistrar registrar)
+  private Registration prepareRegistration(Path path, FileRegistrar registrar, CheckResult checked)
       throws IOException {
+    Registration registration;
     try {
-      return registrar.prepareRegistration();
+      registration = registrar.prepareRegistration();
     } catch (MalformedDataException refusal) {
       throw createRefusal(path, String.valueOf(refusal.getMessage()), refusal);
     }
+    // The values of a registered version are already fixed.
+    if (registration.update().isPresent()) {
+      checkNotTruncated(checked);
+    }
+    return registration;
   }
 
   private static MalformedDataException createRefusal(Path path, String reason, Exception cause) {

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +60,29 @@ class InputFileTest {
   void recognizesJsonAfterComment(String comment) throws IOException {
     try (InputFile input = new InputFile(writeFile((comment + "{}\n").getBytes(UTF_8)))) {
       assertThat(input.detectFormat()).isEqualTo(TextFormat.JSON_LINES);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+  void detectsUnterminatedLastLine(String charsetName) throws IOException {
+    for (String text : List.of("a\n54", "a\n54,", "a\nb ")) {
+      assertThat(hasUnterminatedLine(text.getBytes(charsetName))).as(text).isTrue();
+    }
+    for (String text : List.of("", "a\n54\n", "a\r\n54\r\n", "a\r54\r", "a\n54\n  ")) {
+      assertThat(hasUnterminatedLine(text.getBytes(charsetName))).as(text).isFalse();
+    }
+  }
+
+  @Test
+  void acceptsGzipTrailerAsEndOfLastLine() throws IOException {
+    assertThat(hasUnterminatedLine(compressText("a\n54"))).isFalse();
+  }
+
+  private boolean hasUnterminatedLine(byte[] content) throws IOException {
+    try (InputFile input = new InputFile(writeFile(content))) {
+      input.getContent().readAllBytes();
+      return input.hasUnterminatedLine();
     }
   }
 
