@@ -12,7 +12,7 @@ A node raises its identity file before it uses the level. The membership already
 | Question | Chosen | Rejected |
 |---|---|---|
 | Where support is registered | In the handshake of an open connection to the leader | In the log: 1,000 restarts would log and broadcast the membership 1,000 times, and the entry of a stopped node says nothing about a later rollback |
-| A new cluster's level | The base level | The leader's highest: empty coordinators that replace lost ones during an upgrade would finalize it |
+| A new cluster's level | The base level, which `cluster start` raises at once if no node had a data directory | The leader's highest: empty coordinators that replace lost ones during an upgrade would finalize it |
 | The second build in tests | A copy whose `max-feature-level.txt` is raised | A system property, which users could set |
 | The API baseline | The last release's two JARs in the repository | A published artifact, which does not exist |
 

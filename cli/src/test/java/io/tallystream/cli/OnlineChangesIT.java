@@ -30,6 +30,9 @@ class OnlineChangesIT {
     createNextRelease();
     try (ClusterFixture cluster = new ClusterFixture(directory.resolve("cluster"))) {
       cluster.createCluster("--ledger-shards=3", "--set=ledger_shards_per_node=2");
+      assertThat(cluster.getPath("worker-1", "/metrics").body())
+          .as("the feature level of a new cluster")
+          .containsPattern("tallystream_feature_level " + FeatureLevel.BUILD_LEVEL);
       AtomicBoolean stopRequested = new AtomicBoolean();
       CompletableFuture<Long> load =
           CompletableFuture.supplyAsync(() -> ScalingIT.sendUntilStopped(cluster, stopRequested));

@@ -17,7 +17,7 @@ public final class StatelessSteps {
     BatchHeader header =
         BatchHeader.newBuilder()
             .setBatch(1)
-            .setPlanVersion(4)
+            .setPlanVersion(5)
             .setCutTimeMillis(planTimeMillis)
             .addAllLoadedTableNames(
                 pipeline.getLookupTables().stream().map(LookupTable::name).toList())

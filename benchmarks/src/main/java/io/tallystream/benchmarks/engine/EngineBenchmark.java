@@ -99,7 +99,7 @@ public final class EngineBenchmark {
         BatchHeader.newBuilder()
             .setBatch(++batch)
             .setRangeCount(rangeCount)
-            .setPlanVersion(4)
+            .setPlanVersion(5)
             .setTimes(BatchTimes.newBuilder().setMaxEventTimeMillis(1L << 60))
             .build();
     if (replay) {

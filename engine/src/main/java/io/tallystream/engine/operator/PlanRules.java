@@ -9,7 +9,8 @@ public enum PlanRules {
   VERSION_1,
   VERSION_2,
   VERSION_3,
-  VERSION_4;
+  VERSION_4,
+  VERSION_5;
 
   public static PlanRules forHeader(BatchHeader header) {
     return switch (header.getPlanVersion()) {
@@ -17,9 +18,10 @@ public enum PlanRules {
       case 2 -> VERSION_2;
       case 3 -> VERSION_3;
       case 4 -> VERSION_4;
+      case 5 -> VERSION_5;
       default ->
           throw new MalformedDataException(
-              "plan_version=%d, expected 0 or 2 to 4".formatted(header.getPlanVersion()));
+              "plan_version=%d, expected 0 or 2 to 5".formatted(header.getPlanVersion()));
     };
   }
 

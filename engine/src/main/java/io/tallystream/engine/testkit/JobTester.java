@@ -73,7 +73,7 @@ public final class JobTester {
   private final List<Pipeline> versions = new ArrayList<>();
   private final Map<Integer, Map<List<Object>, List<Object>>> rowsByStage = new LinkedHashMap<>();
   private final BatchHeader.Builder nextHeader =
-      BatchHeader.newBuilder().setBatch(1).setPlanVersion(4);
+      BatchHeader.newBuilder().setBatch(1).setPlanVersion(5);
   private final List<EventChunk> eventChunks = new ArrayList<>();
   private final StreamTimes streamTimes = new StreamTimes();
   private JobParameters parameters;

@@ -28,6 +28,7 @@ import io.tallystream.simulation.workload.TrafficProfile;
 import io.tallystream.simulation.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 
@@ -76,9 +77,19 @@ public final class SimulationRun {
   private final Faults faults;
   private final JobOperator operator;
 
-  /** Starts the nodes, the sites and a reader of the ledger. */
+  /** Starts the nodes, the sites and a reader of the ledger, and finalizes the new cluster. */
   public SimulationRun(
       Simulator simulator, ClusterShape shape, TrafficProfile profile, JobModel model) {
+    this(simulator, shape, profile, model, OptionalLong.of(0));
+  }
+
+  /** Without {@code finalizationDelayMillis}, the cluster keeps the base feature level. */
+  public SimulationRun(
+      Simulator simulator,
+      ClusterShape shape,
+      TrafficProfile profile,
+      JobModel model,
+      OptionalLong finalizationDelayMillis) {
     simulator.writeTrace(() -> shape + " " + profile + " " + model.getClass().getSimpleName());
     this.simulator = simulator;
     cluster = new SimulatedCluster(simulator, shape.createSpec(), model);
@@ -100,6 +111,7 @@ public final class SimulationRun {
     faults = new Faults(cluster, workload.listHosts());
     operator = new JobOperator(cluster, model);
     cluster.startNodes();
+    finalizationDelayMillis.ifPresent(delay -> simulator.schedule(delay, cluster::finalizeUpgrade));
   }
 
   /** Creates the run whose cluster, job and traffic the simulator's seed selects. */
@@ -120,7 +132,13 @@ public final class SimulationRun {
                   ? new SessionTotalsModel(shape.getPartitionCount())
                   : new UsageTotalsModel();
         };
-    return new SimulationRun(simulator, shape, profile, model);
+    OptionalLong finalizationDelayMillis =
+        switch (Math.floorMod(simulator.getSeed(), 7)) {
+          case 0 -> OptionalLong.empty();
+          case 1 -> OptionalLong.of(simulator.drawLogUniform(1_000, MAX_FAULT_PHASE_MILLIS));
+          default -> OptionalLong.of(0);
+        };
+    return new SimulationRun(simulator, shape, profile, model, finalizationDelayMillis);
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.process.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -97,10 +98,11 @@ class DataDirectoryTest {
 
   @Test
   void refusesALaterFormatVersion() throws IOException {
-    Files.createFile(directory.resolve("identity,format=5,cluster=a,node=worker-0"));
+    String laterFormat = "format=" + (FeatureLevel.BUILD_LEVEL + 1);
+    Files.createFile(directory.resolve("identity," + laterFormat + ",cluster=a,node=worker-0"));
     try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory)) {
       assertThatThrownBy(() -> DirectoryIdentity.claimDirectory(disk, "a", "worker-0"))
-          .hasMessageContainingAll("format=5", "reads only format=1 to 4");
+          .hasMessageContainingAll(laterFormat, "reads only format=1 to " + FeatureLevel.BUILD_LEVEL);
     }
   }
 

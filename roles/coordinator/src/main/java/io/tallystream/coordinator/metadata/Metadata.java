@@ -57,7 +57,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Metadata {
   /** The highest feature level that changed the semantics of a batch. */
-  private static final int MAX_PLAN_VERSION = 4;
+  private static final int MAX_PLAN_VERSION = 5;
 
   private final PlanState plans = new PlanState();
   private final AcceptedIdState ids = new AcceptedIdState();

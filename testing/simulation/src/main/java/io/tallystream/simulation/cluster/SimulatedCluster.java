@@ -10,12 +10,15 @@ import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobCompiler;
 import io.tallystream.engine.JobResolver;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.simulation.model.JobModel;
 import io.tallystream.simulation.runtime.MessageFaults;
@@ -51,6 +54,7 @@ public final class SimulatedCluster {
   private boolean hasAlteredOutput;
   private boolean hasHadFileError;
   private boolean externalSink;
+  private boolean finalized;
 
   /** Creates the hosts. No node runs before {@link #startNodes}. */
   public SimulatedCluster(Simulator simulator, ClusterSpec spec, JobModel model) {
@@ -76,6 +80,28 @@ public final class SimulatedCluster {
     for (SimulatedNode node : nodesByName.values()) {
       simulator.schedule(simulator.drawLogUniform(1, 200), node::startIfAllowed);
     }
+  }
+
+  /** Asks each leader for this release's feature level, from now until it is logged. */
+  public void finalizeUpgrade() {
+    if (finalized) {
+      return;
+    }
+    findLeader()
+        .ifPresent(
+            leader ->
+                leader
+                    .node()
+                    .runOnCoordinator(
+                        coordinator -> {
+                          finalized |=
+                              Members.getFeatureLevel(coordinator.getMetadata().getMembership())
+                                  >= FeatureLevel.BUILD_LEVEL;
+                          coordinator
+                              .getMembers()
+                              .finalizeUpgrade(FeatureLevel.BUILD_LEVEL, result -> {});
+                        }));
+    simulator.schedule(Timeouts.POLL_MILLIS, this::finalizeUpgrade);
   }
 
   /** Starts a new worker whose configuration is the initial one plus itself. */

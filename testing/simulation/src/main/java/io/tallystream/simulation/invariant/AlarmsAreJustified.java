@@ -65,6 +65,11 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
         || alarm.contains("over 1% of its")) {
       return cluster.canJobFail();
     }
+    if (alarm.startsWith("The cluster has feature_level=")) {
+      int level = Integer.parseInt(alarm.replaceFirst(".*feature_level=(\\d+).*", "$1"));
+      return cluster.listNodes(Role.COORDINATOR).stream()
+          .anyMatch(node -> node.getHost().getMaxInstalledLevel() > level);
+    }
     if (alarm.startsWith("The disk of")) {
       return cluster.listNodes().stream()
           .anyMatch(

@@ -16,6 +16,7 @@ import io.tallystream.cluster.node.NodeMain;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.OwnerOnlyFiles;
 import io.tallystream.worker.context.TimelineStore;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * A cluster in one directory: {@code cluster.conf}, {@code data/NAME}, {@code logs/NAME.log} and
@@ -191,10 +193,14 @@ public final class LocalCluster {
     return statusCollector.collectStatus();
   }
 
-  /** Starts every stopped node, and returns once the cluster accepts and publishes records. */
+  /**
+   * Starts every stopped node, and returns once the cluster accepts and publishes records. A new
+   * cluster gets this release's feature level.
+   */
   public void startCluster() {
     // The first start creates a cluster whose configuration was written or edited by hand.
-    if (isFirstStart()) {
+    boolean isNewCluster = isFirstStart();
+    if (isNewCluster) {
       DeterminismScanner.checkJob(JobLoader.loadClusterJob(config));
     }
     startNodes(config.spec().nodes());
@@ -219,6 +225,9 @@ public final class LocalCluster {
           "%s is not ready after %d s; see %s"
               .formatted(name, READY_TIMEOUT.toSeconds(), getLogFile(name)));
     }
+    if (isNewCluster) {
+      finalizeNewCluster();
+    }
     // A long repair does not delay readiness.
     Polling.waitUntil(
         REPLICATION_TIMEOUT,
@@ -241,6 +250,45 @@ public final class LocalCluster {
 
   public void stopNode(String nodeName) {
     stopNodes(List.of(config.getNode(nodeName)));
+  }
+
+  /** Returns once this release's feature level is in force on every node. */
+  private void finalizeNewCluster() {
+    long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+    Polling.waitUntil(READY_TIMEOUT.multipliedBy(2), () -> tryFinalization(deadlineNanos));
+    Pattern levelMetric =
+        Pattern.compile(
+            "(?m)^tallystream_feature_level\\b.* %d(\\.0)?$".formatted(FeatureLevel.BUILD_LEVEL));
+    for (NodeSpec node : config.spec().nodes()) {
+      if (!Polling.waitUntil(
+          READY_TIMEOUT,
+          () -> {
+            checkRunning(node);
+            return levelMetric.matcher(httpClient.fetchText(node, "/metrics").orElse("")).find();
+          })) {
+        throw new ClusterException(
+            "%s lacks feature_level=%d after %d s; see %s"
+                .formatted(
+                    node.name(),
+                    FeatureLevel.BUILD_LEVEL,
+                    READY_TIMEOUT.toSeconds(),
+                    getLogFile(node.name())));
+      }
+    }
+  }
+
+  /** The leader refuses while a node that is ready has yet to connect to it. */
+  private boolean tryFinalization(long deadlineNanos) {
+    config.spec().nodes().forEach(this::checkRunning);
+    try {
+      MembershipClient.finalizeUpgrade(config);
+      return true;
+    } catch (ConfigurationException refusal) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw refusal;
+      }
+      return false;
+    }
   }
 
   private boolean isFirstStart() {

@@ -307,6 +307,7 @@ public final class MembershipManager {
         appendMembership(merged);
       }
     }
+    updateUpgradeAlarm(logged);
     state.applyMembership(logged, context.getMonotonicMillis());
     lostWorkers.removeIf(
         worker ->
@@ -322,6 +323,21 @@ public final class MembershipManager {
         && isStoredByMajority(logged.getVersion())) {
       // By then, repair has seen the last replicas that were sent to the worker.
       appendChange(Members.toMember(drained.get().node, State.REMOVED));
+    }
+  }
+
+  /** A new cluster has {@link Timeouts#LOSS_MILLIS} to be finalized without an alarm. */
+  private void updateUpgradeAlarm(Membership logged) {
+    int level = Members.getFeatureLevel(logged);
+    int supportedLevel = context.environment.getFeatureLevel().getSupportedLevel();
+    if (level >= supportedLevel) {
+      context.alarms.clearAlarm(UpgradePolicy.UPGRADE_UNFINALIZED, "");
+    } else if (context.getMonotonicMillis() - state.startMillis > Timeouts.LOSS_MILLIS) {
+      context.alarms.raiseAlarm(
+          UpgradePolicy.UPGRADE_UNFINALIZED,
+          "",
+          "The cluster has feature_level=%d, so the fixes that need level %d are not in force."
+              .formatted(level, supportedLevel));
     }
   }
 

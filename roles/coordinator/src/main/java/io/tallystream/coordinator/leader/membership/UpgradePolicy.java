@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.membership;
 
+import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.WorkerMember;
@@ -10,6 +11,11 @@ import java.util.function.Function;
 
 /** Decides whether the feature level may rise. */
 final class UpgradePolicy {
+  static final AlarmType UPGRADE_UNFINALIZED =
+      new AlarmType(
+          "upgrade_unfinalized",
+          "Once every node runs the new release and you need no rollback, run 'tally cluster finalize-upgrade'.");
+
   private UpgradePolicy() {}
 
   /**
