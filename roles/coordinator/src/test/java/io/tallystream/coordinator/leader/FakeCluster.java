@@ -4,11 +4,13 @@ import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.status.ClusterStatus.AlarmStatus;
 import io.tallystream.coordinator.status.ClusterStatus.LeaderStatus;
+import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.protocol.transport.NetworkMessenger;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import java.util.ArrayList;
@@ -50,6 +52,17 @@ final class FakeCluster {
                     environment, spec, "c0", NetworkMessenger.start(environment, spec, "c0")));
     waitUntil("a leader", () -> coordinator != null && coordinator.isLeading());
     waitUntilFullyReplicated();
+    finalizeUpgrade();
+  }
+
+  private void finalizeUpgrade() {
+    MembershipResult result =
+        requestResult(
+            (target, callback) ->
+                target.getMembers().finalizeUpgrade(FeatureLevel.BUILD_LEVEL, callback));
+    waitUntil(
+        "the finalization with result=" + result,
+        () -> getMetadata().getFormatVersion() == FeatureLevel.BUILD_LEVEL);
   }
 
   FakeWorker getWorker(int index) {

@@ -10,6 +10,7 @@ import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
@@ -24,6 +25,7 @@ import io.tallystream.protocol.proto.QuarantinedRecord;
 import io.tallystream.protocol.proto.SuspectBatch;
 import io.tallystream.protocol.proto.TaskId;
 import io.tallystream.protocol.proto.WorkerMember;
+import io.tallystream.runtime.FeatureLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,6 +84,17 @@ class LeaderOperationsTest {
     assertThat(addWorker(node)).isEqualTo(MembershipResult.PENDING);
     cluster.simulator.runFor(2_000);
     assertThat(addWorker(node)).isEqualTo(MembershipResult.DONE);
+  }
+
+  @Test
+  void raisesAlarmOnlyWhileLeaderSupportsHigherFeatureLevel() {
+    cluster.simulator.runFor(2 * Timeouts.LOSS_MILLIS);
+    assertThat(cluster.listAlarmCodes()).isEmpty();
+
+    cluster.coordinatorHost.installRelease(FeatureLevel.BUILD_LEVEL + 1);
+    cluster.restartCoordinator();
+
+    assertThat(cluster.waitForAlarm("upgrade_unfinalized").nextStep()).contains("finalize-upgrade");
   }
 
   @Test
