@@ -102,7 +102,8 @@ class DataDirectoryTest {
     Files.createFile(directory.resolve("identity," + laterFormat + ",cluster=a,node=worker-0"));
     try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory)) {
       assertThatThrownBy(() -> DirectoryIdentity.claimDirectory(disk, "a", "worker-0"))
-          .hasMessageContainingAll(laterFormat, "reads only format=1 to " + FeatureLevel.BUILD_LEVEL);
+          .hasMessageContainingAll(
+              laterFormat, "reads only format=1 to " + FeatureLevel.BUILD_LEVEL);
     }
   }
 

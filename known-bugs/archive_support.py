@@ -1,0 +1,1 @@
+../regressions/archive_support.py

@@ -1,0 +1,1 @@
+../regressions/carrier_support.py

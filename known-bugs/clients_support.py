@@ -1,0 +1,1 @@
+../regressions/clients_support.py

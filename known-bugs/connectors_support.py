@@ -1,0 +1,1 @@
+../regressions/connectors_support.py

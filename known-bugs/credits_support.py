@@ -1,0 +1,1 @@
+../regressions/credits_support.py

@@ -1,0 +1,1 @@
+../regressions/leads_support.py

@@ -1,0 +1,1 @@
+../regressions/public_support.py

@@ -1,0 +1,1 @@
+../regressions/time_support.py
