@@ -4,7 +4,6 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.engine.operator.LookupDefaults;
-import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.table.RowHashTable;
 import java.util.ArrayList;
@@ -54,6 +53,6 @@ final class JoinedRows {
         }
       }
     }
-    return RowCodec.encodeRows(rows);
+    return LookupRows.encodeRows(rows, keyFieldCount);
   }
 }

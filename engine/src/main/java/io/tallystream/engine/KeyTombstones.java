@@ -5,7 +5,6 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import io.tallystream.engine.operator.RowBatch;
-import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.changelog.LookupTables;
 import io.tallystream.protocol.changelog.TableLayouts;
 import io.tallystream.protocol.proto.LookupChange;
@@ -142,7 +141,7 @@ final class KeyTombstones {
         .setFirst(true)
         .setLast(true)
         .setMerge(true)
-        .addRows(RowCodec.encodeRows(rows))
+        .addRows(LookupRows.encodeRows(rows, keyFieldCount))
         .build();
   }
 

@@ -55,7 +55,7 @@ public final class DecodedStep {
     return step.hasSlotGaps() || step.hasAppendedRows() || step.getRemovedSlotsCount() > 0;
   }
 
-  /** Replaces the rows of {@code target} with rows that have distinct keys. */
+  /** Replaces the rows of {@code target} with those of {@code encoded}. */
   static void decodeKeyedRows(EncodedRows encoded, Columns target) {
     new PackedRows(encoded.getRowCount(), ByteStrings.toSlice(encoded.getColumns()))
         .decodeInto(target);

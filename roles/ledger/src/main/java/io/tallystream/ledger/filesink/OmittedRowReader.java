@@ -45,8 +45,7 @@ final class OmittedRowReader {
       }
       layers = index.getPartition(partition).findStateLayers(batch);
     }
-    Map<Long, PackedRows> rowsByBatch =
-        readers.apply(partition).deriveChangedRows(layers, batch, windowBytes);
+    Map<Long, PackedRows> rowsByBatch = deriveRows(layers, batch, partition);
     PackedRows rows = rowsByBatch.remove(batch);
     if (rows == null) {
       throw new CorruptDataException(
@@ -54,5 +53,28 @@ final class OmittedRowReader {
     }
     windowsByPartition.put(partition, new Window(generation, rowsByBatch));
     return rows;
+  }
+
+  /**
+   * Starts again whenever a compaction has replaced the layers, and may have deleted their files.
+   */
+  private Map<Long, PackedRows> deriveRows(LayerStack.Layers firstLayers, long batch, int partition)
+      throws IOException {
+    LayerStack.Layers layers = firstLayers;
+    while (true) {
+      try {
+        return readers.apply(partition).deriveChangedRows(layers, batch, windowBytes);
+      } catch (CorruptDataException failure) {
+        LayerStack.Layers current;
+        synchronized (index) {
+          current = index.getPartition(partition).findStateLayers(batch);
+        }
+        if (current.chunks().equals(layers.chunks())
+            && current.deltas().stream().findFirst().equals(layers.deltas().stream().findFirst())) {
+          throw failure;
+        }
+        layers = current;
+      }
+    }
   }
 }

@@ -5,7 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.ledger.store.IndexLog;
 import io.tallystream.ledger.store.StoreContext;
+import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.AuditBatchRange;
+import io.tallystream.protocol.proto.AuditIndexSegment;
+import io.tallystream.protocol.proto.AuditIndexUpdate;
 import io.tallystream.protocol.proto.AuditItem;
 import io.tallystream.protocol.proto.AuditPage;
 import io.tallystream.protocol.proto.AuditPosition;
@@ -135,6 +141,112 @@ class AuditSegmentsTest {
     try (AuditStore store = openStore(0, Long.MAX_VALUE)) {
       assertThat(readItems(store)).isEqualTo(listItems(1, BATCH_COUNT));
     }
+  }
+
+  @Test
+  void keepsItsItemsAfterStoringASegmentWithoutItems() throws IOException {
+    // The item that ends a carrying of rejects outlives its batch, and no segment takes it.
+    List<AuditItem> items = listItems(2, 200);
+    items.add(
+        0,
+        AuditItem.newBuilder()
+            .setBatch(1)
+            .setKind(AuditItem.Kind.CARRIED_REJECTS)
+            .setReplacedBatches(AuditBatchRange.getDefaultInstance())
+            .build());
+    List<AuditItem> expected;
+    try (AuditStore store = openStore(0, Long.MAX_VALUE)) {
+      store.appendPage(
+          AuditPage.newBuilder()
+              .setFirstBatch(4)
+              .setEnd(AuditPosition.newBuilder().setBatch(200))
+              .addAllItems(items)
+              .build());
+      expected = readItems(store);
+    }
+
+    try (IndexLog log = openIndexLog()) {
+      assertThat(readIndex(log).getSegmentsList())
+          .singleElement()
+          .satisfies(segment -> assertThat(segment.getExpirableFileIdsList()).isEmpty());
+    }
+    try (AuditStore store = openStore(0, Long.MAX_VALUE)) {
+      assertThat(readItems(store)).isNotEmpty().isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void ignoresTheFileIdThatRelease040ListsForASegmentWithoutItems() throws IOException {
+    writeBatches(Long.MAX_VALUE);
+    try (IndexLog log = openIndexLog()) {
+      log.writeImage(
+          readIndex(log).toBuilder()
+              .addSegments(
+                  AuditIndexSegment.newBuilder()
+                      .setStartBatch(-1)
+                      .setEndBatch(0)
+                      .addExpirableFileIds(0))
+              .build());
+    }
+
+    try (AuditStore store = openStore(0, Long.MAX_VALUE)) {
+      assertThat(readItems(store)).isEqualTo(listItems(1, BATCH_COUNT));
+    }
+  }
+
+  @Test
+  void keepsADamagedCopyThatCanBePutBack() throws IOException {
+    writeBatches(Long.MAX_VALUE);
+    String lostName = listFiles("audit-0-batches").get(0);
+    disk.renameFile(lostName, "lost");
+    for (int startCount = 0; startCount < 2; startCount++) {
+      try (AuditStore store = openStore(0, Long.MAX_VALUE)) {
+        assertThat(readItems(store)).isEmpty();
+      }
+    }
+
+    for (String name : listFiles("audit-0-")) {
+      if (!name.contains("-damaged-")) {
+        disk.deleteFile(name);
+      }
+    }
+    for (String name : listFiles("audit-0-")) {
+      disk.renameFile(name, name.replace("-damaged-3000", ""));
+    }
+    disk.renameFile("lost", lostName);
+
+    try (AuditStore store = openStore(0, Long.MAX_VALUE)) {
+      assertThat(readItems(store)).isEqualTo(listItems(1, BATCH_COUNT));
+    }
+  }
+
+  @Test
+  void deletesADamagedCopyOnceItIsReplaced() throws IOException {
+    writeBatches(Long.MAX_VALUE);
+    disk.deleteFile(listFiles("audit-0-rejects").get(0));
+    openStore(0, Long.MAX_VALUE).close();
+    assertThat(listFiles("audit-0-damaged-3000-")).isNotEmpty();
+
+    writeBatches(Long.MAX_VALUE);
+
+    assertThat(listFiles("audit-0-damaged-")).isEmpty();
+  }
+
+  private List<String> listFiles(String prefix) throws IOException {
+    return disk.listFiles().stream().filter(name -> name.startsWith(prefix)).toList();
+  }
+
+  private IndexLog openIndexLog() throws IOException {
+    return new IndexLog(
+        new StoreContext(disk, new Metrics(), 16 << 10, ++openCount), "audit-0-index");
+  }
+
+  private static AuditIndexUpdate readIndex(IndexLog log) throws IOException {
+    AuditIndex index = new AuditIndex();
+    for (ByteSlice record : log.takeRecoveredRecords()) {
+      index.applyUpdate(ByteStrings.parseMessage(AuditIndexUpdate.parser(), record));
+    }
+    return index.toImage();
   }
 
   private AuditStore openStore(int shardIndex, long retentionBytes) throws IOException {

@@ -14,12 +14,17 @@ import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.RowMerger;
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.proto.EncodedRows;
+import io.tallystream.protocol.proto.PartitionCommit;
+import io.tallystream.protocol.proto.PartitionOutput;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class RowValidatorTest {
   private static final Schema SCHEMA =
@@ -43,6 +48,28 @@ class RowValidatorTest {
     RowMerger expected = new RowMerger(SCHEMAS, 0);
     expected.addOlderRows(decoded, everyKey);
     assertThat(listEncodedChunks(actual)).isEqualTo(listEncodedChunks(expected));
+  }
+
+  @Test
+  void acceptsEqualRejectsWhichTakeNoBits() {
+    Columns rejects = new Columns(SCHEMAS.getRejectSchema(), 0);
+    for (int row = 0; row < 8_192; row++) {
+      EncodedRowsCodec.appendValues(rejects, 1, 1, 0);
+      rejects.setString(3, row, "sequence_conflict");
+    }
+    EncodedRows encoded = RowCodec.encodeRows(rejects, rejects::writeRowsWithRepetitions);
+    PartitionCommit commit =
+        PartitionCommit.newBuilder()
+            .setOutput(PartitionOutput.newBuilder().setRejects(encoded))
+            .build();
+
+    assertThat(new RowValidator(SCHEMAS).createCommit(1, commit).rejects().rowCount())
+        .isEqualTo(8_192);
+    assertThatThrownBy(
+            () ->
+                EncodedRowsCodec.toPacked(encoded.toBuilder().setRowCount(1 << 30).build())
+                    .decodeInto(rejects))
+        .isInstanceOf(MalformedDataException.class);
   }
 
   private static PackedRows createMutatedRows(Random random) {

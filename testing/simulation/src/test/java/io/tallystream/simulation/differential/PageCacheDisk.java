@@ -18,6 +18,11 @@ final class PageCacheDisk implements Disk {
     void handleWrite(String fileName, ByteSlice bytes) throws IOException;
   }
 
+  /** Runs before each read. */
+  interface ReadListener {
+    void handleRead() throws IOException;
+  }
+
   private final class Inode {
     byte[] cache = new byte[0];
     byte[] device = new byte[0];
@@ -48,6 +53,7 @@ final class PageCacheDisk implements Disk {
       new ArrayList<>(List.of(new TreeMap<>()));
   private TreeMap<String, Inode> directory = new TreeMap<>();
   WriteListener writeListener = (fileName, bytes) -> {};
+  ReadListener readListener = () -> {};
   double failureProbability;
   long capacityBytes = 1L << 40;
 
@@ -135,6 +141,7 @@ final class PageCacheDisk implements Disk {
 
     @Override
     public void readBytes(long position, byte[] target, int offset, int length) throws IOException {
+      readListener.handleRead();
       synchronized (PageCacheDisk.this) {
         if (closed || position + length > inode.cache.length) {
           throw closed ? new ClosedChannelException() : new EOFException();

@@ -43,6 +43,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,6 +159,32 @@ class StateChangelogTest {
       run.publishNextBatch();
       run.sink.compactStorage(new Retention(3, 3, 3, 0));
       assertThat(run.sink.getMinOmittedRowCount()).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void derivesOmittedRowsWhileACompactionDeletesTheirImage(int seed) throws IOException {
+    try (Run run = new Run(seed)) {
+      while (run.batch < 8) {
+        run.sink.close(); // Each batch gets its own files.
+        run.sink = run.openSink();
+        run.publishNextBatch();
+      }
+      AtomicInteger readCount = new AtomicInteger();
+      run.disk.readListener =
+          () -> {
+            // The first read is that of the batch's list of commits.
+            if (readCount.incrementAndGet() == 2) {
+              for (int step = 0; step < 64; step++) {
+                run.sink.compactStorage(new Retention(8, 7, 7, 0));
+              }
+            }
+          };
+
+      run.checkChangedRows(8);
+
+      assertThat(run.metrics.getMetric("ledger_sink_damage_total", "").value().get()).isZero();
     }
   }
 
