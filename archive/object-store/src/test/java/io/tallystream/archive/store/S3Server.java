@@ -69,9 +69,13 @@ public record S3Server(Process process, URI endpoint) {
 
   /** Directs this JVM's S3 clients to the server. */
   public void configureClients() {
+    configureClients(endpoint.toString());
+  }
+
+  static void configureClients(String endpointUrl) {
     System.setProperty("aws.disableEc2Metadata", "true");
     System.setProperty("aws.region", "us-east-1");
-    System.setProperty("aws.endpointUrlS3", endpoint.toString());
+    System.setProperty("aws.endpointUrlS3", endpointUrl);
     System.setProperty("aws.accessKeyId", ACCESS_KEY);
     System.setProperty("aws.secretAccessKey", SECRET_KEY);
   }

@@ -35,6 +35,10 @@ public record BackupCatalog(ObjectStore store) {
           ArchiveLayout.getBackupKey(firstManifestIndex, epoch).path() + formatSuffix());
     }
 
+    private boolean matchesDescriptorKey(ObjectKey key) {
+      return key.equals(getDescriptorKey(ArchiveLayout.parseNumber(key).orElseThrow()));
+    }
+
     private String formatSuffix() {
       return "-" + HexFormat.of().toHexDigits(number);
     }
@@ -68,27 +72,46 @@ public record BackupCatalog(ObjectStore store) {
 
   /**
    * Deletes all but the latest backups, and the files that no backup names. Files from {@code
-   * finishedId} on stay, since a later leader may be writing them.
+   * finishedId} on stay, since a later leader may be writing them. A damaged descriptor is deleted
+   * once enough intact ones follow it.
    *
    * @param retentionMillis unless 0, some older backups stay too, because retention deletes batches
    *     only up to a backup of that age
    */
   public void deleteObsoleteBackups(BackupId finishedId, long retentionMillis) throws IOException {
     List<ObjectKey> keys = listDescriptorKeys();
+    if (keys.stream().noneMatch(finishedId::matchesDescriptorKey)) {
+      throw new InvalidArchiveException(
+          store, ArchiveLayout.BACKUPS, "does not list the finished backup " + finishedId);
+    }
     long firstIndex = new ArchiveReader(store).findFirstIndex();
     long spacingMillis = retentionMillis / BACKUPS_PER_RETENTION + 1;
     Set<Long> coveredIntervals = new HashSet<>();
     Set<String> namedPaths = new HashSet<>();
+    List<ObjectKey> obsoleteKeys = new ArrayList<>();
     for (int index = 0; index < keys.size(); index++) {
-      BackupDescriptor backup = readDescriptor(keys.get(index));
-      if (index >= keys.size() - RETAINED_BACKUP_COUNT
+      boolean isRecent = index >= keys.size() - RETAINED_BACKUP_COUNT;
+      BackupDescriptor backup;
+      try {
+        backup = readDescriptor(keys.get(index));
+      } catch (InvalidArchiveException damaged) {
+        if (isRecent) {
+          throw damaged;
+        }
+        obsoleteKeys.add(keys.get(index));
+        continue;
+      }
+      if (isRecent
           || (retentionMillis > 0
               && backup.getFirstManifest().getIndex() >= firstIndex
               && coveredIntervals.add(backup.getTimeMillis() / spacingMillis))) {
         listFiles(backup).forEach(file -> namedPaths.add(file.getKey()));
       } else {
-        store.deleteObject(keys.get(index));
+        obsoleteKeys.add(keys.get(index));
       }
+    }
+    for (ObjectKey key : obsoleteKeys) {
+      store.deleteObject(key);
     }
     for (ObjectKey key : store.listObjects(FILES)) {
       if (key.path().compareTo(finishedId.getFilePrefix().path()) < 0

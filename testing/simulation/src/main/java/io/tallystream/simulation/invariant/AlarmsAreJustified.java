@@ -98,7 +98,8 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
               .count()
           >= cluster.getSpec().getDurableDomainCount();
     }
-    if (alarm.startsWith("Publication waits for the archive")) {
+    if (alarm.startsWith("Publication waits for the archive")
+        || alarm.contains("the senders' confirmations wait for it")) {
       return hasOccurred(List.of("archive_fault"))
           || hasOccurred(LINK_FAULTS)
           || hasOccurred(NODE_FAULTS)

@@ -63,6 +63,11 @@ public final class Workload {
     sites.stream().filter(site -> random.nextInt(3) == 0).forEach(SimulatedSite::enableSpool);
   }
 
+  /** Gives every site a spool. */
+  public void enableAllSpools() {
+    sites.forEach(SimulatedSite::enableSpool);
+  }
+
   /** Moves one site to sequence 0 of {@code streamId}, and returns that site's id. */
   public long startStream(long streamId) {
     return sites.get(0).startStream(streamId);

@@ -52,6 +52,7 @@ public final class ArchiveController {
   private final ClusterState state;
   private final BooleanSupplier haltCondition;
   private final LongPredicate copiedIntentCondition;
+  private final BackupController backups;
   private final RetentionScheduler retention;
   private String writerUrl;
   private ManifestWriter writer;
@@ -79,10 +80,12 @@ public final class ArchiveController {
   public ArchiveController(
       ArchiveContext context,
       ArchiveConfig config,
+      BackupController backups,
       BooleanSupplier haltCondition,
       LongPredicate copiedIntentCondition) {
     this.context = context;
     this.config = config;
+    this.backups = backups;
     this.haltCondition = haltCondition;
     this.copiedIntentCondition = copiedIntentCondition;
     archive = context.getArchive();
@@ -161,7 +164,7 @@ public final class ArchiveController {
         archive.isEnabled() ? archive.getUrl() : config.url(),
         getPosition().getTimeline(),
         getPosition().getIndex(),
-        archive.getFirstBatch(),
+        archive.getContinuousBatch(),
         getPosition().getBatch(),
         state.publication.getPublishedBatch(),
         context.metadata().getIntentBatch() + 1 - getNextBatch(),
@@ -345,24 +348,32 @@ public final class ArchiveController {
     long unlimited = Long.MAX_VALUE;
     if (!archive.isEnabled()) {
       return new ArchiveLimits(
-          unlimited, needsStart() ? 0 : barrierBatch, unlimited, unlimited, blocked);
+          unlimited,
+          needsStart() ? 0 : barrierBatch,
+          unlimited,
+          unlimited,
+          blocked,
+          archive.isPaused());
     }
     long archivedBatch = getNextBatch() - 1;
     // A release also drops plans, which a later leader needs from the logged position on.
     long loggedBatch = archive.getNextBatch(0) - 1;
+    boolean awaitsBackup = !backups.hasContinuousBackup();
     return archive.isPaused()
         ? new ArchiveLimits(
             archivedBatch,
             barrierBatch,
             unlimited,
             keepsPausedBatches() ? loggedBatch : unlimited,
-            false)
+            false,
+            awaitsBackup)
         : new ArchiveLimits(
             archivedBatch,
             current == ArchiveStatus.State.FENCED ? 0 : unlimited,
             archivedBatch,
             loggedBatch,
-            blocked);
+            blocked,
+            awaitsBackup);
   }
 
   /** Once a batch is missing, only a new backup helps, and keeping later ones gains nothing. */

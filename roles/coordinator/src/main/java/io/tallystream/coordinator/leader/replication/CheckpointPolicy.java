@@ -153,7 +153,7 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
   }
 
   private int getPressureFactor(int usagePercent) {
-    if (usagePercent >= 100) {
+    if (usagePercent >= 100 || delaysConfirmations()) {
       return FULL_LOG_FACTOR;
     }
     // Every replan replays all partitions from their checkpoints, and poison records recur.
@@ -161,6 +161,13 @@ public record CheckpointPolicy(ClusterState state, Metadata metadata, long nowMi
         !state.hasStatesInLedger()
             && metadata.getReleasedBatch() < state.checkpointProgress.getReplanBatch();
     return usagePercent >= PRESSURE_PERCENT || followsReplay ? PRESSURE_FACTOR : 1;
+  }
+
+  /** Confirmations wait for a backup, which needs the release of the batches before the gap. */
+  private boolean delaysConfirmations() {
+    return state.publication.getArchiveLimits().awaitsBackup()
+        && !metadata.getArchive().isPaused()
+        && metadata.getReleasedBatch() < metadata.getArchive().getContinuousBatch() - 1;
   }
 
   /** Returns the partitions that lack a checkpoint of the published batch, oldest first. */

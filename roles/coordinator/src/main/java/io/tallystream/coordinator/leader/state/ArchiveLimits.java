@@ -8,13 +8,17 @@ package io.tallystream.coordinator.leader.state;
  * @param publicationBatch the latest batch that may become visible
  * @param releaseBatch the latest batch that may be released
  * @param blocked whether publication waits for the end of an outage or for an operator
+ * @param awaitsBackup whether no backup is known to follow the archive's start or latest gap, so
+ *     that no restore reaches {@code archivedBatch}
  */
 public record ArchiveLimits(
     long archivedBatch,
     long intentBatch,
     long publicationBatch,
     long releaseBatch,
-    boolean blocked) {
+    boolean blocked,
+    boolean awaitsBackup) {
   public static final ArchiveLimits NONE =
-      new ArchiveLimits(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, false);
+      new ArchiveLimits(
+          Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, false, false);
 }

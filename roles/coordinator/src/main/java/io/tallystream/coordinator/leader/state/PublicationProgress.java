@@ -37,9 +37,14 @@ public final class PublicationProgress {
     return publishedBatch;
   }
 
-  /** Returns the latest batch that is published and, if the cluster has an archive, archived. */
+  /**
+   * Returns the latest batch that is published and, if the cluster has an archive, restorable. It
+   * is 0 while the archive awaits a backup.
+   */
   public long getArchivedBatch() {
-    return Math.min(publishedBatch, archiveLimits.archivedBatch());
+    return archiveLimits.awaitsBackup()
+        ? 0
+        : Math.min(publishedBatch, archiveLimits.archivedBatch());
   }
 
   /**

@@ -30,6 +30,9 @@ public final class ArchiveState {
   private boolean paused;
   private long firstBatch;
 
+  /** 0 unless a restore's claim is all that precedes {@link #firstBatch}. */
+  private long continuousBatch;
+
   public ArchiveState(PlanState plans) {
     this.plans = plans;
   }
@@ -60,6 +63,11 @@ public final class ArchiveState {
   /** Returns the first batch after the latest start or gap. */
   public long getFirstBatch() {
     return firstBatch;
+  }
+
+  /** Like {@link #getFirstBatch}, but a restore's claim that continues the chain is no gap. */
+  public long getContinuousBatch() {
+    return continuousBatch > 0 ? continuousBatch : firstBatch;
   }
 
   /**
@@ -118,7 +126,8 @@ public final class ArchiveState {
               .setFenceReason(fenceReason)
               .addAllPendingBatches(pendingBatches.values())
               .setNextBatch(nextBatch)
-              .setFirstBatch(firstBatch));
+              .setFirstBatch(firstBatch)
+              .setContinuousBatch(continuousBatch));
     }
   }
 
@@ -133,9 +142,14 @@ public final class ArchiveState {
         .forEach(pending -> pendingBatches.put(pending.getOutputDigests().getBatch(), pending));
     nextBatch = snapshot.getNextBatch().toBuilder();
     firstBatch = snapshot.getFirstBatch();
+    continuousBatch = snapshot.getContinuousBatch();
   }
 
   private void applyStart(ArchiveChange.Start start) {
+    boolean continuesChain =
+        start.getPosition().getIndex() > 0
+            && start.getPosition().getBatch() == plans.getIntentBatch();
+    continuousBatch = continuesChain ? getContinuousBatch() : 0;
     url = start.getUrl();
     position = start.getPosition();
     paused = false;
@@ -158,6 +172,7 @@ public final class ArchiveState {
     }
     pendingBatches.headMap(lastBatch, true).clear();
     firstBatch = lastBatch + 1;
+    continuousBatch = 0;
     ArchivedBatch first = pendingBatches.get(firstBatch);
     if (first == null) {
       nextBatch.setFollowsGap(true);
