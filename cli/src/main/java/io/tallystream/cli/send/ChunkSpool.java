@@ -41,6 +41,7 @@ final class ChunkSpool implements Closeable {
   private final Schema schema;
   private final FileChannel file;
   private final ByteWriter encoded = new ByteWriter(1 << 16);
+  private Schema namedSchema;
   private long readPosition;
   private long recordCount;
   private int chunkCount;
@@ -50,6 +51,7 @@ final class ChunkSpool implements Closeable {
 
   ChunkSpool(Schema schema) throws IOException {
     this.schema = schema;
+    namedSchema = schema;
     file = FileChannel.open(Files.createTempFile("tally-send", null), READ, WRITE, DELETE_ON_CLOSE);
   }
 
@@ -76,6 +78,15 @@ final class ChunkSpool implements Closeable {
 
   Schema getSchema() {
     return schema;
+  }
+
+  /** See {@link RecordReader.Lines#namedSchema}. */
+  Schema getNamedSchema() {
+    return namedSchema;
+  }
+
+  void setNamedSchema(Schema value) {
+    namedSchema = value;
   }
 
   /** As {@link #startReading}, with the same ids. */

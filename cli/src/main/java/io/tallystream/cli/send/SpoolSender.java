@@ -41,7 +41,7 @@ final class SpoolSender implements AutoCloseable {
   /** Fails once no record has been acknowledged for {@code timeout}. */
   SpoolSender(ClientOptions options, ChunkSpool spool, Duration timeout, ProgressBar progress) {
     // The client's own bound would block without a timeout.
-    client = TallyClient.connect(options.withMaxPendingBytes(Integer.MAX_VALUE));
+    client = TallyClient.connect(options.withSchema(spool.getNamedSchema()).withMaxPendingBytes(Integer.MAX_VALUE));
     this.spool = spool;
     this.timeout = timeout;
     this.progress = progress;
@@ -148,7 +148,7 @@ final class SpoolSender implements AutoCloseable {
   private boolean resendRecords(IdRangeSet ids) throws IOException, InterruptedException {
     spool.restartReading();
     while (!ids.isEmpty() && spool.hasNextChunk()) {
-      Chunk chunk = spool.readChunk();
+      Chunk chunk = spool.readChunk().selectFields(spool.getNamedSchema());
       for (Run run : chunk.runs()) {
         for (IdRange lost :
             ids.listOverlaps(
@@ -174,7 +174,8 @@ final class SpoolSender implements AutoCloseable {
     client.close();
   }
 
-  private void sendChunk(Chunk chunk, boolean hasWindows) throws InterruptedException {
+  private void sendChunk(Chunk spooled, boolean hasWindows) throws InterruptedException {
+    Chunk chunk = spooled.selectFields(spool.getNamedSchema());
     if (hasWindows) {
       WatermarkOrder order = WatermarkOrder.splitChunk(chunk);
       // A single run stays one frame, whose rows are planned together.

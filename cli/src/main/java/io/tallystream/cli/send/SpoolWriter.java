@@ -30,6 +30,7 @@ final class SpoolWriter implements AutoCloseable {
   /** Waits for the previous rows to be written, and starts to write {@code lines}. */
   void submitLines(Lines lines) throws IOException, InterruptedException {
     awaitWrite();
+    spool.setNamedSchema(lines.namedSchema());
     pendingWrite =
         executor.submit(
             () -> {

@@ -29,11 +29,14 @@ final class FieldNames {
   private final RejectedId rejectedId = new RejectedId();
   private boolean rejectExport;
   private long unknownNameCount;
+  private int namedFieldCount;
 
   /** The fields from {@code firstOmissibleField} on may be absent, but not empty. */
   FieldNames(Schema schema, int firstOmissibleField) {
     this.schema = schema;
     this.firstOmissibleField = firstOmissibleField;
+    namedFieldCount =
+        (int) schema.fields().stream().limit(firstOmissibleField).filter(field -> !field.added()).count();
     for (int fieldIndex = 0; fieldIndex < schema.getFieldCount(); fieldIndex++) {
       indexesByName.put(schema.getField(fieldIndex).name(), fieldIndex);
     }
@@ -96,6 +99,14 @@ final class FieldNames {
       throw new MalformedDataException(schema.getField(fieldIndex).name() + " appears twice");
     }
     presentFields[fieldIndex] = true;
+    if (fieldIndex >= namedFieldCount && fieldIndex < firstOmissibleField) {
+      namedFieldCount = fieldIndex + 1;
+    }
+  }
+
+  /** Returns the number of fields before the last added ones that the input so far has not named. */
+  int getNamedFieldCount() {
+    return namedFieldCount;
   }
 
   /**

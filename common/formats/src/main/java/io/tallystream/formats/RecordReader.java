@@ -33,10 +33,27 @@ public final class RecordReader {
   public record Run(long siteId, long streamId, long firstSequence, int firstRow, int rowCount) {}
 
   /** Records in the input schema, grouped by stream, and runs that cover each row once. */
-  public record Chunk(Columns records, List<Run> runs) {}
+  public record Chunk(Columns records, List<Run> runs) {
+    /** Returns this chunk with {@code schema}, which is a prefix of its own. */
+    public Chunk selectFields(Schema schema) {
+      if (schema.getFieldCount() == records.getSchema().getFieldCount()) {
+        return this;
+      }
+      Columns selected = new Columns(schema, records.getRowCount());
+      for (int row = 0; row < records.getRowCount(); row++) {
+        selected.appendRow(records, row);
+      }
+      return new Chunk(selected, runs);
+    }
+  }
 
-  /** Rows with their id fields in input order, and the line on which each starts. */
-  public record Lines(Columns rows, LongList lineNumbers) {}
+  /**
+   * Rows with their id fields in input order, and the line on which each starts.
+   *
+   * @param namedSchema the input schema without the last added fields that the input so far has not
+   *     named. A frame must omit those, or a resend would be compared on values that it never had.
+   */
+  public record Lines(Columns rows, LongList lineNumbers, Schema namedSchema) {}
 
   /** The ids of a row of a reject export: its own, and the one under which it was rejected. */
   public record Correction(
@@ -110,10 +127,12 @@ public final class RecordReader {
 
   /**
    * Reads up to {@code maxRowCount} records into a new chunk, which has no runs only at the end of
-   * the input. Two different records with one id in a chunk are refused.
+   * the input. Two different records with one id in a chunk are refused. The chunk has the {@link
+   * Lines#namedSchema}.
    */
   public Chunk readChunk(int maxRowCount, int maxRunLength) throws IOException {
-    return RunGrouper.groupLines(readLines(maxRowCount), inputSchema, maxRunLength);
+    Lines lines = readLines(maxRowCount);
+    return RunGrouper.groupLines(lines, inputSchema, maxRunLength).selectFields(lines.namedSchema());
   }
 
   /**
@@ -158,7 +177,7 @@ public final class RecordReader {
       }
     }
     previousRowCount = rows.getRowCount();
-    return new Lines(rows, lineNumbers);
+    return new Lines(rows, lineNumbers, new Schema(inputSchema.fields().subList(0, names.getNamedFieldCount())));
   }
 
   private void handleMissingId(Columns rows, int rowIndex) throws IOException {

@@ -1,5 +1,6 @@
 package io.tallystream.formats;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -136,5 +137,23 @@ class RecordReaderTest {
 
     assertThat(rowCount).isBetween(5_000, 8_000);
     assertThat(reader.readLines(1 << 19).rows().getRowCount()).isEqualTo(10_000 - rowCount);
+  }
+
+  @Test
+  void omitsLastAddedFieldsThatTheInputDoesNotName() throws IOException {
+    Schema schema =
+        SCHEMA.evolveSchema(
+            SCHEMA.appendFields(
+                List.of(Field.ofInteger("fee").asOptional(), Field.ofString("zone").asOptional())));
+    Map<String, Integer> fieldCountsByColumn = Map.of("other", 1, "fee", 2, "zone", 3);
+
+    for (Map.Entry<String, Integer> expected : fieldCountsByColumn.entrySet()) {
+      String file = "site_id,stream_id,sequence,volume,%s\n1,1,0,7,0".formatted(expected.getKey());
+      RecordReader reader =
+          new RecordReader(TextFormat.CSV, new ByteArrayInputStream(file.getBytes(UTF_8)), schema);
+
+      assertThat(reader.readChunk(10, 10).records().getSchema().fields())
+          .isEqualTo(schema.fields().subList(0, expected.getValue()));
+    }
   }
 }

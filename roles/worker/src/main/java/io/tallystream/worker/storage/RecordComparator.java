@@ -64,6 +64,11 @@ final class RecordComparator {
   }
 
   private List<ComparisonResult> compareRows(FrameRange records) {
+    // Equality on shared fields is not transitive, so such a copy must not serve as an original.
+    Outcome equalOutcome =
+        resentRows.getSchema().getFieldCount() == acceptedRows.getSchema().getFieldCount()
+            ? Outcome.DUPLICATE
+            : Outcome.NO_RECORD;
     List<ComparisonResult> comparisonResults = new ArrayList<>(1);
     int start = 0;
     while (start < records.count()) {
@@ -74,7 +79,7 @@ final class RecordComparator {
       }
       comparisonResults.add(
           equal
-              ? createComparisonResult(records.sliceRecords(start, end - start), Outcome.DUPLICATE)
+              ? createComparisonResult(records.sliceRecords(start, end - start), equalOutcome)
                   .build()
               : createConflict(records, start, end - start));
       start = end;

@@ -1,5 +1,6 @@
 package io.tallystream.worker.storage;
 
+import io.tallystream.api.data.ByteReader;
 import static io.tallystream.protocol.proto.Outcome.DUPLICATE;
 import static io.tallystream.protocol.proto.Outcome.NO_RECORD;
 import static io.tallystream.protocol.proto.Outcome.SEQUENCE_CONFLICT;
@@ -73,6 +74,21 @@ class RecordComparatorTest {
     assertThat(integers.compareRecords(createRange(0, 0, 2), widthZero, widthEight))
         .extracting(ComparisonResult::getOutcome)
         .containsExactly(DUPLICATE);
+  }
+
+  @Test
+  void duplicateWithOtherAppendedFieldsIsNoCopyOfTheOriginal() {
+    Schema appended =
+        SCHEMA.evolveSchema(SCHEMA.appendFields(List.of(Field.ofInteger("fee").asOptional())));
+    ByteSlice narrow = encodeRows(createRows(0, 1));
+    Columns rows = new Columns(appended, 1);
+    rows.readRows(new ByteReader(narrow), 1);
+    rows.setLong(SCHEMA.getFieldCount(), 0, 5);
+    ByteSlice wide = encodeRows(rows);
+
+    assertThat(getOutcome(narrow, wide)).isEqualTo(NO_RECORD);
+    assertThat(getOutcome(wide, narrow)).isEqualTo(NO_RECORD);
+    assertThat(getOutcome(wide, wide)).isEqualTo(DUPLICATE);
   }
 
   @Test
