@@ -81,6 +81,17 @@ public final class JobVersions {
     }
   }
 
+  /** Returns whether {@code next}, which is compatible with {@code current}, closes further keys. */
+  public static boolean closesKeys(Pipeline current, Pipeline next) {
+    return !listLastClosedValues(current).equals(listLastClosedValues(next));
+  }
+
+  private static List<Optional<Long>> listLastClosedValues(Pipeline job) {
+    return job.listStages().stream()
+        .map(stage -> stage.keyBound().map(KeyBound::lastClosedValue))
+        .toList();
+  }
+
   /** Returns whether {@code pipeline} resets private fields that it does not name. */
   public static boolean resetsUnnamedFields(Pipeline pipeline) {
     return pipeline.timeToLive().isPresent()

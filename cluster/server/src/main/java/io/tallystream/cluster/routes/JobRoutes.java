@@ -161,7 +161,6 @@ public final class JobRoutes {
     }
     JobVersion version = coordinator.getMetadata().getJobRegistry().getVersion();
     OptionalLong plannedBatch = coordinator.getMetadata().findCommandBatch(command.getId());
-    Optional<String> jobStall = coordinator.getJobs().findJobStall();
 
     if (plannedBatch.isPresent()) {
       responder.sendResponse(createResult(plannedBatch));
@@ -169,14 +168,6 @@ public final class JobRoutes {
       responder.sendResponse(createUnavailable()); // A deposed leader may be behind the sender.
     } else if (baseVersionNumber < version.getNumber()) {
       responder.sendResponse(createResult(OptionalLong.of(JobCommands.REFUSED_BATCH)));
-    } else if (jobStall.isPresent() && !JobCommands.canReplan(command)) {
-      responder.sendResponse(createStallRefusal(jobStall.get()));
-    } else if (JobCommands.closesPeriod(command)
-        && new HoldView(coordinator.getMetadata()).isBillingHeld()) {
-      responder.sendResponse(
-          HttpResponse.createError(
-              409,
-              "nothing was closed, because billing is held and the held usage would become an adjustment; first run `tally cluster end-hold`"));
     } else {
       ByteSlice jar = getJar(version);
       List<LookupTableState> loadedTables =
@@ -196,9 +187,32 @@ public final class JobRoutes {
             }
             return validator.validateCommand(command, version, jar, loadedTables);
           },
-          valid -> submitCommand(valid, responder),
+          valid -> findRefusal(valid).ifPresentOrElse(responder::sendResponse, () -> submitCommand(valid, responder)),
           responder);
     }
+  }
+
+  /**
+   * Only a validated command says whether it closes keys. The retry of a pending command is not
+   * refused, because its first submission may still be planned.
+   */
+  private Optional<HttpResponse> findRefusal(ControlCommand command) {
+    if (coordinator.getJobs().isPending(command.getId())
+        || coordinator.getMetadata().findCommandBatch(command.getId()).isPresent()) {
+      return Optional.empty();
+    }
+    Optional<String> jobStall = coordinator.getJobs().findJobStall();
+    if (jobStall.isPresent() && !JobCommands.canReplan(command)) {
+      return Optional.of(createStallRefusal(jobStall.get()));
+    }
+    if (JobCommands.closesPeriod(command)
+        && new HoldView(coordinator.getMetadata()).isBillingHeld()) {
+      return Optional.of(
+          HttpResponse.createError(
+              409,
+              "nothing was closed, because billing is held and the held usage would become an adjustment or be rejected; first run `tally cluster end-hold`"));
+    }
+    return Optional.empty();
   }
 
   private void submitCommand(ControlCommand command, HttpResponder responder) {

@@ -49,6 +49,11 @@ public final class JobService {
     return findController().map(JobController::listPendingCommands).orElse(List.of());
   }
 
+  /** Returns whether this node, as the leader, may still plan the command {@code commandId}. */
+  public boolean isPending(String commandId) {
+    return findController().filter(jobs -> jobs.isPending(commandId)).isPresent();
+  }
+
   /** Describes why the job keeps the next batch from being published, if so and this node leads. */
   public Optional<String> findJobStall() {
     return context.findLeader().flatMap(Leader::findJobStall);

@@ -35,6 +35,13 @@ class LeaderCommandsTest {
                               .setName("time_zone")
                               .setValue("Asia/Tokyo")))
               .build());
+  private static final ControlCommand CLOSE =
+      JobCommands.createUpgrade(
+          "close",
+          JobUpgrade.newBuilder()
+              .setVersion(JobVersion.newBuilder().setNumber(1))
+              .setClosesPeriod(true)
+              .build());
   private static final ControlCommand FIRST_CHUNK =
       JobCommands.createLookupChunk(
           LookupChunk.newBuilder().setTableName("rates").setLoadId("load").build());
@@ -95,6 +102,37 @@ class LeaderCommandsTest {
   void keepsPlannedBatchIfJobErrorIsAboutPublishedOne() {
     assertThat(upgradeAfterJobError(1)).hasValue(3);
     assertThat(cluster.getMetadata().getHeader(2).hasJobVersion()).isFalse();
+  }
+
+  @Test
+  void plansCloseOnlyOnceEarlierBatchesAreCertainToBePublished() {
+    cluster.setStalled(true);
+    cluster.planBatch(10);
+    List<OptionalLong> results = submitCommands(CLOSE);
+    cluster.writeBlock(10);
+    cluster.simulator.runFor(5_000);
+    assertThat(cluster.getMetadata().getPlannedBatch()).isEqualTo(2);
+
+    cluster.setStalled(false);
+    cluster.simulator.runFor(5_000);
+    assertThat(results).containsExactly(OptionalLong.of(3));
+  }
+
+  @Test
+  void upgradeRepairsFailedBatchWhileACloseIsRetried() {
+    cluster.setStalled(true);
+    cluster.planBatch(10);
+    for (int retry = 0; retry < 100; retry++) {
+      submitCommands(CLOSE);
+    }
+    cluster.getWorker(0).reportChange =
+        report -> report.setJobError("a timeout").addJobErrorBatches(2);
+    cluster.waitForAlarm("job_error");
+    cluster.simulator.runFor(2_000);
+
+    List<OptionalLong> results = submitCommands(UPGRADE);
+    cluster.simulator.runFor(2_000);
+    assertThat(results).containsExactly(OptionalLong.of(2));
   }
 
   @Test

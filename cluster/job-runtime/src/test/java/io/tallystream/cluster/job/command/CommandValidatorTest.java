@@ -1,5 +1,7 @@
 package io.tallystream.cluster.job.command;
 
+import io.tallystream.metering.SessionTotalsJob;
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -89,6 +91,27 @@ class CommandValidatorTest {
                     ByteSlice.EMPTY,
                     loaded))
         .hasMessageContaining("\"cycle_days\" was loaded with other fields");
+  }
+
+  @Test
+  void marksUpgradeThatRaisesABoundAsClose() {
+    CommandValidator sessions =
+        new CommandValidator(
+            new JobLoader(new JobConfig(SessionTotalsJob.NAME, Map.of(), List.of())),
+            PARTITION_COUNT);
+    Predicate<Map<String, String>> isClose =
+        options ->
+            JobCommands.closesPeriod(
+                sessions.validateCommand(
+                    createUpgrade(SessionTotalsJob.NAME, options, ""),
+                    JobVersion.getDefaultInstance(),
+                    ByteSlice.EMPTY,
+                    List.of()));
+
+    assertThat(isClose)
+        .rejects(Map.of("require_session_start_date", "true"))
+        .accepts(
+            Map.of("require_session_start_date", "true", "sessions_closed_through", "2020-01-31"));
   }
 
   private ControlCommand validateCommand(ControlCommand command) {

@@ -19,7 +19,10 @@ public final class ControlCommandQueue {
   private static final int MAX_BATCH_COMMAND_BYTES = 8 << 20;
 
   private record Submission(
-      ControlCommand command, boolean changesSchema, Consumer<OptionalLong> onResult) {}
+      ControlCommand command,
+      boolean changesSchema,
+      boolean closesPeriod,
+      Consumer<OptionalLong> onResult) {}
 
   private final Metadata metadata;
   private final LongSupplier planTimeMillis;
@@ -38,11 +41,16 @@ public final class ControlCommandQueue {
 
   public void submitCommand(ControlCommand command, Consumer<OptionalLong> onResult) {
     completePlanned();
+    boolean closesPeriod = JobCommands.closesPeriod(command);
+    if (closesPeriod) {
+      // The retries of a waiting close must not fill the queue, which a repairing upgrade needs.
+      cancelSubmissions(command.getId());
+    }
     if (submissions.size() >= MAX_COMMAND_COUNT) {
       onResult.accept(OptionalLong.empty());
       return;
     }
-    submissions.add(new Submission(command, JobCommands.changesSchema(command), onResult));
+    submissions.add(new Submission(command, JobCommands.changesSchema(command), closesPeriod, onResult));
     completePlanned();
   }
 
@@ -54,7 +62,8 @@ public final class ControlCommandQueue {
     for (int index = 0;
         index < submissions.size() && byteCount < MAX_BATCH_COMMAND_BYTES;
         index++) {
-      if (submissions.get(index).changesSchema() && !schemaBarrier.isPassed()) {
+      if ((submissions.get(index).changesSchema() && !schemaBarrier.isPassed())
+          || isAwaitingPublication(submissions.get(index))) {
         continue;
       }
       ControlCommand command = submissions.get(index).command();
@@ -62,6 +71,14 @@ public final class ControlCommandQueue {
       byteCount += command.getSerializedSize();
     }
     return List.copyOf(commands.values());
+  }
+
+  /**
+   * Returns whether a close waits for the planned batches, so that no further one may be planned.
+   */
+  public boolean hasWaitingClose() {
+    completePlanned();
+    return submissions.stream().anyMatch(this::isAwaitingPublication);
   }
 
   public void markProposed(ControlCommand command) {
@@ -75,6 +92,12 @@ public final class ControlCommandQueue {
     submissions.forEach(
         submission -> typesById.put(submission.command().getId(), submission.command().getType()));
     return List.copyOf(typesById.values());
+  }
+
+  public boolean isPending(String commandId) {
+    completePlanned();
+    return submissions.stream()
+        .anyMatch(submission -> submission.command().getId().equals(commandId));
   }
 
   /** Answers the submissions that are planned, refused or expired. */
@@ -105,11 +128,8 @@ public final class ControlCommandQueue {
       return List.of();
     }
     List<String> workerNames = schemaBarrier.listBlockingWorkers(nowMillis);
-    for (Submission submission : List.copyOf(submissions)) {
-      if (!workerNames.isEmpty() && submission.command().getId().equals(command.getId())) {
-        submissions.remove(submission);
-        submission.onResult().accept(OptionalLong.empty());
-      }
+    if (!workerNames.isEmpty()) {
+      cancelSubmissions(command.getId());
     }
     return workerNames;
   }
@@ -118,6 +138,23 @@ public final class ControlCommandQueue {
     List<Submission> failed = List.copyOf(submissions);
     submissions.clear();
     failed.forEach(submission -> submission.onResult().accept(OptionalLong.empty()));
+  }
+
+  private void cancelSubmissions(String commandId) {
+    for (Submission submission : List.copyOf(submissions)) {
+      if (submission.command().getId().equals(commandId)) {
+        submissions.remove(submission);
+        submission.onResult().accept(OptionalLong.empty());
+      }
+    }
+  }
+
+  /**
+   * A close follows only batches that no upgrade can replan. A replan gives every later batch one
+   * version, so it would either close their periods too early or have to be refused.
+   */
+  private boolean isAwaitingPublication(Submission submission) {
+    return submission.closesPeriod() && metadata.getIntentBatch() < metadata.getPlannedBatch();
   }
 
   private boolean isExpired(ControlCommand command) {

@@ -28,6 +28,10 @@ public final class JobController {
     return commands.listPendingTypes();
   }
 
+  public boolean isPending(String commandId) {
+    return commands.isPending(commandId);
+  }
+
   public void submitCommand(ControlCommand command, Consumer<OptionalLong> onResult) {
     commands.submitCommand(command, onResult);
     replanIfDue();

@@ -91,6 +91,7 @@ public final class BatchPlanner {
         || allocating
         || !state.publication.hasFencedAll()
         || isWindowFull()
+        || commands.hasWaitingClose()
         || !timePlanner.hasTime()) {
       return;
     }
