@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.data.StageLayout;
@@ -78,13 +79,15 @@ public interface CompiledJob {
   /**
    * Returns the input records at {@code recordIndexes} of a range, in an opaque form for {@link
    * ReduceResult#completeOutput}.
+   *
+   * @param rankSchema the {@link ReduceResult#getRankSchema} of the result that names the records
    */
-  default ByteSlice extractRecords(List<ByteSlice> blocks, int[] recordIndexes) {
-    return extractRecordGroups(blocks, List.of(recordIndexes)).get(0);
+  default ByteSlice extractRecords(SchemaVersion rankSchema, List<ByteSlice> blocks, int[] recordIndexes) {
+    return extractRecordGroups(rankSchema, blocks, List.of(recordIndexes)).get(0);
   }
 
   /** Returns {@link #extractRecords} for each of {@code groups}, and decodes the blocks once. */
-  List<ByteSlice> extractRecordGroups(List<ByteSlice> blocks, List<int[]> groups);
+  List<ByteSlice> extractRecordGroups(SchemaVersion rankSchema, List<ByteSlice> blocks, List<int[]> groups);
 
   /**
    * Returns whether the batch's code comes from a JAR, so that JVMs should compare their results.

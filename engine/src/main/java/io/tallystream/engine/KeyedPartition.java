@@ -185,6 +185,7 @@ final class KeyedPartition implements PartitionState {
         output.rows().toBuilder().setOutputHash(state.outputHash).build(),
         output.summary(),
         output.reducerRejects(),
+        output.rankSchema(),
         output.forwardedBlocks());
   }
 }

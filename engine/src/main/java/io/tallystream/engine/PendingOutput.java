@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.proto.PartitionOutput;
@@ -16,11 +17,17 @@ record PendingOutput(
     PartitionOutput rows,
     BatchSummary summary,
     ReducerRejects reducerRejects,
+    SchemaVersion rankSchema,
     List<ByteSlice> forwardedBlocks)
     implements ReduceResult {
   @Override
   public List<ByteSlice> getForwardedBlocks() {
     return forwardedBlocks;
+  }
+
+  @Override
+  public SchemaVersion getRankSchema() {
+    return rankSchema;
   }
 
   @Override

@@ -50,9 +50,8 @@ final class RecordExtractor {
   }
 
   static List<ByteSlice> extractGroups(
-      Program program, List<ByteSlice> blocks, List<int[]> groups) {
-    return extractGroups(
-        new RecordExtractor(program, program.storedSchemas.inputSchema()), blocks, groups);
+      Program program, Schema inputSchema, List<ByteSlice> blocks, List<int[]> groups) {
+    return extractGroups(new RecordExtractor(program, inputSchema), blocks, groups);
   }
 
   private static List<ByteSlice> extractGroups(
@@ -85,7 +84,7 @@ final class RecordExtractor {
 
   private void readRecords(List<ByteSlice> blocks) {
     int referenceCount = Arrays.stream(ranksByPartition).mapToInt(BitSet::cardinality).sum();
-    RecordRanks ranks = referenceCount == 0 ? null : new RecordRanks(program);
+    RecordRanks ranks = referenceCount == 0 ? null : new RecordRanks(program, inputSchema);
     int[] nextRanks = new int[program.partitionCount];
     int missingCount = recordIndexes.cardinality() + referenceCount;
     records.addRows(missingCount); // Reserves the space.

@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.data.Schema;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.engine.operator.RowBatch;
@@ -26,11 +27,10 @@ final class RecordRanks {
   private int recordCount;
   private boolean hasDropped;
 
-  /** The input schema of {@code program} must have its partition fields. */
-  RecordRanks(Program program) {
+  /** {@code inputSchema} must have the partition fields of {@code program}. */
+  RecordRanks(Program program, Schema inputSchema) {
     this.program = program;
-    partitionFields =
-        Program.getFieldIndexes(program.schemas.inputSchema(), program.partitionFields);
+    partitionFields = Program.getFieldIndexes(inputSchema, program.partitionFields);
     droppedCounts = new int[program.partitionCount];
   }
 

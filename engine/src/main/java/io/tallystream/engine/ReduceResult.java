@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.proto.PartitionOutput;
 import java.util.List;
@@ -17,6 +18,9 @@ public interface ReduceResult {
    * index or a reference of {@link RecordRanks}.
    */
   SortedMap<Integer, int[]> getRejectedRecordIndexes();
+
+  /** Returns the input fields with which {@link CompiledJob#extractRecords} resolves references. */
+  SchemaVersion getRankSchema();
 
   /**
    * Returns the output.

@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
@@ -171,6 +172,9 @@ final class ReduceTask {
         output.build(),
         reduction.summary,
         reduction.rejects,
+        reduction.rejects.isEmpty()
+            ? SchemaVersion.getDefaultInstance()
+            : program.describeRankSchema(reduction.getPlanRules()),
         updater.encodeForwardedBlocks(reduction.summary));
   }
 

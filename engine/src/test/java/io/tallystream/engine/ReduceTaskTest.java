@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.protocol.proto.SchemaVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -111,7 +112,7 @@ class ReduceTaskTest {
     List<int[]> groups = List.of(new int[] {3, 4_000}, new int[] {1, 3, 2_000});
 
     List<ByteSlice> extracted =
-        job.extractRecordGroups(TestRange.encodeRange(0, 1, 0, records, 50).blocks(), groups);
+        job.extractRecordGroups(SchemaVersion.getDefaultInstance(), TestRange.encodeRange(0, 1, 0, records, 50).blocks(), groups);
 
     for (int index = 0; index < groups.size(); index++) {
       Columns rejects =

@@ -1,5 +1,6 @@
 package io.tallystream.worker.execution;
 
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.RecordLookup;
@@ -18,7 +19,13 @@ final class RejectFetcher {
 
   private static final int MAX_DOUBLING_COUNT = 3;
 
-  private record RangeKey(long batch, int rangeIndex) {}
+  private record RangeKey(long batch, int rangeIndex, SchemaVersion rankSchema) {
+    RecordLookup.Builder createLookup() {
+      RecordLookup.Builder lookup =
+          RecordLookup.newBuilder().setBatch(batch).setRangeIndex(rangeIndex);
+      return rankSchema.getNumber() == 0 ? lookup : lookup.setRankSchema(rankSchema);
+    }
+  }
 
   private final AttemptSet attempts;
   private final TaskExecutor executor;
@@ -47,11 +54,7 @@ final class RejectFetcher {
                   (rangeIndex, recordIndexes) ->
                       lookups
                           .computeIfAbsent(
-                              new RangeKey(pending.batch, rangeIndex),
-                              key ->
-                                  RecordLookup.newBuilder()
-                                      .setBatch(key.batch())
-                                      .setRangeIndex(key.rangeIndex()))
+                              new RangeKey(pending.batch, rangeIndex, pending.getRankSchema()), RangeKey::createLookup)
                           .addItems(createItem(attempt, recordIndexes)));
         }
       }

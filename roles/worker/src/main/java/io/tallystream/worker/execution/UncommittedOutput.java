@@ -1,5 +1,6 @@
 package io.tallystream.worker.execution;
 
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.ReduceResult;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -45,6 +46,10 @@ final class UncommittedOutput {
   /** Returns the record indexes that are still needed, by range index. */
   SortedMap<Integer, int[]> getMissingRecords() {
     return missingRecords;
+  }
+
+  SchemaVersion getRankSchema() {
+    return result.getRankSchema();
   }
 
   /** Returns whether these were the last missing records, so that {@link #buildOutput} is due. */

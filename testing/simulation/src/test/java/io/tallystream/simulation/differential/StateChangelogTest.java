@@ -443,7 +443,7 @@ class StateChangelogTest {
               (rangeIndex, recordIndexes) ->
                   records.put(
                       rangeIndex,
-                      scenario.job.extractRecords(ranges.get(rangeIndex).blocks(), recordIndexes)));
+                      scenario.job.extractRecords(result.getRankSchema(), ranges.get(rangeIndex).blocks(), recordIndexes)));
       return result.completeOutput(records);
     }
 
