@@ -181,6 +181,18 @@ final class BatchChanges {
     }
   }
 
+  /** Returns whether a record can make its key final for the later records of the batch. */
+  boolean finalizesWithinBatch() {
+    return keepsFinalOutput && rules.isAtLeast(PlanRules.VERSION_5);
+  }
+
+  /** Returns whether an earlier record of the batch has left a row final. */
+  boolean hasBecomeFinal(RowStore rows, int rowIndex) {
+    return touchedRows.containsRow(rowIndex)
+        && !hasNoState(rows, rowIndex)
+        && matchesPredicate(rowIndex);
+  }
+
   /** Returns whether a row is final, and so keeps the private fields that may show this. */
   boolean keepsPrivateFields(int rowIndex) {
     return keepsFinalOutput && rules.isAtLeast(PlanRules.VERSION_3) && matchesPredicate(rowIndex);

@@ -149,7 +149,7 @@ final class StateUpdater {
     touchedRows.reserveRows(table.getRowCount(), rowCount);
     finalRows.clear();
     changes.findFinalRows(state, keys, rowIndexes, context, finalRows);
-    if (!layout.hasStatus && finalRows.getSize() == 0 && builtIns.tryUpdateAll(rows, rowIndexes)) {
+    if (!layout.hasStatus && finalRows.getSize() == 0 && !changes.finalizesWithinBatch() && builtIns.tryUpdateAll(rows, rowIndexes)) {
       touchedRows.addRows(rowIndexes, rowCount);
     } else if (rowCount > 0) {
       CallMonitor monitor = CallMonitor.getCurrent();
@@ -184,12 +184,17 @@ final class StateUpdater {
     int end = 0;
     if (!functions.isEmpty()
         && !CallMonitor.getCurrent().isIsolated()
+        && !hasNewlyFinalRow(0, 1)
         && !isFirstRowReproducible()) {
       rejections.rejectNondeterministic(origins[0], STEP_NAME);
       end = input.findOriginEnd(0);
     }
     for (int start = end; start < rowCount; start = end) {
       end = input.findOriginEnd(start);
+      if (hasNewlyFinalRow(start, end)) {
+        rejections.rejectOrigin(origins[start], Rejections.KEY_FINALIZED);
+        continue;
+      }
       int resetCount = changes.getResetCount();
       saveRows(start, end);
       try {
@@ -212,6 +217,20 @@ final class StateUpdater {
       }
       rows.compactStrings();
     }
+  }
+
+  /** Tests the keys of one record before any of its rows is applied, as at a batch's start. */
+  private boolean hasNewlyFinalRow(int start, int end) {
+    if (!changes.finalizesWithinBatch()) {
+      return false;
+    }
+    for (int index = start; index < end; index++) {
+      inputRow.moveTo(index);
+      if (changes.hasBecomeFinal(rows, rowIndexes[index])) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void updateRow(int index) {

@@ -60,6 +60,16 @@ class CloseByTest {
   }
 
   @Test
+  void finalKeyRejectsTheRestOfItsBatch() {
+    JobTester tester =
+        new JobTester(parameters -> SUMS.finalizeWhen(row -> row.getLong(AMOUNT) >= 1_000), START);
+    IntStream.range(0, 20).forEach(index -> tester.addRecord(1, NOVEMBER, 100));
+
+    assertThat(tester.runBatch().getRejectReasons()).hasSize(10).containsOnly("key_finalized");
+    assertThat(tester.getLedgerRows()).containsExactly(JobTester.createRow(1, NOVEMBER, 1_000));
+  }
+
+  @Test
   void evictsAFinalKeyOnlyOnceItIsClosed() {
     Job job =
         parameters -> JOB.definePipeline(parameters).finalizeWhen(row -> row.getLong(ACCOUNT) == 1);

@@ -109,8 +109,7 @@ public record Pipeline(
 
   /**
    * Makes the output of the keys whose state row matches final: their later records are rejected as
-   * {@code key_finalized}. The predicate is tested after each batch that changes the key, and on
-   * all keys after the job's code or parameters change.
+   * {@code key_finalized}. The predicate is tested before each record of a key that has state.
    *
    * <p>A final key stays in the workers' memory, so its totals continue if a later predicate
    * reopens it. To evict it, use {@link #closeBy}.
