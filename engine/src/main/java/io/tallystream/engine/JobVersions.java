@@ -59,8 +59,8 @@ public final class JobVersions {
     checkInputFields(current.source().getInputSchema(), next.source().getInputSchema());
     checkCoveredFields("key", new Schema(current.keyFields()), new Schema(next.keyFields()));
     checkEqual("partition field count", current.partitionFieldCount(), next.partitionFieldCount());
-    checkCoveredFields("output", current.getOutputSchema(), next.getOutputSchema());
-    checkCoveredFields("state", current.getStateSchema(), next.getStateSchema());
+    checkCoveredValues("output", current.getOutputSchema(), next.getOutputSchema());
+    checkCoveredValues("state", current.getStateSchema(), next.getStateSchema());
     checkEqual("event outputs", current.eventOutputs(), next.eventOutputs());
     checkEqual("output name", current.outputName(), next.outputName());
     checkEqual("aggregates", describeAggregates(current), describeAggregates(next));
@@ -171,6 +171,22 @@ public final class JobVersions {
     for (int index = 0; index < current.getFieldCount(); index++) {
       if (!next.getField(index).coversField(current.getField(index))) {
         checkEqual(part + " field", current.getField(index), next.getField(index));
+      }
+    }
+  }
+
+  /**
+   * As {@link #checkCoveredFields}, for fields that no input has. Being optional only adds the value
+   * 0 to those, so a range that contains 0 covers that.
+   */
+  private static void checkCoveredValues(String part, Schema current, Schema next) {
+    checkEqual(part + " fields", describeFields(current), describeFields(next));
+    for (int index = 0; index < current.getFieldCount(); index++) {
+      Field field = next.getField(index);
+      Field previous = current.getField(index);
+      if (!field.coversField(previous)
+          && !(field.isInRange(0) && field.asOptional().coversField(previous))) {
+        checkEqual(part + " field", previous, field);
       }
     }
   }

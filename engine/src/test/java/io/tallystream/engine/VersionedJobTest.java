@@ -1,5 +1,9 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.job.Job;
+import io.tallystream.engine.testkit.JobTester;
+import java.util.Map;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.Columns;
@@ -72,5 +76,23 @@ class VersionedJobTest {
             List.of(
                 program.mapTasks.callWithInstance(task -> task),
                 program.reduceTasks.callWithInstance(task -> task)));
+  }
+
+  @Test
+  void acceptsARangeThatIsWidenedToZeroUnderAMaximum() {
+    Job job =
+        parameters -> {
+          Field key = Field.ofInteger("key");
+          Field rate =
+              Field.ofInteger("rate", parameters.findValue("min", Long::valueOf).orElse(1L), 1_000);
+          return Pipeline.readFrom(Schema.of(key, rate)).keyBy(key).aggregate(Aggregate.max(rate));
+        };
+    JobTester tester = new JobTester(job, Instant.EPOCH);
+    tester.addRecord(1, 5).runBatch();
+
+    tester.upgradeJob(job, Map.of("min", "0")).addRecord(1, 0).addRecord(2, 0).runBatch();
+
+    assertThat(tester.getLedgerRows())
+        .containsExactlyInAnyOrder(JobTester.createRow(1, 5), JobTester.createRow(2, 0));
   }
 }
