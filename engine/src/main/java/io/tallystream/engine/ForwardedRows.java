@@ -35,6 +35,10 @@ final class ForwardedRows {
     sortedRows = mergeBlocks(blockStarts, 0, blocks.size());
   }
 
+  long[] getRecordKeys() {
+    return Arrays.copyOf(recordKeys, rows.getRowCount());
+  }
+
   boolean hasRows() {
     return position < sortedRows.length;
   }

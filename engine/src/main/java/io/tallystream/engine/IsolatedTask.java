@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import java.util.Arrays;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.operator.CallMonitor;
 import io.tallystream.protocol.ByteStrings;
@@ -17,6 +18,9 @@ import java.util.function.Function;
 /**
  * Runs one task only to list its poison records: those on which a function throws an {@link Error}.
  * The task continues without each of them, as it will once they are quarantined.
+ *
+ * <p>A later stage's input was computed with the poison records applied, so a row that follows one
+ * from the same partition may fail only because of it. Such a row waits for the next search.
  */
 public final class IsolatedTask {
   private static final String REASON_PREFIX = "poison_record: ";
@@ -24,6 +28,12 @@ public final class IsolatedTask {
   private final IsolatedRunRequest request;
   private final Function<Error, String> describeError;
   private final SortedMap<Long, String> reasonsByRecordKey = new TreeMap<>();
+
+  /** The record keys of each forwarded block, and the blocks that have a poison record. */
+  private List<long[]> forwardedRecordKeys = List.of();
+
+  private final BitSet poisonedBlocks = new BitSet();
+  private int deferredCount;
 
   /**
    * Prepares an isolated run. {@code describeError} returns what the function did, or throws the
@@ -51,7 +61,9 @@ public final class IsolatedTask {
         partitions.set(0, job.getPartitionCount());
         job.mapRange(request.getHeader(), request.getRange(), inputs, partitions);
       } else {
-        job.readCheckpoint(stateChunks).replayBatch(request.getHeader(), inputs);
+        PartitionState state = job.readCheckpoint(stateChunks);
+        setForwardedRecordKeys(state.listForwardedRecordKeys(request.getHeader(), inputs));
+        state.replayBatch(request.getHeader(), inputs);
       }
       return getResult(true);
     } catch (RuntimeException | Error failure) {
@@ -89,10 +101,30 @@ public final class IsolatedTask {
     if (RecordRanks.isReference((int) recordKey)) {
       throw error;
     }
-    reasonsByRecordKey.putIfAbsent(
-        recordKey, REASON_PREFIX + stepName + " " + describeError.apply(error));
-    if (reasonsByRecordKey.size() > request.getMaxPoisonCount()) {
+    String reason = REASON_PREFIX + stepName + " " + describeError.apply(error);
+    if (markForwardedBlock(recordKey)) {
+      reasonsByRecordKey.putIfAbsent(recordKey, reason);
+    } else {
+      deferredCount++;
+    }
+    if (reasonsByRecordKey.size() + deferredCount > request.getMaxPoisonCount()) {
       throw error;
     }
+  }
+
+  private synchronized void setForwardedRecordKeys(List<long[]> recordKeys) {
+    forwardedRecordKeys = recordKeys;
+  }
+
+  /** Returns false if the record's forwarded block has an earlier poison record. */
+  private boolean markForwardedBlock(long recordKey) {
+    for (int index = 0; index < forwardedRecordKeys.size(); index++) {
+      if (Arrays.binarySearch(forwardedRecordKeys.get(index), recordKey) >= 0) {
+        boolean isFirst = !poisonedBlocks.get(index);
+        poisonedBlocks.set(index);
+        return isFirst;
+      }
+    }
+    return true;
   }
 }

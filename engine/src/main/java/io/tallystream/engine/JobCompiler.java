@@ -1,5 +1,7 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.Pipeline;
@@ -19,6 +21,23 @@ public final class JobCompiler {
         job.definePipeline(JobParameters.EMPTY),
         (version, jar) -> job.definePipeline(JobVersions.getParameters(version)),
         partitionCount);
+  }
+
+  /**
+   * Compiles one version of a job, which then runs whatever version a header names.
+   *
+   * @param initialInputFieldCount the number of input fields of version 0
+   */
+  public static CompiledJob compileVersion(
+      Pipeline pipeline, int initialInputFieldCount, int partitionCount) {
+    JobSchemas schemas = pipeline.getSchemas();
+    Schema input = schemas.inputSchema();
+    JobSchemas stored =
+        schemas.evolveSchemas(
+            new Schema(input.fields().subList(0, initialInputFieldCount)), schemas.outputSchema())
+            .evolveSchemas(input, schemas.outputSchema());
+    return new VersionedJob(
+        new Program(pipeline, stored, 0, partitionCount), (version, jar) -> pipeline);
   }
 
   /**

@@ -44,6 +44,19 @@ final class KeyedPartition implements PartitionState {
   }
 
   @Override
+  public List<long[]> listForwardedRecordKeys(BatchHeader header, List<ByteSlice> shuffleBlocks) {
+    Program stage = job.getInitialProgram().selectStage(state.partition);
+    return stage.stageIndex == 0
+        ? List.of()
+        : shuffleBlocks.stream()
+            .map(
+                block ->
+                    new ForwardedRows(stage, List.of(block), header.getRangeCount())
+                        .getRecordKeys())
+            .toList();
+  }
+
+  @Override
   public long getKeyCount() {
     return state.table.getRowCount();
   }

@@ -42,6 +42,12 @@ public interface PartitionState {
    */
   List<ByteSlice> replayBatch(BatchHeader header, List<ByteSlice> shuffleBlocks);
 
+  /**
+   * In a later stage, returns for each of {@code shuffleBlocks} the ascending keys of its records:
+   * the range index in the high half, and the record index. In the first stage, returns nothing.
+   */
+  List<long[]> listForwardedRecordKeys(BatchHeader header, List<ByteSlice> shuffleBlocks);
+
   /** Returns the chunks of the state's {@code StateImage}. */
   default List<ByteSlice> writeCheckpoint() {
     List<ByteSlice> chunks = new ArrayList<>();

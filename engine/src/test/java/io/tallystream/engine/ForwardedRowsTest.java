@@ -1,5 +1,13 @@
 package io.tallystream.engine;
 
+import io.tallystream.protocol.proto.PoisonRecords;
+import io.tallystream.protocol.proto.IsolatedRunResult;
+import io.tallystream.protocol.proto.IsolatedRunRequest;
+import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.engine.testkit.TestRange;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
+import java.util.BitSet;
 import static io.tallystream.engine.testkit.JobTester.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -64,6 +72,54 @@ class ForwardedRowsTest {
         .containsExactly("job_error: the forwarded rows of one record differ in team");
     assertThat(tester.getLedgerRows()).isEmpty();
     assertThat(tester.getLedgerRows("users")).isEmpty();
+  }
+
+  @Test
+  void isolatedRunBlamesNoRecordThatFollowsAPoisonRecordOfItsSource() {
+    Pipeline failing =
+        Pipeline.readFrom(INPUT)
+            .filter(
+                row -> {
+                  if (row.getLong(TEAM) < 0) {
+                    throw new InternalError();
+                  }
+                  return true;
+                })
+            .keyBy(USER)
+            .aggregate(Aggregate.count("count"));
+    Pipeline sums =
+        Pipeline.readFrom(INPUT)
+            .keyBy(USER)
+            .process(
+                List.of(TEAM),
+                List.of(),
+                (row, user) -> {
+                  long sum = user.addLong(TEAM, row.getLong(TEAM));
+                  user.forwardRow().setLong(USER, row.getLong(USER)).setLong(TEAM, sum);
+                })
+            .nameOutput("users");
+    CompiledJob job = JobCompiler.compileJob(parameters -> sums.forwardTo(failing), 2);
+    Columns records = new Columns(INPUT, 0);
+    records.addRows(4);
+    System.arraycopy(new long[] {1, -100, 1, 1}, 0, records.getColumn(1), 0, 4);
+    TestRange range = TestRange.encodeRange(0, 1, 0, records, 10);
+    BatchHeader header =
+        BatchHeader.newBuilder().setBatch(1).setRangeCount(1).setPlanVersion(5).build();
+    ByteSlice shuffleBlock =
+        job.mapRange(header, range.plan(), range.blocks(), BitSet.valueOf(new long[] {1}))[0];
+
+    IsolatedRunResult result =
+        new IsolatedTask(
+                IsolatedRunRequest.newBuilder().setHeader(header).setMaxPoisonCount(1).build(),
+                IsolatedTask::describeThrown)
+            .runTask(
+                job,
+                job.createState(1).writeCheckpoint(),
+                job.createState(0).replayBatch(header, List.of(shuffleBlock)));
+
+    assertThat(result.getRecordsList())
+        .flatExtracting(PoisonRecords::getRecordIndexesList)
+        .containsExactly(1);
   }
 
   @Test

@@ -26,6 +26,9 @@ final class IsolatedRunProcess {
   /** Inputs and images are bit-packed, and tables hold 64-bit cells. */
   private static final int EXPANSION_FACTOR = 12;
 
+  /** Equal values pack to nothing, so an image does not bound its table, which doubles to grow. */
+  private static final int STATE_FACTOR = 2;
+
   private final JobConfig job;
   private final int partitionCount;
   private final long timeoutMillis;
@@ -57,7 +60,10 @@ final class IsolatedRunProcess {
                 .toByteArray()));
     parts.addAll(stateChunks);
     parts.addAll(inputs);
-    long taskBytes = EXPANSION_FACTOR * parts.stream().mapToLong(ByteSlice::length).sum();
+    long taskBytes =
+        Math.max(
+            EXPANSION_FACTOR * parts.stream().mapToLong(ByteSlice::length).sum(),
+            STATE_FACTOR * request.getStateBytes());
     if (process != null && taskBytes + MIN_ENGINE_BYTES / 2 <= processEngineBytes) {
       try {
         return exchangeTask(process, parts);

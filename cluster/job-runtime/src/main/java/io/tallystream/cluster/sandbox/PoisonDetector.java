@@ -105,8 +105,8 @@ final class PoisonDetector {
       functions.releaseFunctions();
     }
     functions = new ReloadableFunctions(() -> loadPipeline(request), this::checkNotStopped);
-    Pipeline pipeline = functions.createPipeline();
-    return JobCompiler.compileVersions(pipeline, (unusedVersion, jar) -> pipeline, partitionCount);
+    return JobCompiler.compileVersion(
+        functions.createPipeline(), request.getInitialInputFieldCount(), partitionCount);
   }
 
   /** Loads the request's job version from new classes, for the calling thread. */

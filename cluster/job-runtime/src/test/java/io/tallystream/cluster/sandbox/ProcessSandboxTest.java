@@ -1,5 +1,8 @@
 package io.tallystream.cluster.sandbox;
 
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.engine.JobVersions;
+import io.tallystream.protocol.proto.JobVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -44,7 +47,9 @@ class ProcessSandboxTest {
           int percent = parameters.findValue("table_percent", Integer::parseInt).orElse(0);
           long pageCount = Runtime.getRuntime().maxMemory() * percent / 100 >> 16;
           byte[][] table = new byte[(int) pageCount][1 << 16];
-          return Pipeline.readFrom(Schema.of(DEFECT))
+          boolean hasNote = parameters.values().containsKey("note");
+          Field note = Field.ofString("note").asOptional();
+          return Pipeline.readFrom(hasNote ? Schema.of(DEFECT, note) : Schema.of(DEFECT))
               .filter(row -> {
                 Deque<String> queue = QUEUE.get();
                 for (queue.add(row.getString(DEFECT)); !queue.isEmpty(); queue.remove()) {
@@ -112,6 +117,15 @@ class ProcessSandboxTest {
   void thrownErrorMakesNoLaterRecordPoison() throws IOException {
     assertThat(listPoisonRecords("error", "none"))
         .containsExactly("[0] threw java.lang.InternalError");
+  }
+
+  @Test
+  void findsPoisonRecordOfAVersionWithAnAppendedField() throws IOException {
+    JobVersion version =
+        JobVersions.createVersion(1, "QueueJob", "", new JobParameters(Map.of("note", "true")));
+
+    assertThat(listPoisonRecords(sandbox, version, "none", "error"))
+        .containsExactly("[1] threw java.lang.InternalError");
   }
 
   @Test
@@ -183,6 +197,11 @@ class ProcessSandboxTest {
 
   private List<String> listPoisonRecords(ProcessSandbox sandbox, String... defects)
       throws IOException {
+    return listPoisonRecords(sandbox, JobVersion.getDefaultInstance(), defects);
+  }
+
+  private List<String> listPoisonRecords(ProcessSandbox sandbox, JobVersion version, String... defects)
+      throws IOException {
     Columns records = new Columns(job.getInputSchema(), 0);
     for (String defect : defects) {
       records.setString(0, records.addRows(1), defect);
@@ -191,7 +210,7 @@ class ProcessSandboxTest {
     IsolatedRunResult result =
         sandbox.isolateTask(
             IsolatedRunRequest.newBuilder()
-                .setHeader(BatchHeader.newBuilder().setBatch(1).setRangeCount(1).setPlanVersion(3))
+                .setHeader(BatchHeader.newBuilder().setBatch(1).setRangeCount(1).setPlanVersion(3).setJobVersion(version))
                 .setRange(range.plan())
                 .setMaxPoisonCount(defects.length)
                 .build(),
