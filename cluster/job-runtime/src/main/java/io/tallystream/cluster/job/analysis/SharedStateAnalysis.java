@@ -21,7 +21,7 @@ import org.objectweb.asm.tree.analysis.BasicValue;
 
 /**
  * Refuses a function that changes an object which outlasts its call: one that it reaches through a
- * static field, its own instance or a captured variable. A cache may use {@code computeIfAbsent}.
+ * static field, its own instance or a captured variable. A cache may use {@code computeIfAbsent}, and a {@code ThreadLocal} may hold a {@link ThreadLocalBuffers buffer}.
  *
  * <p>Static fields may be assigned only by static initializers, because versions share classes.
  */
@@ -45,6 +45,7 @@ final class SharedStateAnalysis extends MethodAnalysis {
                   + "((add|put|remove|offer|poll|replace|retain)\\w*|set|clear|merge|compute|computeIfPresent|push|pop|sort)",
               "java/util/(Random|SplittableRandom|random/RandomGenerator|Iterator)\\.(next\\w*|ints|longs|doubles)",
               "java/util/Map\\$Entry\\.setValue",
+              "java/lang/(Inheritable)?ThreadLocal\\.set",
               "java/util/(Arrays|Collections)\\.(fill|sort|reverse|rotate|swap|shuffle|addAll)",
               "java/lang/StringBu(ilder|ffer)\\.(append|insert|delete\\w*|set\\w+|replace|reverse)"));
   private static final Pattern RETURNS_CONTENT =
@@ -231,6 +232,9 @@ final class SharedStateAnalysis extends MethodAnalysis {
         case SHARED -> SHARED;
       };
     }
+    if (ThreadLocalBuffers.isThreadLocal(call.owner) && call.name.equals("get")) {
+      return ThreadLocalBuffers.returnsBuffer(call) ? result : SHARED;
+    }
     String name = call.owner + "." + call.name;
     String change = "calls %s on an object".formatted(name.replace('/', '.'));
     if (CHANGES_FIRST_ARGUMENT.matcher(name).matches()) {
@@ -342,7 +346,7 @@ final class SharedStateAnalysis extends MethodAnalysis {
       throw createRefusal(
           instruction,
           change
-              + ", which is shared between calls; keep values in the key's state or in local variables, and fill a cache with computeIfAbsent");
+              + ", which is shared between calls; keep values in the key's state or in local variables, fill a cache with computeIfAbsent, and reset the buffer of a ThreadLocal right after get()");
     }
   }
 }

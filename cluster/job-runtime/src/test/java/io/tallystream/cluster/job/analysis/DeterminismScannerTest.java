@@ -1124,6 +1124,76 @@ class DeterminismScannerTest {
         });
   }
 
+  @Test
+  void refusesStateInAThreadLocal() {
+    assertRefusedAsNewCode(
+        "ThreadLocal",
+        new FilterJob() {
+          private static final ThreadLocal<Set<Long>> SEEN = ThreadLocal.withInitial(HashSet::new);
+
+          @Override
+          boolean keepRow(Row row) {
+            return SEEN.get().add(row.getLong(KEY));
+          }
+        },
+        new FilterJob() {
+          private static final ThreadLocal<List<Long>> SEEN =
+              ThreadLocal.withInitial(ArrayList::new);
+
+          @Override
+          boolean keepRow(Row row) {
+            List<Long> seen = SEEN.get();
+            if (seen.size() > 100) {
+              seen.clear();
+            }
+            seen.add(row.getLong(KEY));
+            return seen.size() > 7;
+          }
+        },
+        new FilterJob() {
+          private static final ThreadLocal<long[]> SUM = ThreadLocal.withInitial(() -> new long[1]);
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++SUM.get()[0] > 7;
+          }
+        },
+        new FilterJob() {
+          private static final ThreadLocal<Long> PREVIOUS = ThreadLocal.withInitial(() -> 0L);
+
+          @Override
+          boolean keepRow(Row row) {
+            long previous = PREVIOUS.get();
+            PREVIOUS.set(row.getLong(KEY));
+            return previous > 7;
+          }
+        });
+  }
+
+  @Test
+  void acceptsABufferInAThreadLocal() {
+    assertAccepted(
+        new FilterJob() {
+          private static final ThreadLocal<StringBuilder> TEXT =
+              ThreadLocal.withInitial(StringBuilder::new);
+          private static final ThreadLocal<List<Long>> VALUES =
+              ThreadLocal.withInitial(ArrayList::new);
+          private static final ThreadLocal<byte[]> BYTES =
+              ThreadLocal.withInitial(() -> new byte[1]);
+
+          @Override
+          boolean keepRow(Row row) {
+            StringBuilder text = TEXT.get();
+            text.setLength(0);
+            List<Long> values = VALUES.get();
+            values.clear();
+            values.add(row.getLong(KEY));
+            BYTES.get()[0] = 1;
+            return text.append(values).length() > 7;
+          }
+        });
+  }
+
   private static void assertAccepted(Job... jobs) {
     assertThat(jobs)
         .allSatisfy(job -> assertThatCode(() -> checkJob(job)).doesNotThrowAnyException());
