@@ -1,6 +1,5 @@
 package io.tallystream.engine;
 
-import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.data.StageLayout;
@@ -9,6 +8,7 @@ import io.tallystream.protocol.changelog.StateReplica;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.JobSample;
 import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.protocol.proto.SchemaVersion;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -82,12 +82,14 @@ public interface CompiledJob {
    *
    * @param rankSchema the {@link ReduceResult#getRankSchema} of the result that names the records
    */
-  default ByteSlice extractRecords(SchemaVersion rankSchema, List<ByteSlice> blocks, int[] recordIndexes) {
+  default ByteSlice extractRecords(
+      SchemaVersion rankSchema, List<ByteSlice> blocks, int[] recordIndexes) {
     return extractRecordGroups(rankSchema, blocks, List.of(recordIndexes)).get(0);
   }
 
   /** Returns {@link #extractRecords} for each of {@code groups}, and decodes the blocks once. */
-  List<ByteSlice> extractRecordGroups(SchemaVersion rankSchema, List<ByteSlice> blocks, List<int[]> groups);
+  List<ByteSlice> extractRecordGroups(
+      SchemaVersion rankSchema, List<ByteSlice> blocks, List<int[]> groups);
 
   /**
    * Returns whether the batch's code comes from a JAR, so that JVMs should compare their results.

@@ -1,12 +1,12 @@
 package io.tallystream.engine;
 
-import java.util.Arrays;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.operator.CallMonitor;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.IsolatedRunRequest;
 import io.tallystream.protocol.proto.IsolatedRunResult;
 import io.tallystream.protocol.proto.PoisonRecords;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.tallystream.engine;
 
-import io.tallystream.api.data.Schema;
 import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.Pipeline;
@@ -33,8 +33,10 @@ public final class JobCompiler {
     JobSchemas schemas = pipeline.getSchemas();
     Schema input = schemas.inputSchema();
     JobSchemas stored =
-        schemas.evolveSchemas(
-            new Schema(input.fields().subList(0, initialInputFieldCount)), schemas.outputSchema())
+        schemas
+            .evolveSchemas(
+                new Schema(input.fields().subList(0, initialInputFieldCount)),
+                schemas.outputSchema())
             .evolveSchemas(input, schemas.outputSchema());
     return new VersionedJob(
         new Program(pipeline, stored, 0, partitionCount), (version, jar) -> pipeline);

@@ -81,7 +81,9 @@ public final class JobVersions {
     }
   }
 
-  /** Returns whether {@code next}, which is compatible with {@code current}, closes further keys. */
+  /**
+   * Returns whether {@code next}, which is compatible with {@code current}, closes further keys.
+   */
   public static boolean closesKeys(Pipeline current, Pipeline next) {
     return !listLastClosedValues(current).equals(listLastClosedValues(next));
   }
@@ -176,8 +178,8 @@ public final class JobVersions {
   }
 
   /**
-   * As {@link #checkCoveredFields}, for fields that no input has. Being optional only adds the value
-   * 0 to those, so a range that contains 0 covers that.
+   * As {@link #checkCoveredFields}, for fields that no input has. Being optional only adds the
+   * value 0 to those, so a range that contains 0 covers that.
    */
   private static void checkCoveredValues(String part, Schema current, Schema next) {
     checkEqual(part + " fields", describeFields(current), describeFields(next));

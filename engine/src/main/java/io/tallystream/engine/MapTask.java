@@ -81,7 +81,10 @@ final class MapTask implements OperatorContext {
     unsliced = new RowBatch(program.schemas.inputSchema());
     shuffleBlockWriter = new ShuffleBlockWriter(program, chain.getOutput());
     eventTimeField = program.schemas.inputSchema().findEventTimeIndex();
-    ranks = program.partitionsByInputFields ? new RecordRanks(program, program.schemas.inputSchema()) : null;
+    ranks =
+        program.partitionsByInputFields
+            ? new RecordRanks(program, program.schemas.inputSchema())
+            : null;
     outputPartitionFields =
         Program.getFieldIndexes(
             chain.getOutput().getColumns().getSchema(), program.partitionFields);

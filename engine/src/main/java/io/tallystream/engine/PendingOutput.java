@@ -1,9 +1,9 @@
 package io.tallystream.engine;
 
-import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.protocol.proto.SchemaVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;

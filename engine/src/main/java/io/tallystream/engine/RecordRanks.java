@@ -1,8 +1,8 @@
 package io.tallystream.engine;
 
-import io.tallystream.api.data.Schema;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.KeyHash;
+import io.tallystream.api.data.Schema;
 import io.tallystream.engine.operator.RowBatch;
 import java.util.Arrays;
 

@@ -1,6 +1,5 @@
 package io.tallystream.engine;
 
-import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
@@ -21,6 +20,7 @@ import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.SplitRecords.PartOutcome;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.proto.StateImageHeader.FieldHorizon;
 import io.tallystream.table.RowHashTable;
 import java.nio.charset.StandardCharsets;

@@ -149,7 +149,10 @@ final class StateUpdater {
     touchedRows.reserveRows(table.getRowCount(), rowCount);
     finalRows.clear();
     changes.findFinalRows(state, keys, rowIndexes, context, finalRows);
-    if (!layout.hasStatus && finalRows.getSize() == 0 && !changes.finalizesWithinBatch() && builtIns.tryUpdateAll(rows, rowIndexes)) {
+    if (!layout.hasStatus
+        && finalRows.getSize() == 0
+        && !changes.finalizesWithinBatch()
+        && builtIns.tryUpdateAll(rows, rowIndexes)) {
       touchedRows.addRows(rowIndexes, rowCount);
     } else if (rowCount > 0) {
       CallMonitor monitor = CallMonitor.getCurrent();

@@ -1,25 +1,25 @@
 package io.tallystream.engine;
 
-import io.tallystream.protocol.proto.PoisonRecords;
-import io.tallystream.protocol.proto.IsolatedRunResult;
-import io.tallystream.protocol.proto.IsolatedRunRequest;
-import io.tallystream.protocol.proto.BatchHeader;
-import io.tallystream.engine.testkit.TestRange;
-import io.tallystream.api.data.ByteSlice;
-import io.tallystream.api.data.Columns;
-import java.util.BitSet;
 import static io.tallystream.engine.testkit.JobTester.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.engine.testkit.JobTester;
+import io.tallystream.engine.testkit.TestRange;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.IsolatedRunRequest;
+import io.tallystream.protocol.proto.IsolatedRunResult;
+import io.tallystream.protocol.proto.PoisonRecords;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -16,6 +16,7 @@ import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.RecordStream;
 import io.tallystream.api.job.Row;
 import io.tallystream.api.job.Window;
+import io.tallystream.engine.testkit.EarlierReleases;
 import io.tallystream.engine.testkit.JobTester;
 import io.tallystream.engine.testkit.JobTester.BatchResult;
 import java.time.Duration;
@@ -286,8 +287,11 @@ class PipelineTest {
             row -> row.getLong(AMOUNT) >= 100,
             row -> row.getString(NAME).equals("a") && row.getLong(AMOUNT) != 0)) {
       JobTester tester = createTester(sumByName(INPUT).finalizeWhen(predicate));
+      // Plan version 4 tests the predicate only between batches.
+      EarlierReleases.setPlanVersion(tester, 4);
       assertThat(tester.addRecord("a", START, 100).addRecord("a", START, 1).runBatch().rejects())
           .isEmpty();
+      EarlierReleases.setPlanVersion(tester, 5);
 
       BatchResult late = tester.addRecord("a", START, 5).addRecord("b", START, 2).runBatch();
       assertThat(late.getRejectReasons()).containsExactly("key_finalized");

@@ -91,7 +91,8 @@ class RecordRanksTest {
       int[] rejected = result.getRejectedRecordIndexes().get(0);
       if (rejected != null) {
         PartitionOutput output =
-            result.completeOutput(Map.of(0, job.extractRecords(result.getRankSchema(), range.blocks(), rejected)));
+            result.completeOutput(
+                Map.of(0, job.extractRecords(result.getRankSchema(), range.blocks(), rejected)));
         RowCodec.appendRows(output.getRejects(), rejects);
       }
     }

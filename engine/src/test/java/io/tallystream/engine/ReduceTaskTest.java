@@ -1,6 +1,5 @@
 package io.tallystream.engine;
 
-import io.tallystream.protocol.proto.SchemaVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +21,7 @@ import io.tallystream.engine.testkit.TestRange;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.protocol.proto.SchemaVersion;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
@@ -112,7 +112,10 @@ class ReduceTaskTest {
     List<int[]> groups = List.of(new int[] {3, 4_000}, new int[] {1, 3, 2_000});
 
     List<ByteSlice> extracted =
-        job.extractRecordGroups(SchemaVersion.getDefaultInstance(), TestRange.encodeRange(0, 1, 0, records, 50).blocks(), groups);
+        job.extractRecordGroups(
+            SchemaVersion.getDefaultInstance(),
+            TestRange.encodeRange(0, 1, 0, records, 50).blocks(),
+            groups);
 
     for (int index = 0; index < groups.size(); index++) {
       Columns rejects =

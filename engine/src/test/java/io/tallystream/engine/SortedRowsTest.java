@@ -64,7 +64,9 @@ class SortedRowsTest {
       result
           .getRejectedRecordIndexes()
           .forEach(
-              (index, indexes) -> rejects.put(index, job.extractRecords(result.getRankSchema(), range.blocks(), indexes)));
+              (index, indexes) ->
+                  rejects.put(
+                      index, job.extractRecords(result.getRankSchema(), range.blocks(), indexes)));
       PartitionOutput output = result.completeOutput(rejects);
       rejectCount += output.getTotals().getRejected();
       replica.applyChanges(ByteSlice.wrap(output.getStateChanges().toByteArray()), null);

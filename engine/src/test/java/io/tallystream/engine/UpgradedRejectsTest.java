@@ -78,7 +78,8 @@ class UpgradedRejectsTest {
   private static List<Long> listRejectedSequences(
       int planVersion, Pipeline initial, Pipeline upgraded) {
     JobVersions.checkCompatible(initial, upgraded);
-    Schema input = initial.getSchemas().inputSchema().evolveSchema(upgraded.getSchemas().inputSchema());
+    Schema input =
+        initial.getSchemas().inputSchema().evolveSchema(upgraded.getSchemas().inputSchema());
     Columns records = new Columns(input, 0);
     for (int index = records.addRows(RECORD_COUNT); index < RECORD_COUNT; index++) {
       records.setLong(0, index, index % 10 == 0 ? 1 : 2);

@@ -1,22 +1,22 @@
 package io.tallystream.engine;
 
-import io.tallystream.api.job.Job;
-import io.tallystream.engine.testkit.JobTester;
-import java.util.Map;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
+import io.tallystream.api.job.Job;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.engine.testkit.JobTester;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.JobSample;
 import io.tallystream.protocol.proto.JobVersion;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -41,7 +41,9 @@ final class SpoolSender implements AutoCloseable {
   /** Fails once no record has been acknowledged for {@code timeout}. */
   SpoolSender(ClientOptions options, ChunkSpool spool, Duration timeout, ProgressBar progress) {
     // The client's own bound would block without a timeout.
-    client = TallyClient.connect(options.withSchema(spool.getNamedSchema()).withMaxPendingBytes(Integer.MAX_VALUE));
+    client =
+        TallyClient.connect(
+            options.withSchema(spool.getNamedSchema()).withMaxPendingBytes(Integer.MAX_VALUE));
     this.spool = spool;
     this.timeout = timeout;
     this.progress = progress;

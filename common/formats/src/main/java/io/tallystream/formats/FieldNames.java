@@ -36,7 +36,11 @@ final class FieldNames {
     this.schema = schema;
     this.firstOmissibleField = firstOmissibleField;
     namedFieldCount =
-        (int) schema.fields().stream().limit(firstOmissibleField).filter(field -> !field.added()).count();
+        (int)
+            schema.fields().stream()
+                .limit(firstOmissibleField)
+                .filter(field -> !field.added())
+                .count();
     for (int fieldIndex = 0; fieldIndex < schema.getFieldCount(); fieldIndex++) {
       indexesByName.put(schema.getField(fieldIndex).name(), fieldIndex);
     }
@@ -104,7 +108,9 @@ final class FieldNames {
     }
   }
 
-  /** Returns the number of fields before the last added ones that the input so far has not named. */
+  /**
+   * Returns the number of fields before the last added ones that the input so far has not named.
+   */
   int getNamedFieldCount() {
     return namedFieldCount;
   }

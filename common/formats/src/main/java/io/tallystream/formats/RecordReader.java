@@ -132,7 +132,8 @@ public final class RecordReader {
    */
   public Chunk readChunk(int maxRowCount, int maxRunLength) throws IOException {
     Lines lines = readLines(maxRowCount);
-    return RunGrouper.groupLines(lines, inputSchema, maxRunLength).selectFields(lines.namedSchema());
+    return RunGrouper.groupLines(lines, inputSchema, maxRunLength)
+        .selectFields(lines.namedSchema());
   }
 
   /**
@@ -177,7 +178,8 @@ public final class RecordReader {
       }
     }
     previousRowCount = rows.getRowCount();
-    return new Lines(rows, lineNumbers, new Schema(inputSchema.fields().subList(0, names.getNamedFieldCount())));
+    return new Lines(
+        rows, lineNumbers, new Schema(inputSchema.fields().subList(0, names.getNamedFieldCount())));
   }
 
   private void handleMissingId(Columns rows, int rowIndex) throws IOException {

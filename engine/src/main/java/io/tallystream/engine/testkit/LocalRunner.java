@@ -62,7 +62,8 @@ public final class LocalRunner {
               (rangeIndex, recordIndexes) ->
                   records.put(
                       rangeIndex,
-                      job.extractRecords(result.getRankSchema(), ranges.get(rangeIndex).blocks(), recordIndexes)));
+                      job.extractRecords(
+                          result.getRankSchema(), ranges.get(rangeIndex).blocks(), recordIndexes)));
       outputs.add(result.completeOutput(records));
       recovered.replayBatch(
           header,

@@ -113,7 +113,8 @@ class DecoderFuzzTest {
     ReduceResult result =
         job.createState(0).applyBatch(HEADER, List.of(mapBlock(overflowing, recordCount)));
     fuzzDecoder(
-        job.extractRecords(result.getRankSchema(), List.of(overflowing), result.getRejectedRecordIndexes().get(0)),
+        job.extractRecords(
+            result.getRankSchema(), List.of(overflowing), result.getRejectedRecordIndexes().get(0)),
         input -> result.completeOutput(Map.of(0, input)));
   }
 

@@ -100,7 +100,10 @@ public final class ProcessSandbox implements JobSandbox {
   public IsolatedRunResult isolateTask(
       IsolatedRunRequest request, List<ByteSlice> stateChunks, List<ByteSlice> inputs)
       throws IOException {
-    return child.isolateTask(request.toBuilder().setInitialInputFieldCount(job.getInputSchema().getFieldCount()).build(), stateChunks, inputs);
+    return child.isolateTask(
+        request.toBuilder().setInitialInputFieldCount(job.getInputSchema().getFieldCount()).build(),
+        stateChunks,
+        inputs);
   }
 
   private @Nullable String findExcess(JobThread.CallUsage usage, Limit limit) {

@@ -1,21 +1,21 @@
 package io.tallystream.cluster.sandbox;
 
-import io.tallystream.api.job.JobParameters;
-import io.tallystream.engine.JobVersions;
-import io.tallystream.protocol.proto.JobVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.job.JobParameters;
 import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.process.ChildJvm;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobSandbox;
+import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.testkit.TestRange;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.IsolatedRunRequest;
 import io.tallystream.protocol.proto.IsolatedRunResult;
+import io.tallystream.protocol.proto.JobVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -200,8 +200,8 @@ class ProcessSandboxTest {
     return listPoisonRecords(sandbox, JobVersion.getDefaultInstance(), defects);
   }
 
-  private List<String> listPoisonRecords(ProcessSandbox sandbox, JobVersion version, String... defects)
-      throws IOException {
+  private List<String> listPoisonRecords(
+      ProcessSandbox sandbox, JobVersion version, String... defects) throws IOException {
     Columns records = new Columns(job.getInputSchema(), 0);
     for (String defect : defects) {
       records.setString(0, records.addRows(1), defect);
@@ -210,7 +210,12 @@ class ProcessSandboxTest {
     IsolatedRunResult result =
         sandbox.isolateTask(
             IsolatedRunRequest.newBuilder()
-                .setHeader(BatchHeader.newBuilder().setBatch(1).setRangeCount(1).setPlanVersion(3).setJobVersion(version))
+                .setHeader(
+                    BatchHeader.newBuilder()
+                        .setBatch(1)
+                        .setRangeCount(1)
+                        .setPlanVersion(3)
+                        .setJobVersion(version))
                 .setRange(range.plan())
                 .setMaxPoisonCount(defects.length)
                 .build(),

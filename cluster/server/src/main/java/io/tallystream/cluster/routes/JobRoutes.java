@@ -187,7 +187,9 @@ public final class JobRoutes {
             }
             return validator.validateCommand(command, version, jar, loadedTables);
           },
-          valid -> findRefusal(valid).ifPresentOrElse(responder::sendResponse, () -> submitCommand(valid, responder)),
+          valid ->
+              findRefusal(valid)
+                  .ifPresentOrElse(responder::sendResponse, () -> submitCommand(valid, responder)),
           responder);
     }
   }

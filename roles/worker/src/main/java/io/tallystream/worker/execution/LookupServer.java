@@ -1,11 +1,11 @@
 package io.tallystream.worker.execution;
 
-import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.RecordLookup;
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.ArrayList;
@@ -26,7 +26,8 @@ final class LookupServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LookupServer.class);
   private static final int MAX_QUEUED_RANGE_COUNT = 16_384;
 
-  private record RangeKey(long batch, int rangeIndex, BlockInterval blocks, SchemaVersion rankSchema) {}
+  private record RangeKey(
+      long batch, int rangeIndex, BlockInterval blocks, SchemaVersion rankSchema) {}
 
   private record ItemKey(String requester, long attempt, int partition) {}
 
@@ -44,7 +45,11 @@ final class LookupServer {
     }
     Map<ItemKey, RecordLookup.Item> items =
         queuedItems.computeIfAbsent(
-            new RangeKey(lookup.getBatch(), lookup.getRangeIndex(), lookup.getBlocks(), lookup.getRankSchema()),
+            new RangeKey(
+                lookup.getBatch(),
+                lookup.getRangeIndex(),
+                lookup.getBlocks(),
+                lookup.getRankSchema()),
             range -> new LinkedHashMap<>());
     for (RecordLookup.Item item : lookup.getItemsList()) {
       items.put(new ItemKey(lookup.getRequester(), item.getAttempt(), item.getPartition()), item);
@@ -100,7 +105,9 @@ final class LookupServer {
       }
       groups.add(recordIndexes);
     }
-    List<ByteSlice> records = JobErrorTracker.callEngine(() -> context.job().extractRecordGroups(range.rankSchema(), blocks, groups));
+    List<ByteSlice> records =
+        JobErrorTracker.callEngine(
+            () -> context.job().extractRecordGroups(range.rankSchema(), blocks, groups));
     Map<String, RecordLookup.Builder> answers = new LinkedHashMap<>();
     int groupIndex = 0;
     for (ItemKey item : items.keySet()) {

@@ -1,9 +1,9 @@
 package io.tallystream.worker.execution;
 
-import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.RecordLookup;
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.runtime.TaskExecutor;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -54,7 +54,8 @@ final class RejectFetcher {
                   (rangeIndex, recordIndexes) ->
                       lookups
                           .computeIfAbsent(
-                              new RangeKey(pending.batch, rangeIndex, pending.getRankSchema()), RangeKey::createLookup)
+                              new RangeKey(pending.batch, rangeIndex, pending.getRankSchema()),
+                              RangeKey::createLookup)
                           .addItems(createItem(attempt, recordIndexes)));
         }
       }

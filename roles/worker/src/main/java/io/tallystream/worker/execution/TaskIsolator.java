@@ -168,7 +168,9 @@ final class TaskIsolator {
     Optional<SuspectBatch> suspect = findSuspect(input.header());
     if (suspect.isPresent() && needsIsolatedRun(task)) {
       IsolatedRunRequest request =
-          startRequest(input.header(), suspect.get().getMaxPoisonCount()).setStateBytes(attempt.getState().getRetainedBytes()).build();
+          startRequest(input.header(), suspect.get().getMaxPoisonCount())
+              .setStateBytes(attempt.getState().getRetainedBytes())
+              .build();
       attempt.startTask(Task.ISOLATED_RUN);
       addIsolatedRun(
           task,

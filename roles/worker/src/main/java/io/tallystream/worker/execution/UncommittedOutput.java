@@ -1,10 +1,10 @@
 package io.tallystream.worker.execution;
 
-import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.ReduceResult;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.protocol.proto.SchemaVersion;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -1,6 +1,5 @@
 package io.tallystream.worker.storage;
 
-import io.tallystream.api.data.ByteReader;
 import static io.tallystream.protocol.proto.Outcome.DUPLICATE;
 import static io.tallystream.protocol.proto.Outcome.NO_RECORD;
 import static io.tallystream.protocol.proto.Outcome.SEQUENCE_CONFLICT;
@@ -11,6 +10,7 @@ import static io.tallystream.worker.TestRecords.encodeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;

@@ -443,7 +443,8 @@ class StateChangelogTest {
               (rangeIndex, recordIndexes) ->
                   records.put(
                       rangeIndex,
-                      scenario.job.extractRecords(result.getRankSchema(), ranges.get(rangeIndex).blocks(), recordIndexes)));
+                      scenario.job.extractRecords(
+                          result.getRankSchema(), ranges.get(rangeIndex).blocks(), recordIndexes)));
       return result.completeOutput(records);
     }
 

@@ -21,7 +21,8 @@ import org.objectweb.asm.tree.analysis.BasicValue;
 
 /**
  * Refuses a function that changes an object which outlasts its call: one that it reaches through a
- * static field, its own instance or a captured variable. A cache may use {@code computeIfAbsent}, and a {@code ThreadLocal} may hold a {@link ThreadLocalBuffers buffer}.
+ * static field, its own instance or a captured variable. A cache may use {@code computeIfAbsent},
+ * and a {@code ThreadLocal} may hold a {@link ThreadLocalBuffers buffer}.
  *
  * <p>Static fields may be assigned only by static initializers, because versions share classes.
  */

@@ -24,7 +24,9 @@ final class ThreadLocalBuffers {
     return THREAD_LOCAL_NAMES.contains(internalName);
   }
 
-  /** Returns whether {@code get} returns bytes or characters, or an object that is reset at once. */
+  /**
+   * Returns whether {@code get} returns bytes or characters, or an object that is reset at once.
+   */
   static boolean returnsBuffer(MethodInsnNode get) {
     AbstractInsnNode next = findNextInstruction(get);
     if (next instanceof TypeInsnNode cast && cast.getOpcode() == Opcodes.CHECKCAST) {

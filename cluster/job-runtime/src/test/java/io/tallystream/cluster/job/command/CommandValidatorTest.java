@@ -1,7 +1,5 @@
 package io.tallystream.cluster.job.command;
 
-import io.tallystream.metering.SessionTotalsJob;
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +15,7 @@ import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.LookupChunks;
 import io.tallystream.metering.PeriodTotalsJob;
+import io.tallystream.metering.SessionTotalsJob;
 import io.tallystream.metering.UsageRecord;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.ControlCommand;
@@ -27,6 +26,7 @@ import io.tallystream.protocol.proto.LookupTableState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class CommandValidatorTest {

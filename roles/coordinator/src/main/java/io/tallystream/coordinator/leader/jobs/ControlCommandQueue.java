@@ -50,7 +50,8 @@ public final class ControlCommandQueue {
       onResult.accept(OptionalLong.empty());
       return;
     }
-    submissions.add(new Submission(command, JobCommands.changesSchema(command), closesPeriod, onResult));
+    submissions.add(
+        new Submission(command, JobCommands.changesSchema(command), closesPeriod, onResult));
     completePlanned();
   }
 
