@@ -3,6 +3,7 @@ package io.tallystream.benchmarks.check;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.tallystream.cluster.admin.ResponseBody;
 import io.tallystream.runtime.Endpoint;
 import java.io.IOException;
 import java.io.InputStream;
@@ -74,7 +75,7 @@ public final class LedgerClient {
       connection.disconnect();
       throw new HttpStatusException(url, statusCode);
     }
-    return connection.getInputStream();
+    return ResponseBody.openBody(connection);
   }
 
   public int getShardCount() {

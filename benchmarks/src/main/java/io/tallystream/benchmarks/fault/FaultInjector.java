@@ -7,6 +7,7 @@ import io.tallystream.benchmarks.workload.Fault;
 import io.tallystream.benchmarks.workload.Fault.Action;
 import io.tallystream.benchmarks.workload.Fault.Flag;
 import io.tallystream.cluster.admin.NodeHttpClient;
+import io.tallystream.cluster.admin.ResponseBody;
 import io.tallystream.cluster.admin.local.LocalCluster;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -270,7 +271,7 @@ public final class FaultInjector {
     HttpURLConnection request = httpClient.openRequest(leader, "/v1/status");
     request.setConnectTimeout(STATUS_TIMEOUT_MILLIS);
     request.setReadTimeout(STATUS_TIMEOUT_MILLIS);
-    try (InputStream body = request.getInputStream()) {
+    try (InputStream body = ResponseBody.openBody(request)) {
       return Json.parseJson(new String(body.readAllBytes(), StandardCharsets.UTF_8))
           .path("planned_batch")
           .asLong();

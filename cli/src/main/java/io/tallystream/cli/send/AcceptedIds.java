@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.api.data.Columns;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.Polling;
+import io.tallystream.cluster.admin.ResponseBody;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.routes.AcceptedIdsRoute;
@@ -141,7 +142,7 @@ public final class AcceptedIds {
           request.setDoOutput(true);
           request.getOutputStream().write(body);
         }
-        try (InputStream response = request.getInputStream()) {
+        try (InputStream response = ResponseBody.openBody(request)) {
           return Optional.of(
               Json.parseJson(new String(response.readAllBytes(), StandardCharsets.UTF_8)));
         }

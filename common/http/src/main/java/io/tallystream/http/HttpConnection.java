@@ -63,6 +63,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean lengthDeclared;
   private boolean requestComplete;
   private boolean refused;
+  private boolean peerTrusted;
   private boolean responseComplete;
   private volatile boolean inputClosed;
 
@@ -257,8 +258,30 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       server.setUploading(this, false);
       HttpRequest request = admission.attachBody(new ByteSlice(body, 0, bodyLength));
       body = new byte[0];
-      exchange.runHandler(admission.handler(), request);
+      if (admission.needsTrustedPeer() && !peerTrusted) {
+        runForTrustedPeer(exchange, admission.handler(), request);
+      } else {
+        exchange.runHandler(admission.handler(), request);
+      }
     }
+  }
+
+  private void runForTrustedPeer(HttpExchange pending, HttpHandler handler, HttpRequest request) {
+    server
+        .getPeerUserCheck()
+        .checkPeer(channel)
+        .thenAcceptAsync(
+            trusted -> {
+              peerTrusted = trusted;
+              if (!trusted) {
+                pending.sendResponse(
+                    RequestFilter.createSecretRefusal(
+                        "a request from another user than the cluster's"));
+              } else if (channel.isActive()) {
+                pending.runHandler(handler, request);
+              }
+            },
+            channel.eventLoop());
   }
 
   private void appendBody(ByteBuf content) throws RefusedRequestException {

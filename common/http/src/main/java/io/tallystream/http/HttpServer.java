@@ -5,10 +5,10 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.net.PeerUserCheck;
 import io.tallystream.runtime.net.Sockets;
 import io.tallystream.runtime.net.TlsSession;
 import io.tallystream.runtime.process.ProcessEnvironment;
-import io.tallystream.runtime.security.AdminSecret;
 import io.tallystream.runtime.security.TlsContext;
 import io.tallystream.runtime.security.TlsContext.Side;
 import java.util.LinkedHashSet;
@@ -32,6 +32,7 @@ public final class HttpServer {
   private final @Nullable TlsContext tls;
   private final Set<HttpConnection> idleConnections = new LinkedHashSet<>();
   private final Set<HttpConnection> uploadingConnections = new LinkedHashSet<>();
+  private final PeerUserCheck peerUserCheck = new PeerUserCheck();
   private final long maxBufferedBytes;
   private long bufferedBytes;
   private int connectionCount;
@@ -53,8 +54,8 @@ public final class HttpServer {
       ProcessEnvironment environment,
       Endpoint endpoint,
       HttpRoutes routes,
-      @Nullable AdminSecret adminSecret) {
-    startServer(environment, endpoint, routes, adminSecret, Runtime.getRuntime().maxMemory() / 8);
+      @Nullable AdminAuthenticator authenticator) {
+    startServer(environment, endpoint, routes, authenticator, Runtime.getRuntime().maxMemory() / 8);
   }
 
   /** Starts a server that refuses every admin request without TLS. */
@@ -67,12 +68,15 @@ public final class HttpServer {
       ProcessEnvironment environment,
       Endpoint endpoint,
       HttpRoutes routes,
-      @Nullable AdminSecret adminSecret,
+      @Nullable AdminAuthenticator authenticator,
       long maxBufferedBytes) {
+    if (authenticator != null) {
+      authenticator.addNonceRoute(routes);
+    }
     HttpServer server =
         new HttpServer(
             environment.createIoLoop("http"),
-            new RequestFilter(endpoint, routes, adminSecret),
+            new RequestFilter(endpoint, routes, authenticator),
             environment.getTlsContext(),
             maxBufferedBytes);
     server
@@ -106,6 +110,10 @@ public final class HttpServer {
     }
     HttpConnection.attachTo(channel, this, tlsSession);
     loop.register(channel);
+  }
+
+  PeerUserCheck getPeerUserCheck() {
+    return peerUserCheck;
   }
 
   RequestFilter getGate() {

@@ -7,7 +7,6 @@ import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Principal;
-import io.tallystream.runtime.security.AdminSecret;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -20,12 +19,19 @@ final class RequestFilter {
   static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
   static final int MAX_HEADER_BYTES = 32 << 10;
 
+  /** Without TLS and without the secret, another user of the machine may only monitor. */
+  private static final Principal OTHER_USER = new Principal(Principal.Kind.MONITOR, "local");
+
   private static final Pattern PORT_SUFFIX = Pattern.compile(":\\d*$");
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("localhost|127(\\.\\d{1,3}){3}|\\[::1]", Pattern.CASE_INSENSITIVE);
 
-  /** A request that awaits only its body. */
-  record Admission(HttpHandler handler, HttpRequest head) {
+  /**
+   * A request that awaits only its body.
+   *
+   * @param needsTrustedPeer whether the handler may run only for root and this process's user
+   */
+  record Admission(HttpHandler handler, HttpRequest head, boolean needsTrustedPeer) {
     HttpRequest attachBody(ByteSlice body) {
       return new HttpRequest(
           head.method(),
@@ -40,10 +46,10 @@ final class RequestFilter {
 
   private final Endpoint endpoint;
   private final HttpRoutes routes;
-  private final @Nullable AdminSecret adminSecret;
+  private final @Nullable AdminAuthenticator authenticator;
 
-  RequestFilter(Endpoint endpoint, HttpRoutes routes, @Nullable AdminSecret adminSecret) {
-    this.adminSecret = adminSecret;
+  RequestFilter(Endpoint endpoint, HttpRoutes routes, @Nullable AdminAuthenticator authenticator) {
+    this.authenticator = authenticator;
     this.endpoint = endpoint;
     this.routes = routes;
   }
@@ -78,8 +84,13 @@ final class RequestFilter {
           "%s belongs to cluster_id=%s, expected %s; stop that cluster, or use other ports"
               .formatted(endpoint, routes.getClusterId(), clusterId));
     }
-    if (route.access() == Access.ADMIN && Principal.LOCAL.equals(principal)) {
-      checkAdminSecret(headers.getOrDefault("authorization", ""));
+    boolean needsTrustedPeer =
+        Principal.LOCAL.equals(principal)
+            && !route.access().isGrantedTo(OTHER_USER)
+            && (authenticator == null
+                || !authenticator.isAuthorized(headers.getOrDefault("authorization", "")));
+    if (needsTrustedPeer && route.access() == Access.ADMIN) {
+      throw new RefusedRequestException(createSecretRefusal("an admin request"));
     }
     if (HttpUtil.getContentLength(head, 0L) > HttpRequest.MAX_BODY_BYTES) {
       throw RefusedRequestException.createBodyTooLarge();
@@ -98,7 +109,8 @@ final class RequestFilter {
             queryParameters,
             headers,
             ByteSlice.EMPTY,
-            principal));
+            principal),
+        needsTrustedPeer);
   }
 
   static void checkSyntax(@Nullable Throwable decoderFailure) throws RefusedRequestException {
@@ -154,14 +166,12 @@ final class RequestFilter {
             .withHeader("Allow", allowed));
   }
 
-  private void checkAdminSecret(String authorization) throws RefusedRequestException {
-    if (adminSecret == null || !adminSecret.matchesAuthorization(authorization)) {
-      throw new RefusedRequestException(
-          HttpResponse.createError(
-                  401,
-                  "an admin request needs the header 'Authorization: Bearer SECRET', with the content of admin.secret in the cluster's directory")
-              .withHeader("WWW-Authenticate", "Bearer"));
-    }
+  static HttpResponse createSecretRefusal(String requestDescription) {
+    return HttpResponse.createError(
+            401,
+            requestDescription
+                + " needs the header 'Authorization: Bearer SECRET', with the content of admin.secret in the cluster's directory")
+        .withHeader("WWW-Authenticate", "Bearer");
   }
 
   private static void checkAccess(Access access, Principal principal)

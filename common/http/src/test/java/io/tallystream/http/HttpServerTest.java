@@ -66,7 +66,7 @@ class HttpServerTest {
         environment,
         endpoint,
         routes,
-        new AdminSecret(directory.resolve("secret")),
+        new AdminAuthenticator(new AdminSecret(directory.resolve("secret")), "node-0"),
         HttpRequest.MAX_BODY_BYTES);
   }
 
@@ -140,6 +140,30 @@ class HttpServerTest {
     assertThat(exchangeText("GET /admin HTTP/1.1\r\n" + CLOSE)).startsWith("HTTP/1.1 401");
     assertThat(exchangeText(request.replace("%s", authorization + "0"))).startsWith("HTTP/1.1 401");
     assertThat(exchangeText(request.replace("%s", authorization))).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void acceptsOnlyTheTokenOfItsOwnNameAndNonce() throws IOException {
+    routes.addRoute(
+        "GET",
+        "/admin",
+        Access.ADMIN,
+        (request, responder) -> responder.sendResponse(HttpResponse.createJson(200, "{}")));
+    AdminSecret secret = new AdminSecret(directory.resolve("secret"));
+    secret.createIfMissing();
+    String response =
+        exchangeText("GET " + AdminAuthenticator.NONCE_PATH + " HTTP/1.1\r\n" + CLOSE);
+    String nonce = response.substring(response.lastIndexOf('\n') + 1);
+
+    assertThat(requestWithToken(secret, "node-0", nonce)).startsWith("HTTP/1.1 200");
+    assertThat(requestWithToken(secret, "node-1", nonce)).startsWith("HTTP/1.1 401");
+    assertThat(requestWithToken(secret, "node-0", nonce + "0")).startsWith("HTTP/1.1 401");
+  }
+
+  private String requestWithToken(AdminSecret secret, String nodeName, String nonce)
+      throws IOException {
+    String authorization = AdminAuthenticator.computeAuthorization(secret, nodeName, nonce);
+    return exchangeText("GET /admin HTTP/1.1\r\nAuthorization: " + authorization + "\r\n" + CLOSE);
   }
 
   @Test

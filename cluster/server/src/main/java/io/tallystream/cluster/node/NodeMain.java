@@ -14,6 +14,7 @@ import io.tallystream.cluster.routes.HealthRoutes;
 import io.tallystream.cluster.security.CertificateMonitor;
 import io.tallystream.cluster.security.CredentialReloader;
 import io.tallystream.cluster.security.RevocationService;
+import io.tallystream.http.AdminAuthenticator;
 import io.tallystream.http.HttpRoutes;
 import io.tallystream.http.HttpServer;
 import io.tallystream.protocol.config.NodeSpec;
@@ -120,7 +121,11 @@ public final class NodeMain {
     HttpRoutes routes = new HttpRoutes();
     environment.callOnEventLoop(() -> startRole(config, node, environment, routes));
     // Started last, so that no route is missing while the node recovers.
-    HttpServer.startServer(environment, node.getHttpEndpoint(), routes, config.getAdminSecret());
+    HttpServer.startServer(
+        environment,
+        node.getHttpEndpoint(),
+        routes,
+        new AdminAuthenticator(config.getAdminSecret(), node.name()));
     LOGGER.info("Started {} with pid={}", node, ProcessHandle.current().pid());
     return environment;
   }

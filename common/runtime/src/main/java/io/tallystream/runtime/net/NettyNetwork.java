@@ -113,11 +113,38 @@ public final class NettyNetwork implements Network {
         secret == null
             ? acceptor
             : socket -> SecretHandshake.acceptConnection(secret, endpoint, socket, acceptor);
+    Consumer<Channel> channelAcceptor =
+        channel -> callbackGuard.accept(() -> acceptChannel(channel, audience, guarded));
     Sockets.listen(
         loop,
         endpoint,
         tls != null,
-        channel -> callbackGuard.accept(() -> acceptChannel(channel, audience, guarded)));
+        tls == null && audience == Audience.SITES
+            ? restrictToTrustedUsers(endpoint, channelAcceptor)
+            : channelAcceptor);
+  }
+
+  /** The site protocol has no credential without TLS. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The check never fails.
+  private Consumer<Channel> restrictToTrustedUsers(Endpoint endpoint, Consumer<Channel> acceptor) {
+    PeerUserCheck check = new PeerUserCheck();
+    ThrottledWarning warning = new ThrottledWarning(LOG, environment.getEventLoop());
+    return channel ->
+        check
+            .checkPeer(channel)
+            .thenAcceptAsync(
+                trusted -> {
+                  if (trusted) {
+                    acceptor.accept(channel);
+                    return;
+                  }
+                  warning.logWarning(
+                      () ->
+                          "Refused a connection to %s whose peer has closed it or runs as another user; other users need a cluster with TLS"
+                              .formatted(endpoint));
+                  channel.unsafe().closeForcibly();
+                },
+                loop);
   }
 
   private void acceptChannel(

@@ -7,6 +7,7 @@ import io.tallystream.api.job.JobParameters;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.Polling;
+import io.tallystream.cluster.admin.ResponseBody;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.command.JobStatus;
@@ -276,9 +277,8 @@ public final class JobClient {
         connection.getOutputStream().write(body);
       }
       int status = connection.getResponseCode();
-      try (InputStream input =
-          status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
-        if (status >= 500 || input == null) {
+      try (InputStream input = ResponseBody.openBodyOrError(connection)) {
+        if (status >= 500) {
           return Optional.empty();
         }
         JsonNode answer = Json.parseJson(new String(input.readAllBytes(), StandardCharsets.UTF_8));

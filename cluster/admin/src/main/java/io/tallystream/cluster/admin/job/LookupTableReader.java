@@ -5,6 +5,7 @@ import io.tallystream.api.job.LookupTable;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.Polling;
+import io.tallystream.cluster.admin.ResponseBody;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.job.command.CommandValidator;
 import io.tallystream.cluster.job.command.JobStatus;
@@ -132,7 +133,7 @@ public final class LookupTableReader {
                   + URLEncoder.encode(table.name(), StandardCharsets.UTF_8)
                   + query);
       connection.setReadTimeout(READ_TIMEOUT_MILLIS);
-      try (InputStream input = connection.getInputStream()) {
+      try (InputStream input = ResponseBody.openBody(connection)) {
         return LookupTablePage.parseFrom(input).getPartitionsList().stream()
             .filter(part -> part.getBatch() >= table.version())
             .toList();

@@ -6,6 +6,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.Polling;
+import io.tallystream.cluster.admin.ResponseBody;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.routes.SourceRoutes;
@@ -159,16 +160,11 @@ public final class SourceRegistryClient implements SourceStore {
       connection.setDoOutput(true);
       connection.getOutputStream().write(body);
       int statusCode = connection.getResponseCode();
-      try (InputStream input =
-          statusCode < 400 ? connection.getInputStream() : connection.getErrorStream()) {
-        if (statusCode >= 500 || input == null) {
+      try (InputStream input = ResponseBody.openBodyOrError(connection)) {
+        if (statusCode >= 500) {
           return Optional.empty();
         }
         byte[] content = input.readAllBytes();
-        // A truncated page would parse as one with absent keys.
-        if (content.length != connection.getContentLengthLong()) {
-          return Optional.empty();
-        }
         if (statusCode == HttpURLConnection.HTTP_OK
             || (statusCode == HttpURLConnection.HTTP_CONFLICT
                 && path.startsWith(SourceRoutes.UPDATES_PATH))) {
