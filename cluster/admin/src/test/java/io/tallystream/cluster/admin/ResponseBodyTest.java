@@ -35,7 +35,7 @@ class ResponseBodyTest {
   }
 
   private static String readBody(String response) throws IOException {
-    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       new Thread(() -> answerRequests(server, response)).start();
       HttpURLConnection request =
           (HttpURLConnection)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.runtime.net.SocketOwners.Socket;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
 import java.nio.channels.ServerSocketChannel;
@@ -19,13 +20,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SocketOwnersTest {
-  private static final InetSocketAddress SERVER = new InetSocketAddress("127.0.0.1", 80);
+  private static final InetSocketAddress SERVER =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 80);
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void findsOpenSocketsOfThisProcess(boolean ipv4Only) throws IOException {
     try (ServerSocketChannel server =
-            ServerSocketChannel.open().bind(new InetSocketAddress("127.0.0.1", 0));
+            ServerSocketChannel.open()
+                .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         SocketChannel client =
             ipv4Only ? SocketChannel.open(StandardProtocolFamily.INET) : SocketChannel.open()) {
       InetSocketAddress serverAddress = (InetSocketAddress) server.getLocalAddress();
@@ -64,7 +67,7 @@ class SocketOwnersTest {
   }
 
   private static Socket createPeer(int port) {
-    return new Socket(new InetSocketAddress("127.0.0.1", port), SERVER);
+    return new Socket(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), SERVER);
   }
 
   private static String formatRow(int port, int userId, int inode) {
