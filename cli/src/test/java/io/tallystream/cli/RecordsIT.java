@@ -113,6 +113,7 @@ class RecordsIT {
                   .errors())
           .contains(expected);
     }
+    runCommand("period", "close", "2026-03-01").requireSuccess();
     Tally.Result invoice =
         runCommand("ledger", "export", "--period=2026-03-01", "--adjustments-after-batch=0");
     assertThat(invoice.requireSuccess().lines())

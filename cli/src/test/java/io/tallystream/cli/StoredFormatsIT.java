@@ -224,7 +224,8 @@ class StoredFormatsIT {
     assertThat(adjustments).singleElement().asString().endsWith(",7,70,1");
     long batch = Long.parseLong(adjustments.get(0).split(",", -1)[3]);
     List<String> expected = new ArrayList<>(listTotals());
-    expected.removeIf(row -> !row.contains("2025-02-01"));
+    expected.removeIf(row -> !row.contains(",2025-01-01,0,0,"));
+    assertThat(expected).isNotEmpty();
     assertThat(exportInvoice(batch)).containsExactlyInAnyOrderElementsOf(expected);
     expected.addAll(adjustments);
     assertThat(exportInvoice(batch - 1)).containsExactlyInAnyOrderElementsOf(expected);
@@ -232,7 +233,11 @@ class StoredFormatsIT {
 
   private List<String> exportInvoice(long invoicedBatch) {
     return readCsvRows(
-        "ledger", "export", "--period=2025-02-01", "--adjustments-after-batch=" + invoicedBatch);
+        "ledger",
+        "export",
+        "--period=2025-01-01",
+        "--adjustments-after-batch=" + invoicedBatch,
+        "--ignore-earlier-invoices");
   }
 
   private void extractCluster(String release) {

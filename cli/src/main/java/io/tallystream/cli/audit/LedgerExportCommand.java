@@ -8,9 +8,13 @@ import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.events.EventFeed;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,11 +29,12 @@ import picocli.CommandLine.Option;
       "  tally ledger export -d my-cluster --period 2026-01-01 --adjustments-after-batch 0"
     })
 final class LedgerExportCommand extends ReadCommand {
-  private static final String PERIOD_FIELD = "billing_period";
-  private static final String ADJUSTMENT_FIELD = "adjustment_batch";
+  static final String PERIOD_FIELD = "billing_period";
+  static final String ADJUSTMENT_FIELD = "adjustment_batch";
 
   @Mixin private OutputOption outputOption;
   @Mixin private OutputNameOption outputName;
+  @Mixin private InvoiceRegistrar.Overrides overrides;
 
   @Option(
       names = "--period",
@@ -41,7 +46,7 @@ final class LedgerExportCommand extends ReadCommand {
       names = "--adjustments-after-batch",
       paramLabel = "N",
       description =
-          "Write the adjustments of all periods after batch N, and none up to it. N is the position or the batch that the previous invoice's export printed, or 0.")
+          "Write the adjustments of all periods after batch N, and none up to it. N is the position or the batch that the previous invoice's export printed, or 0. With --period, the export is an invoice, which the cluster logs.")
   private @Nullable String invoicedPosition;
 
   private @Nullable Long invoicedBatch;
@@ -61,74 +66,117 @@ final class LedgerExportCommand extends ReadCommand {
       return exportEvents(new LedgerEvents(ledger, events.get()));
     }
     checkOptions(ledger);
-    outputOption.writeOutput(
-        output -> {
-          RowPrinter printer;
-          long batch;
-          Optional<String> nextPosition;
-          try (LedgerConnection.RowSource source =
-              outputOption.openRows(ledger, outputName.addParameter(formatFirstPath()))) {
-            batch = source.batch();
-            if (invoicedBatch != null && invoicedBatch > batch) {
-              throw createUsageError(
-                  "--adjustments-after-batch=%d is after the visible batch %d"
-                      .formatted(invoicedBatch, batch));
-            }
-            nextPosition = checkPosition(ledger, batch);
-            printer = new RowPrinter(getFormat(), source.schema(), batch, output);
-            printRows(source, batch, printer);
-          }
-          if (period != null && invoicedBatch != null) {
-            try (LedgerConnection.RowSource source =
-                outputOption.openRows(
-                    ledger, outputName.addParameter(formatAdjustmentsPath(invoicedBatch)))) {
-              printRows(source, batch, printer);
-            }
-          }
-          printer.finishOutput();
-          printNote("Exported %d rows as of batch %d.".formatted(printer.getRowCount(), batch));
-          nextPosition.ifPresent(
-              position -> printNote("Next invoice: --adjustments-after-batch " + position));
-        });
+    // A position is printed only once its file is durable.
+    outputOption
+        .writeOutput(
+            output ->
+                period != null && invoicedBatch != null
+                    ? exportInvoice(ledger, period, invoicedBatch, output)
+                    : exportTotals(ledger, output))
+        .forEach(this::printNote);
     return ExitCode.SUCCESS;
   }
 
-  /**
-   * Checks {@code --adjustments-after-batch}, if given, and returns the position of {@code batch}.
-   */
-  private Optional<String> checkPosition(LedgerConnection ledger, long batch)
-      throws InterruptedException {
-    if (invoicedPosition == null) {
-      return Optional.empty();
+  /** Returns the notes to print. */
+  private List<String> exportTotals(LedgerConnection ledger, OutputStream output)
+      throws IOException, InterruptedException {
+    try (LedgerConnection.RowSource source = openRows(ledger, formatFirstPath())) {
+      Optional<String> positionNote = Optional.empty();
+      if (invoicedPosition != null) {
+        checkPosition(ledger, source.batch());
+        positionNote = Optional.of(formatPositionNote(ledger, source.batch()));
+      }
+      RowPrinter printer = new RowPrinter(getFormat(), source.schema(), source.batch(), output);
+      printRows(source, source.batch(), printer);
+      printer.finishOutput();
+      return Stream.concat(Stream.of(formatCount(printer, source.batch())), positionNote.stream())
+          .toList();
     }
-    InvoicePositions positions =
-        new InvoicePositions(
-            Json.convertJson(
-                ledger.readJson(Role.COORDINATOR, "/v1/history"), TimelineStatus.class));
-    positions.checkPosition(invoicedPosition);
-    return Optional.of(positions.formatPosition(batch));
+  }
+
+  /** Returns the notes to print. */
+  private List<String> exportInvoice(
+      LedgerConnection ledger, LocalDate invoicedPeriod, long afterBatch, OutputStream output)
+      throws IOException, InterruptedException {
+    checkPosition(ledger, ledger.waitForBatch(0));
+    InvoiceRegistrar.Result registered =
+        new InvoiceRegistrar(ledger, outputName, overrides, getTimeout())
+            .registerInvoice(invoicedPeriod, afterBatch);
+    long batch = registered.invoice().lastBatch();
+    String positionNote = formatPositionNote(ledger, batch);
+    RowPrinter printer;
+    try (LedgerConnection.RowSource source = openRows(ledger, formatFirstPath())) {
+      printer = new RowPrinter(getFormat(), source.schema(), batch, output);
+      printRows(source, batch, printer);
+    }
+    try (LedgerConnection.RowSource source = openRows(ledger, formatAdjustmentsPath(afterBatch))) {
+      printRows(source, batch, printer);
+    }
+    printer.finishOutput();
+    List<String> notes = new ArrayList<>(List.of(formatCount(printer, batch)));
+    if (!registered.omittedPeriods().isEmpty()) {
+      notes.add(
+          "The closed periods from %s have usage that is on no invoice. Export each of them before a later period."
+              .formatted(String.join(", ", registered.omittedPeriods())));
+    }
+    notes.add(positionNote);
+    return notes;
+  }
+
+  private LedgerConnection.RowSource openRows(LedgerConnection ledger, String path)
+      throws IOException, InterruptedException {
+    return outputOption.openRows(ledger, outputName.addParameter(path));
+  }
+
+  private void checkPosition(LedgerConnection ledger, long visibleBatch)
+      throws InterruptedException {
+    if (Objects.requireNonNull(invoicedBatch) > visibleBatch) {
+      throw createUsageError(
+          "--adjustments-after-batch=%d is after the visible batch %d"
+              .formatted(invoicedBatch, visibleBatch));
+    }
+    fetchPositions(ledger).checkPosition(Objects.requireNonNull(invoicedPosition));
+  }
+
+  private static String formatPositionNote(LedgerConnection ledger, long batch)
+      throws InterruptedException {
+    return "Next invoice: --adjustments-after-batch "
+        + fetchPositions(ledger).formatPosition(batch);
+  }
+
+  private static InvoicePositions fetchPositions(LedgerConnection ledger)
+      throws InterruptedException {
+    return new InvoicePositions(
+        Json.convertJson(ledger.readJson(Role.COORDINATOR, "/v1/history"), TimelineStatus.class));
+  }
+
+  private static String formatCount(RowPrinter printer, long batch) {
+    return "Exported %d rows as of batch %d.".formatted(printer.getRowCount(), batch);
   }
 
   private int exportEvents(LedgerEvents events) throws IOException, InterruptedException {
     if (period != null || invoicedBatch != null) {
       throw createUsageError("--period and --adjustments-after-batch select totals, not events");
     }
-    outputOption.writeOutput(
-        output -> {
-          EventFeed.Page first = events.readPage(Optional.empty());
-          RowPrinter printer =
-              new RowPrinter(getFormat(), first.rows().getSchema(), first.lastBatch(), output);
-          events.visitPages(first, page -> printer.printRows(page.rows()));
-          printer.finishOutput();
-          printNote(
-              "Exported %d events as of batch %d."
-                  .formatted(printer.getRowCount(), first.lastBatch()));
-          if (first.expiredBatch() > 0) {
-            printNote(
-                "Events up to batch %d are no longer retained.".formatted(first.expiredBatch()));
-          }
-        });
+    outputOption.writeOutput(output -> writeEvents(events, output)).forEach(this::printNote);
     return ExitCode.SUCCESS;
+  }
+
+  /** Returns the notes to print. */
+  private List<String> writeEvents(LedgerEvents events, OutputStream output)
+      throws IOException, InterruptedException {
+    EventFeed.Page first = events.readPage(Optional.empty());
+    RowPrinter printer =
+        new RowPrinter(getFormat(), first.rows().getSchema(), first.lastBatch(), output);
+    events.visitPages(first, page -> printer.printRows(page.rows()));
+    printer.finishOutput();
+    List<String> notes = new ArrayList<>();
+    notes.add(
+        "Exported %d events as of batch %d.".formatted(printer.getRowCount(), first.lastBatch()));
+    if (first.expiredBatch() > 0) {
+      notes.add("Events up to batch %d are no longer retained.".formatted(first.expiredBatch()));
+    }
+    return notes;
   }
 
   private void checkOptions(LedgerConnection ledger) {
@@ -160,8 +208,8 @@ final class LedgerExportCommand extends ReadCommand {
   }
 
   /**
-   * A source after {@code batch} has only adjustments. They never change, so it suffices to drop
-   * the later ones.
+   * A source after {@code batch} has only adjustments and rows of a closed period. They never
+   * change, so it suffices to drop the later adjustments.
    */
   private static void printRows(LedgerConnection.RowSource source, long batch, RowPrinter printer)
       throws IOException {

@@ -7,7 +7,9 @@ import io.tallystream.ledger.audit.RejectExport.AddedField;
 import io.tallystream.protocol.proto.RejectFilter;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,30 +65,35 @@ final class LedgerRejectsCommand extends ReadCommand {
         filterOptions.formatPath()
             + (includeClosed ? "&include_closed=1" : "")
             + (billAnyway ? "&bill_anyway=1" : "");
-    outputOption.writeOutput(
-        output -> {
-          try (LedgerConnection.RowSource source = outputOption.openRows(ledger, path)) {
-            writeRejects(source, output);
-          }
-        });
+    outputOption
+        .writeOutput(
+            output -> {
+              try (LedgerConnection.RowSource source = outputOption.openRows(ledger, path)) {
+                return writeRejects(source, output);
+              }
+            })
+        .forEach(this::printNote);
     return ExitCode.SUCCESS;
   }
 
-  private void writeRejects(LedgerConnection.RowSource source, OutputStream output)
+  /** Returns the notes to print. */
+  private List<String> writeRejects(LedgerConnection.RowSource source, OutputStream output)
       throws IOException {
     RowPrinter printer = new RowPrinter(getFormat(), source.schema(), source.batch(), output);
     for (Columns page = new Columns(source.schema(), 0); source.readPage(page); page.clear()) {
       printer.printRows(selectNewRows(page));
     }
     printer.finishOutput();
-    printNote(
+    List<String> notes = new ArrayList<>();
+    notes.add(
         "Exported %d rejected records as of batch %d."
             .formatted(printer.getRowCount(), source.batch()));
     if (ownIdCount > 0) {
-      printNote(
+      notes.add(
           "%d of them may already be billed, so they keep their ids and sending them bills nothing. Export them with --bill-anyway, or run 'tally ledger dismiss'."
               .formatted(ownIdCount));
     }
+    return notes;
   }
 
   /** Drops the repeats of a record, which one correction resolves together with the first. */

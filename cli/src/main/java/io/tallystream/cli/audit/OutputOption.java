@@ -7,13 +7,15 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The {@code --output} option. A failed export never leaves a file that looks complete. */
 final class OutputOption {
   interface ContentWriter {
-    void writeContent(OutputStream output) throws IOException, InterruptedException;
+    /** Returns the notes to print once the output is complete. */
+    List<String> writeContent(OutputStream output) throws IOException, InterruptedException;
   }
 
   @Option(
@@ -29,10 +31,10 @@ final class OutputOption {
     return file == null ? ledger.openBufferedRows(path) : ledger.openRows(path);
   }
 
-  void writeOutput(ContentWriter writer) throws IOException, InterruptedException {
+  /** Returns the writer's notes, after the file is durable. */
+  List<String> writeOutput(ContentWriter writer) throws IOException, InterruptedException {
     if (file == null) {
-      writer.writeContent(ReadCommand.openStandardOutput());
-      return;
+      return writer.writeContent(ReadCommand.openStandardOutput());
     }
     if (Files.exists(file)) {
       throw new IOException(
@@ -45,11 +47,13 @@ final class OutputOption {
     }
     Path partialFile = Files.createTempFile(directory, ".", ".partial");
     partialFile.toFile().deleteOnExit();
+    List<String> notes;
     try (FileOutputStream output = new FileOutputStream(partialFile.toFile())) {
-      writer.writeContent(output);
+      notes = writer.writeContent(output);
       output.getFD().sync();
     }
     Files.move(partialFile, file);
     OwnerOnlyFiles.syncPath(directory);
+    return notes;
   }
 }

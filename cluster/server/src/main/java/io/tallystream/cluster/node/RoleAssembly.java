@@ -14,6 +14,7 @@ import io.tallystream.cluster.routes.ArchiveRoutes;
 import io.tallystream.cluster.routes.BackupRoute;
 import io.tallystream.cluster.routes.DiskRoutes;
 import io.tallystream.cluster.routes.DismissalRoute;
+import io.tallystream.cluster.routes.InvoiceRoutes;
 import io.tallystream.cluster.routes.JobRoutes;
 import io.tallystream.cluster.routes.MembershipRoutes;
 import io.tallystream.cluster.routes.PendingRoute;
@@ -70,6 +71,7 @@ final class RoleAssembly {
     DashboardAssets.addRoutes(context.routes());
     AcceptedIdsRoute.addRoutes(context, coordinator);
     SourceRoutes.addRoutes(context, coordinator);
+    InvoiceRoutes.addRoutes(context, coordinator);
     PendingRoute.addRoute(context, coordinator);
     DismissalRoute.addRoute(context, coordinator);
     MembershipRoutes.addRoutes(context, coordinator);

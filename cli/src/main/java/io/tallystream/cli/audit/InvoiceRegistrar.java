@@ -1,0 +1,173 @@
+package io.tallystream.cli.audit;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cluster.admin.ClusterException;
+import io.tallystream.cluster.process.Json;
+import io.tallystream.cluster.routes.InvoiceRoutes;
+import io.tallystream.cluster.routes.InvoiceRoutes.Invoice;
+import io.tallystream.cluster.routes.InvoiceRoutes.Status;
+import io.tallystream.metering.BuiltInJobs;
+import io.tallystream.protocol.config.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import picocli.CommandLine.Option;
+
+/**
+ * Logs an invoice in the cluster before its rows are exported. The entry fixes the rows, so a
+ * repeated export has the same ones.
+ */
+final class InvoiceRegistrar {
+  private static final long POLL_INTERVAL_MILLIS = 200;
+
+  /** The options that override a refusal. */
+  static final class Overrides {
+    @Option(
+        names = "--ignore-earlier-invoices",
+        description =
+            "Export the invoice although it does not continue the logged ones. Usage may then be on two invoices, or on none.")
+    boolean ignoresEarlierInvoices;
+
+    @Option(
+        names = "--allow-unarchived",
+        description =
+            "Export the invoice although the archive lacks it. After a restore, its usage may be invoiced again.")
+    boolean allowsUnarchived;
+  }
+
+  /** {@code omittedPeriods} are closed, have rows, and are on no invoice. */
+  record Result(Invoice invoice, SortedSet<String> omittedPeriods) {}
+
+  private final LedgerConnection ledger;
+  private final OutputNameOption outputName;
+  private final Overrides overrides;
+  private final Duration timeout;
+
+  InvoiceRegistrar(
+      LedgerConnection ledger, OutputNameOption outputName, Overrides overrides, Duration timeout) {
+    this.ledger = ledger;
+    this.outputName = outputName;
+    this.overrides = overrides;
+    this.timeout = timeout;
+  }
+
+  /** Logs the invoice, or finds the one that this export repeats. */
+  Result registerInvoice(LocalDate period, long afterBatch)
+      throws IOException, InterruptedException {
+    Status status = fetchStatus();
+    // A concurrent export may take the next index, and the checks then start again.
+    while (selectHistory(status).findRepeated(period.toString(), afterBatch).isEmpty()) {
+      String body = Json.formatJson(createInvoice(status, period, afterBatch));
+      int index = status.invoices().size();
+      status =
+          Json.convertJson(ledger.putJson(InvoiceRoutes.PATH + "/" + index, body), Status.class);
+      if (status.invoices().size() <= index) {
+        throw new ClusterException(
+            "the leader did not log the invoice at index=%d; run the command again"
+                .formatted(index));
+      }
+    }
+    if (!overrides.allowsUnarchived) {
+      waitUntilArchived(status);
+    }
+    InvoiceHistory history = selectHistory(status);
+    return new Result(
+        history.findRepeated(period.toString(), afterBatch).orElseThrow(),
+        history.listOmittedPeriods());
+  }
+
+  private Invoice createInvoice(Status status, LocalDate period, long afterBatch)
+      throws IOException, InterruptedException {
+    checkClosed(status, period);
+    InvoiceHistory history = selectHistory(status);
+    if (!overrides.ignoresEarlierInvoices) {
+      history.checkNext(period.toString(), afterBatch);
+    }
+    if (status.archivePaused() && !overrides.allowsUnarchived) {
+      throw createArchiveRefusal(status);
+    }
+    long minBatch = Math.max(status.jobBatch(), afterBatch);
+    ledger.waitUntilVisible(minBatch);
+    long lastBatch = Math.max(minBatch, ledger.waitForBatch(0));
+    // A first invoice with a position follows invoices that release 0.4.0 exported without a log.
+    Optional<LocalDate> latestPeriod = history.findLatestPeriod().map(LocalDate::parse);
+    boolean passesPeriods = latestPeriod.map(period::isAfter).orElse(afterBatch == 0);
+    return new Invoice(
+        outputName.getName(),
+        period.toString(),
+        afterBatch,
+        lastBatch,
+        passesPeriods ? listPeriodsBetween(latestPeriod, period) : List.of(),
+        overrides.ignoresEarlierInvoices);
+  }
+
+  /** A job that is not built in may close its periods in another way, which is unknown here. */
+  private void checkClosed(Status status, LocalDate period) {
+    String closedThrough = status.closedThrough();
+    boolean isOpen =
+        closedThrough.isEmpty()
+            ? BuiltInJobs.NAMES.contains(ledger.getConfig().job().name())
+            : period.toString().compareTo(closedThrough) > 0;
+    if (isOpen) {
+      throw new MalformedDataException(
+          "the period from %1$s is open, so its later usage would be on no invoice; first run 'tally period close %1$s' (nothing was exported)"
+              .formatted(period));
+    }
+  }
+
+  /** Returns the periods with own rows after {@code start} and before {@code end}. */
+  private List<String> listPeriodsBetween(Optional<LocalDate> start, LocalDate end)
+      throws IOException, InterruptedException {
+    String path =
+        "/v1/totals?%s=0".formatted(LedgerExportCommand.ADJUSTMENT_FIELD)
+            + start
+                .map(
+                    day ->
+                        "&min.%s=%s".formatted(LedgerExportCommand.PERIOD_FIELD, day.plusDays(1)))
+                .orElse("");
+    SortedSet<Long> days = new TreeSet<>();
+    try (LedgerConnection.RowSource source = ledger.openRows(outputName.addParameter(path))) {
+      int field = source.schema().getFieldIndex(LedgerExportCommand.PERIOD_FIELD);
+      for (Columns page = new Columns(source.schema(), 0); source.readPage(page); page.clear()) {
+        for (int row = 0; row < page.getRowCount(); row++) {
+          if (page.getLong(field, row) < end.toEpochDay()) {
+            days.add(page.getLong(field, row));
+          }
+        }
+      }
+    }
+    return days.stream().map(day -> LocalDate.ofEpochDay(day).toString()).toList();
+  }
+
+  private void waitUntilArchived(Status initialStatus) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    for (Status status = initialStatus; !status.archived(); status = fetchStatus()) {
+      if (status.archivePaused() || System.nanoTime() - startNanos > timeout.toNanos()) {
+        throw createArchiveRefusal(status);
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  private Status fetchStatus() throws InterruptedException {
+    return Json.convertJson(ledger.readJson(Role.COORDINATOR, InvoiceRoutes.PATH), Status.class);
+  }
+
+  private InvoiceHistory selectHistory(Status status) {
+    return new InvoiceHistory(
+        status.invoices().stream()
+            .filter(invoice -> invoice.outputName().equals(outputName.getName()))
+            .toList());
+  }
+
+  private static ClusterException createArchiveRefusal(Status status) {
+    return new ClusterException(
+        "a restore would lose this invoice's batches, and their usage could be invoiced again. Run '%s' and repeat the export, or add --allow-unarchived (nothing was exported)"
+            .formatted(status.archivePaused() ? "tally archive resume" : "tally backup"));
+  }
+}
