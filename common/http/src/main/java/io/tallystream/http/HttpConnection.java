@@ -35,11 +35,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** How long a client may take to send a request's head, or to send or take the next bytes. */
   static final long CLIENT_TIMEOUT_SECONDS = 30;
 
-  /** An upload must deliver this much within each timeout. */
-  private static final int MIN_PROGRESS_BYTES = 64 << 10;
+  /** A client must send or take this much of a body within each timeout. */
+  static final int MIN_PROGRESS_BYTES = 64 << 10;
 
   /** Large enough that a body of unknown length does not count as a small request. */
   private static final int MIN_CHUNKED_CAPACITY = HttpRequest.MAX_BODY_BYTES / 64;
+
+  /** The limit on connections bounds the heap of these, so they are never refused. */
+  private static final int MAX_UNCOUNTED_RESPONSE_BYTES = 16 << 10;
 
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long SLOW_UPLOAD_NANOS = TimeUnit.SECONDS.toNanos(CLIENT_TIMEOUT_SECONDS);
@@ -58,6 +61,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private int bodyLength;
   private int maxBodyLength;
   private int reservedBytes;
+  private int reservedResponseBytes;
   private long startNanos;
   private long lastContentNanos;
   private boolean lengthDeclared;
@@ -118,6 +122,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     server.setIdle(this, false);
     setAwaitingClient(false);
     releaseBody();
+    releaseResponse();
     pipelinedInput.forEach(ReferenceCountUtil::release);
     pipelinedInput.clear();
     if (exchange != null) {
@@ -141,6 +146,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   int getReservedBytes() {
     return reservedBytes;
+  }
+
+  /** Returns whether a response may stay in the heap until the client has taken it. */
+  boolean reserveResponseBytes(int byteCount) {
+    if (byteCount <= MAX_UNCOUNTED_RESPONSE_BYTES) {
+      return true;
+    }
+    boolean isReserved = server.reserveResponseBytes(byteCount);
+    reservedResponseBytes = isReserved ? byteCount : 0;
+    return isReserved;
+  }
+
+  private void releaseResponse() {
+    server.releaseResponseBytes(reservedResponseBytes);
+    reservedResponseBytes = 0;
   }
 
   boolean isStalled() {
@@ -177,6 +197,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Continues with the next request after a response has been written. */
   void handleResponseEnd(boolean keepAlive) {
     releaseBody();
+    releaseResponse();
     responseComplete = true;
     server.setIdle(this, channel.isActive());
     setAwaitingClient(true);

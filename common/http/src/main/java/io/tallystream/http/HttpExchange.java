@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class HttpExchange implements HttpResponder {
   private static final Logger LOG = LoggerFactory.getLogger(HttpExchange.class);
 
+  private static final HttpResponse MEMORY_EXHAUSTED =
+      HttpResponse.createUnavailable("slow clients have yet to take too many responses; resend");
+
   private enum State {
     UNANSWERED,
     STREAMING,
@@ -62,12 +65,18 @@ final class HttpExchange implements HttpResponder {
   public void sendResponse(HttpResponse response) {
     executeInState(
         State.UNANSWERED,
-        () -> {
-          DefaultHttpResponse head = createHead(response);
-          HttpUtil.setContentLength(head, response.body().length());
-          channel.write(head);
-          writeLastContent(new DefaultLastHttpContent(wrapSlice(response.body())));
-        });
+        () ->
+            writeResponse(
+                connection.reserveResponseBytes(response.body().length())
+                    ? response
+                    : MEMORY_EXHAUSTED));
+  }
+
+  private void writeResponse(HttpResponse response) {
+    DefaultHttpResponse head = createHead(response);
+    HttpUtil.setContentLength(head, response.body().length());
+    channel.write(head);
+    writeLastContent(new DefaultLastHttpContent(wrapSlice(response.body())));
   }
 
   @Override
@@ -150,11 +159,23 @@ final class HttpExchange implements HttpResponder {
         });
   }
 
+  /** Writes in parts, each of which restarts the client's timeout once the socket has taken it. */
   private void writeContent(HttpContent content, Runnable onWritten) {
-    pendingWriteCount++;
     connection.setAwaitingClient(true);
+    ByteBuf bytes = content.content();
+    while (bytes.readableBytes() > HttpConnection.MIN_PROGRESS_BYTES) {
+      writePart(
+          new DefaultHttpContent(bytes.readRetainedSlice(HttpConnection.MIN_PROGRESS_BYTES)),
+          () -> {});
+    }
+    writePart(content, onWritten);
+    channel.flush();
+  }
+
+  private void writePart(HttpContent part, Runnable onWritten) {
+    pendingWriteCount++;
     channel
-        .writeAndFlush(content)
+        .write(part)
         .addListener(
             write -> {
               connection.setAwaitingClient(--pendingWriteCount > 0);

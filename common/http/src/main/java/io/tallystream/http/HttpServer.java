@@ -35,6 +35,7 @@ public final class HttpServer {
   private final PeerUserCheck peerUserCheck = new PeerUserCheck();
   private final long maxBufferedBytes;
   private long bufferedBytes;
+  private long unsentResponseBytes;
   private int connectionCount;
 
   private HttpServer(
@@ -171,5 +172,18 @@ public final class HttpServer {
 
   void releaseBytes(int byteCount) {
     bufferedBytes -= byteCount;
+  }
+
+  /** Responses have a limit of the same size as that of uploads. The last one may exceed it. */
+  boolean reserveResponseBytes(int byteCount) {
+    if (unsentResponseBytes >= maxBufferedBytes) {
+      return false;
+    }
+    unsentResponseBytes += byteCount;
+    return true;
+  }
+
+  void releaseResponseBytes(int byteCount) {
+    unsentResponseBytes -= byteCount;
   }
 }

@@ -92,6 +92,39 @@ class HttpServerTest {
   }
 
   @Test
+  void refusesLargeResponsesWhileSlowClientsHoldTheLimit() throws IOException {
+    HttpResponse large = HttpResponse.createJson(200, " ".repeat(HttpRequest.MAX_BODY_BYTES));
+    routes.addRoute(
+        "GET", "/large", Access.READ, (request, responder) -> responder.sendResponse(large));
+    String request = "GET /large HTTP/1.1\r\n" + CLOSE;
+    try (Socket slowClient = sendText(request)) {
+      assertThat(slowClient.getInputStream().read()).isEqualTo('H');
+
+      assertThat(exchangeText(request).substring(0, 12)).isEqualTo("HTTP/1.1 503");
+      assertThat(exchangeText("GET /items/1 HTTP/1.1\r\n" + CLOSE)).contains("200 OK");
+    }
+    await().until(() -> exchangeText(request).length() > HttpRequest.MAX_BODY_BYTES);
+  }
+
+  @Test
+  void sendsALargeChunkInPartsThatEachRestartTheTimeout() throws IOException {
+    routes.addRoute(
+        "GET",
+        "/large",
+        Access.READ,
+        (request, responder) -> {
+          responder.startStream(HttpResponse.createJson(200, ""));
+          responder.writeChunk(
+              ByteSlice.wrap("x".repeat(2 * 65_536 + 5).getBytes(UTF_8)), responder::finishStream);
+        });
+
+    String body = exchangeText("GET /large HTTP/1.1\r\n" + CLOSE).split("\r\n\r\n", -1)[1];
+
+    assertThat(body.replace("x".repeat(65_536), "PART").lines())
+        .endsWith("10000", "PART", "10000", "PART", "5", "xxxxx", "0");
+  }
+
+  @Test
   void answersPipelinedRequestsInOrder() throws IOException {
     String response =
         exchangeText("GET /items/1?q=%20a HTTP/1.1\r\n\r\nGET /items/2 HTTP/1.1\r\n" + CLOSE);

@@ -1,5 +1,6 @@
 package io.tallystream.protocol;
 
+import java.util.Optional;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.IdLayer.Cursor;
@@ -95,6 +96,51 @@ public final class PackedIdSet {
    */
   public IntervalSet findOverlaps(long siteId, long streamId, long first, long last) {
     IntervalSet overlaps = new IntervalSet();
+    visitOverlaps(
+        siteId, streamId, first, last, cursor -> overlaps.addInterval(cursor.first - 1, cursor.last));
+    return overlaps;
+  }
+
+  /** Returns how many of the stream's ids from {@code first} to {@code last} this set holds. */
+  public long countIds(long siteId, long streamId, long first, long last) {
+    long[] count = {0};
+    visitOverlaps(
+        siteId,
+        streamId,
+        first,
+        last,
+        cursor -> count[0] += Math.min(last, cursor.last) - Math.max(first, cursor.first) + 1);
+    return count[0];
+  }
+
+  /**
+   * Returns the stream's lowest interval that ends at or after {@code sequence}, shifted as by
+   * {@link #findOverlaps}. Another may adjoin it.
+   */
+  public Optional<IntervalSet.Interval> findNextInterval(long siteId, long streamId, long sequence) {
+    IntervalSet.Interval next = null;
+    int firstIndex = findSegment(siteId, streamId, sequence);
+    for (int index = firstIndex;
+        next == null && index < Math.min(segments.size(), firstIndex + 2);
+        index++) {
+      for (IdLayer layer : segments.get(index).layers()) {
+        for (Cursor cursor = layer.seekCursor(siteId, streamId, sequence);
+            cursor.isValid() && cursor.compareStart(siteId, streamId, Long.MAX_VALUE) <= 0;
+            cursor.advanceCursor()) {
+          if (cursor.isInStream(siteId, streamId) && cursor.last >= sequence) {
+            if (next == null || cursor.last < next.end()) {
+              next = new IntervalSet.Interval(cursor.first - 1, cursor.last);
+            }
+            break;
+          }
+        }
+      }
+    }
+    return Optional.ofNullable(next);
+  }
+
+  private void visitOverlaps(
+      long siteId, long streamId, long first, long last, Consumer<Cursor> visitor) {
     int lastIndex = segments.isEmpty() ? -1 : findSegment(siteId, streamId, last);
     for (int index = findSegment(siteId, streamId, first); index <= lastIndex; index++) {
       for (IdLayer layer : segments.get(index).layers()) {
@@ -102,12 +148,11 @@ public final class PackedIdSet {
             cursor.isValid() && cursor.compareStart(siteId, streamId, last) <= 0;
             cursor.advanceCursor()) {
           if (cursor.isInStream(siteId, streamId) && cursor.last >= first) {
-            overlaps.addInterval(cursor.first - 1, cursor.last);
+            visitor.accept(cursor);
           }
         }
       }
     }
-    return overlaps;
   }
 
   /** Passes each stream of a site to {@code visitor}, at least once. */

@@ -1,5 +1,7 @@
 package io.tallystream.cluster.routes;
 
+import io.tallystream.runtime.TaskExecutor;
+import java.util.function.Consumer;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cluster.context.NodeContext;
@@ -34,29 +36,45 @@ public final class AcceptedIdsRoute {
   /** Bounds the time that one request takes from the leader. */
   public static final int MAX_RUN_COUNT = 10_000;
 
+  private static final int MAX_PENDING_COUNT = 256;
+
   private static final HttpResponse NOT_LEADING =
       HttpResponse.createUnavailable("this coordinator is not the leader");
 
   /** The response. */
   public record Body(long acceptedCount) {}
 
-  private AcceptedIdsRoute() {}
+  private final NodeContext context;
+  private final Coordinator coordinator;
+
+  /** A request may read the whole index, which must not delay the leader's other computations. */
+  private final TaskExecutor executor;
+
+  /** Used on the main loop only. */
+  private int pendingCount;
+
+  private AcceptedIdsRoute(NodeContext context, Coordinator coordinator) {
+    this.context = context;
+    this.coordinator = coordinator;
+    executor = context.environment().createSerialExecutor("accepted-ids");
+  }
 
   public static void addRoutes(NodeContext context, Coordinator coordinator) {
+    AcceptedIdsRoute route = new AcceptedIdsRoute(context, coordinator);
     context
         .routes()
         .addRoute(
             "POST",
             PATH,
             Access.INGEST,
-            createHandler(context, coordinator, AcceptedIdsRoute::countIds));
+            route.createHandler(AcceptedIdsRoute::countIds));
     context
         .routes()
         .addRoute(
             "GET",
             HASHED_SITES_PATH,
             Access.INGEST,
-            createHandler(context, coordinator, AcceptedIdsRoute::listHashedSites));
+            route.createHandler(AcceptedIdsRoute::listHashedSites));
     context
         .routes()
         .addRoute(
@@ -81,34 +99,33 @@ public final class AcceptedIdsRoute {
     return HttpResponse.createError(403, "the credential does not cover site_id=" + siteId);
   }
 
-  private static HttpHandler createHandler(
-      NodeContext context,
-      Coordinator coordinator,
-      BiFunction<Metadata, HttpRequest, HttpResponse> query) {
+  private HttpHandler createHandler(BiFunction<Metadata, HttpRequest, HttpResponse> query) {
     return LeaderHandlers.runOnLeader(
         context.environment().getEventLoop(),
         coordinator,
         (request, responder) ->
-            answerRequest(
-                context, coordinator, metadata -> query.apply(metadata, request), responder));
+            answerRequest(metadata -> query.apply(metadata, request), responder));
   }
 
-  private static void answerRequest(
-      NodeContext context,
-      Coordinator coordinator,
-      Function<Metadata, HttpResponse> query,
-      HttpResponder responder) {
-
+  private void answerRequest(Function<Metadata, HttpResponse> query, HttpResponder responder) {
+    if (pendingCount == MAX_PENDING_COUNT) {
+      responder.sendResponse(
+          HttpResponse.createUnavailable(MAX_PENDING_COUNT + " reads of accepted ids are waiting"));
+      return;
+    }
+    pendingCount++;
+    Consumer<HttpResponse> onResponse =
+        response -> {
+          pendingCount--;
+          responder.sendResponse(response);
+        };
     Metadata metadata = coordinator.getMetadata();
-    context
-        .environment()
-        .getComputeExecutor()
-        .submitTask(
-            () -> query.apply(metadata),
-            responder::sendResponse,
-            failure ->
-                responder.sendResponse(
-                    HttpResponse.createError(500, "cannot read the accepted ids: " + failure)));
+    executor.submitTask(
+        () -> query.apply(metadata),
+        onResponse,
+        failure ->
+            onResponse.accept(
+                HttpResponse.createError(500, "cannot read the accepted ids: " + failure)));
   }
 
   private static HttpResponse listHashedSites(Metadata metadata, HttpRequest request) {
@@ -128,7 +145,6 @@ public final class AcceptedIdsRoute {
     } catch (MalformedDataException invalid) {
       return HttpResponse.createError(400, String.valueOf(invalid.getMessage()));
     }
-    long acceptedCount = 0;
     for (int index = 0; index < runs.getRunCount(); index++) {
       long siteId = runs.getSiteId(index);
       long firstSequence = runs.getFirstSequence(index);
@@ -140,9 +156,8 @@ public final class AcceptedIdsRoute {
         return HttpResponse.createError(
             400, "first_sequence=%s and count=%s are not a run".formatted(firstSequence, count));
       }
-      acceptedCount +=
-          metadata.countAcceptedIds(siteId, runs.getStreamId(index), firstSequence, count);
     }
+    long acceptedCount = metadata.getIds().createSearch().countIds(runs);
     return HttpResponse.createJson(200, Json.formatJson(new Body(acceptedCount)));
   }
 }

@@ -1,5 +1,6 @@
 package io.tallystream.cluster.routes;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cluster.context.NodeContext;
@@ -81,12 +82,21 @@ public final class SourceRoutes {
         page.getEntriesList().stream()
             .map(SourceEntry::getValue)
             .filter(value -> !value.isEmpty())
-            .map(value -> FileKeys.parseEntry(value).getSiteId())
+            .flatMap(value -> findSiteId(value).stream())
             .toList();
     String nextAfterKey =
         page.getTruncated() ? page.getEntries(page.getEntriesCount() - 1).getKey() : "";
     return HttpResponse.createJson(
         200, Json.formatJson(Map.of("site_ids", siteIds, "next_after_key", nextAfterKey)));
+  }
+
+  /** Release 0.4.0 also stored malformed entries, which name no site. */
+  private static Optional<Long> findSiteId(ByteString fileEntry) {
+    try {
+      return Optional.of(FileKeys.parseEntry(fileEntry).getSiteId());
+    } catch (MalformedDataException malformed) {
+      return Optional.empty();
+    }
   }
 
   private static void addRoute(

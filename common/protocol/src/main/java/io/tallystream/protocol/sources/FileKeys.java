@@ -1,5 +1,9 @@
 package io.tallystream.protocol.sources;
 
+import java.time.format.DateTimeParseException;
+import java.time.Instant;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.proto.FileFilter;
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.StreamKey;
@@ -25,6 +29,7 @@ public final class FileKeys {
   /** Changes with each registration of a file without a name, which serializes those. */
   public static final String UNNAMED_REVISION = "file/unnamed-revision";
 
+  private static final String FILTER_PREFIX = "file/filter/";
   private static final HexFormat HEX = HexFormat.of();
 
   private FileKeys() {}
@@ -40,7 +45,7 @@ public final class FileKeys {
 
   /** Returns the key of the filter that belongs to {@code summaryKey}. */
   public static String formatFilterKey(String summaryKey) {
-    return "file/filter/" + summaryKey.substring(SUMMARY_PREFIX.length());
+    return FILTER_PREFIX + summaryKey.substring(SUMMARY_PREFIX.length());
   }
 
   /**
@@ -58,6 +63,31 @@ public final class FileKeys {
    */
   public static long computeBlockedFingerprint(StreamKey stream) {
     return (stream.siteId() ^ stream.streamId()) | Long.MIN_VALUE;
+  }
+
+  /** Throws {@link MalformedDataException} if a reader of {@code key} would refuse its value. */
+  static void checkEntry(String key, ByteString value) {
+    if (value.isEmpty()) {
+      return;
+    }
+    if (key.startsWith(ENTRY_PREFIX)) {
+      parseEntry(value);
+    } else if (key.startsWith(SUMMARY_PREFIX)) {
+      ByteStrings.parseMessage(FileSummary.parser(), ByteStrings.toSlice(value));
+    } else if (key.startsWith(FILTER_PREFIX)) {
+      FileFilter filter = ByteStrings.parseMessage(FileFilter.parser(), ByteStrings.toSlice(value));
+      if (filter.getHashCount() < 1 || filter.getHashCount() > filter.getBits().size()) {
+        throw new MalformedDataException(
+            "key=%s has hash_count=%d, expected 1 to %d"
+                .formatted(key, filter.getHashCount(), filter.getBits().size()));
+      }
+    } else if (key.equals(LATEST_EARLIER_EVENT_TIME)) {
+      try {
+        Instant.parse(value.toStringUtf8());
+      } catch (DateTimeParseException invalid) {
+        throw new MalformedDataException("key=%s needs a time in ISO 8601".formatted(key));
+      }
+    }
   }
 
   public static FileEntry parseEntry(ByteString value) {

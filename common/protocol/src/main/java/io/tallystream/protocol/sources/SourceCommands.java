@@ -43,6 +43,7 @@ public final class SourceCommands {
     for (SourceUpdate.Change change : update.getChangesList()) {
       checkRange("key length", change.getKey().length(), 1, MAX_KEY_LENGTH);
       checkRange("value size", change.getValue().size(), 0, MAX_VALUE_BYTES);
+      FileKeys.checkEntry(change.getKey(), change.getValue());
       KafkaEntries.checkEntry(change.getKey(), change.getValue());
       EventConsumers.checkEntry(change.getKey(), change.getValue());
       if (!keys.add(change.getKey())) {

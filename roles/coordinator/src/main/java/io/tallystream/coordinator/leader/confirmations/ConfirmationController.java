@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.confirmations;
 
+import io.tallystream.coordinator.metadata.ids.IdSearch;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.proto.ConfirmationRequest;
 import io.tallystream.protocol.proto.ConfirmationStatus;
@@ -118,16 +119,15 @@ public final class ConfirmationController {
 
   private List<MissingRange> listAbsentRanges(ConfirmationRequest request) {
     List<MissingRange> absentRanges = new ArrayList<>();
+    IdSearch search = metadata.getIds().createSearch();
     for (int rangeIndex = 0; rangeIndex < request.getRangesCount(); rangeIndex++) {
-      List<QueriedRange> parts = metadata.getIds().listAbsentIds(request.getRanges(rangeIndex));
-      int partCount = Math.min(parts.size(), request.getMaxPartsPerRange());
-      for (int index = 0; index < partCount; index++) {
+      for (IdSearch.Run part :
+          search.listAbsentParts(request.getRanges(rangeIndex), request.getMaxPartsPerRange())) {
         absentRanges.add(
             MissingRange.newBuilder()
                 .setRangeIndex(rangeIndex)
-                .setFirstSequence(parts.get(index).getFirstSequence())
-                .setLastSequence(
-                    parts.get(index == partCount - 1 ? parts.size() - 1 : index).getLastSequence())
+                .setFirstSequence(part.first())
+                .setLastSequence(part.last())
                 .build());
       }
     }

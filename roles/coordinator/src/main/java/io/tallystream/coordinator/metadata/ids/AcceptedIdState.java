@@ -40,13 +40,9 @@ public final class AcceptedIdState {
     }
   }
 
-  /**
-   * Returns the parts of {@code range} that are not accepted. Call it as {@link #countAcceptedIds}.
-   */
-  public List<QueriedRange> listAbsentIds(QueriedRange range) {
-    synchronized (sequenceIndex) {
-      return sequenceIndex.listAbsentIds(range);
-    }
+  /** Returns a search for the ranges of one request. Use it off the main loop. */
+  public IdSearch createSearch() {
+    return new IdSearch(sequenceIndex);
   }
 
   /**

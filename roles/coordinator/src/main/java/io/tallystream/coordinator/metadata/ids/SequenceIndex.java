@@ -1,5 +1,11 @@
 package io.tallystream.coordinator.metadata.ids;
 
+import java.util.Spliterators;
+import java.util.Spliterator;
+import java.util.stream.StreamSupport;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.Optional;
 import io.tallystream.coordinator.metadata.ids.StreamTable.Column;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.IntervalSet;
@@ -214,26 +220,22 @@ public final class SequenceIndex {
       return 0;
     }
     long last = first + Math.min(count - 1, Long.MAX_VALUE - first);
-    return findOverlaps(siteId, streamId, first, last).listPresent(first - 1, last).stream()
-        .mapToLong(present -> present.end() - present.start())
-        .sum();
+    return packedIds.countIds(siteId, streamId, first, last)
+        + streamRecentOverlaps(siteId, streamId, first, last)
+            .mapToLong(
+                interval -> Math.min(last, interval.last()) - Math.max(first, interval.first()) + 1)
+            .sum();
   }
 
-  List<QueriedRange> listAbsentIds(QueriedRange range) {
-    return findOverlaps(
-            range.getSiteId(),
-            range.getStreamId(),
-            range.getFirstSequence(),
-            range.getLastSequence())
-        .listAbsent(range.getFirstSequence() - 1, range.getLastSequence())
-        .stream()
-        .map(
-            absent ->
-                range.toBuilder()
-                    .setFirstSequence(absent.start() + 1)
-                    .setLastSequence(absent.end())
-                    .build())
-        .toList();
+  /** Like {@link PackedIdSet#findNextInterval}, with the recent intervals too. */
+  Optional<IntervalSet.Interval> findNextInterval(long siteId, long streamId, long sequence) {
+    Optional<IntervalSet.Interval> recent =
+        streamRecentOverlaps(siteId, streamId, sequence, Long.MAX_VALUE)
+            .findFirst()
+            .map(interval -> new IntervalSet.Interval(interval.first() - 1, interval.last()));
+    return Stream.concat(
+            recent.stream(), packedIds.findNextInterval(siteId, streamId, sequence).stream())
+        .min(Comparator.comparingLong(IntervalSet.Interval::end));
   }
 
   /**
@@ -303,19 +305,27 @@ public final class SequenceIndex {
   /** Like {@link PackedIdSet#findOverlaps}, with the recent intervals too. */
   private IntervalSet findOverlaps(long siteId, long streamId, long first, long last) {
     IntervalSet overlaps = packedIds.findOverlaps(siteId, streamId, first, last);
-    int row = streams.findRow(siteId, streamId);
-    if (row != StreamTable.NO_ROW) {
-      NavigableMap<Long, Interval> lower = getLowerIntervals(row);
-      long start = Objects.requireNonNullElse(lower.floorKey(first), first);
-      List<Interval> candidates = new ArrayList<>(lower.subMap(start, true, last, true).values());
-      candidates.add(getHighestInterval(row));
-      for (Interval interval : candidates) {
-        if (interval.first() <= last && interval.last() >= first) {
-          overlaps.addInterval(interval.first() - 1, interval.last());
-        }
-      }
-    }
+    streamRecentOverlaps(siteId, streamId, first, last)
+        .forEach(interval -> overlaps.addInterval(interval.first() - 1, interval.last()));
     return overlaps;
+  }
+
+  /** The intervals are ascending, and are read lazily. */
+  private Stream<Interval> streamRecentOverlaps(long siteId, long streamId, long first, long last) {
+    int row = streams.findRow(siteId, streamId);
+    if (row == StreamTable.NO_ROW) {
+      return Stream.empty();
+    }
+    NavigableMap<Long, Interval> lower = getLowerIntervals(row);
+    long start = Objects.requireNonNullElse(lower.floorKey(first), first);
+    // The stream of a submap would first count all of its entries.
+    Stream<Interval> candidates =
+        StreamSupport.stream(
+            Spliterators.spliteratorUnknownSize(
+                lower.subMap(start, true, last, true).values().iterator(), Spliterator.ORDERED),
+            /* parallel= */ false);
+    return Stream.concat(candidates, Stream.of(getHighestInterval(row)))
+        .filter(interval -> interval.first() <= last && interval.last() >= first);
   }
 
   private long findPackedLast(int row, long siteId, long streamId) {
