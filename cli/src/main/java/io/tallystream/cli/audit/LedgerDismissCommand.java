@@ -18,10 +18,10 @@ import picocli.CommandLine.Option;
     name = "dismiss",
     description = {
       "Close open rejects without billing them, so that they can be deleted. It cannot be undone.",
-      "'tally ledger rejects' with the same options lists them."
+      "'tally ledger rejects' with the same options lists them. Give --to-batch the batch that it prints, so that later rejects stay open."
     },
     footer = {
-      "  tally ledger dismiss -d my-cluster --site 17 --reason sequence_conflict",
+      "  tally ledger dismiss -d my-cluster --site 17 --reason sequence_conflict --to-batch 4711",
       "  tally ledger dismiss -d my-cluster --to-batch 4711"
     })
 final class LedgerDismissCommand extends ReadCommand {

@@ -88,9 +88,14 @@ final class LedgerRejectsCommand extends ReadCommand {
     notes.add(
         "Exported %d rejected records as of batch %d."
             .formatted(printer.getRowCount(), source.batch()));
+    if (printer.getRowCount() > 0) {
+      notes.add(
+          "To dismiss these and no later ones, run 'tally ledger dismiss' with the same selection and --to-batch %d."
+              .formatted(Math.min(filterOptions.createFilter().getLastBatch(), source.batch())));
+    }
     if (ownIdCount > 0) {
       notes.add(
-          "%d of them may already be billed, so they keep their ids and sending them bills nothing. Export them with --bill-anyway, or run 'tally ledger dismiss'."
+          "%d of them may already be billed, so they keep their ids and sending them bills nothing. Export them with --bill-anyway, or dismiss them."
               .formatted(ownIdCount));
     }
     return notes;

@@ -1,12 +1,12 @@
 package io.tallystream.protocol;
 
-import java.util.Optional;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.IdLayer.Cursor;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -97,7 +97,11 @@ public final class PackedIdSet {
   public IntervalSet findOverlaps(long siteId, long streamId, long first, long last) {
     IntervalSet overlaps = new IntervalSet();
     visitOverlaps(
-        siteId, streamId, first, last, cursor -> overlaps.addInterval(cursor.first - 1, cursor.last));
+        siteId,
+        streamId,
+        first,
+        last,
+        cursor -> overlaps.addInterval(cursor.first - 1, cursor.last));
     return overlaps;
   }
 
@@ -117,7 +121,8 @@ public final class PackedIdSet {
    * Returns the stream's lowest interval that ends at or after {@code sequence}, shifted as by
    * {@link #findOverlaps}. Another may adjoin it.
    */
-  public Optional<IntervalSet.Interval> findNextInterval(long siteId, long streamId, long sequence) {
+  public Optional<IntervalSet.Interval> findNextInterval(
+      long siteId, long streamId, long sequence) {
     IntervalSet.Interval next = null;
     int firstIndex = findSegment(siteId, streamId, sequence);
     for (int index = firstIndex;

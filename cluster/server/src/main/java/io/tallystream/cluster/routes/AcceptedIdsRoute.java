@@ -1,7 +1,5 @@
 package io.tallystream.cluster.routes;
 
-import io.tallystream.runtime.TaskExecutor;
-import java.util.function.Consumer;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cluster.context.NodeContext;
@@ -16,8 +14,10 @@ import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.RunList;
+import io.tallystream.runtime.TaskExecutor;
 import java.util.Arrays;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Tells a sender how many ids of its {@link RunList} the committed plans have accepted. */
@@ -63,11 +63,7 @@ public final class AcceptedIdsRoute {
     AcceptedIdsRoute route = new AcceptedIdsRoute(context, coordinator);
     context
         .routes()
-        .addRoute(
-            "POST",
-            PATH,
-            Access.INGEST,
-            route.createHandler(AcceptedIdsRoute::countIds));
+        .addRoute("POST", PATH, Access.INGEST, route.createHandler(AcceptedIdsRoute::countIds));
     context
         .routes()
         .addRoute(

@@ -1,15 +1,15 @@
 package io.tallystream.protocol.sources;
 
-import java.time.format.DateTimeParseException;
-import java.time.Instant;
-import io.tallystream.api.data.MalformedDataException;
-import io.tallystream.protocol.proto.FileFilter;
 import com.google.protobuf.ByteString;
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.proto.FileEntryOrBuilder;
+import io.tallystream.protocol.proto.FileFilter;
 import io.tallystream.protocol.proto.FileSummary;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.HexFormat;
 
 /** The keys of the source registry for files without record ids. */

@@ -2,6 +2,7 @@ package io.tallystream.runtime.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
 import org.junit.jupiter.api.Test;
 
 class StoreUrlsTest {

@@ -13,13 +13,13 @@ public record RejectReport(
     long openCount, long openBytes, RefusedSites refusedSites, List<Alarm> alarms) {
   private static final int MAX_ALARM_SITE_COUNT = 20;
   private static final String CONFLICT_NEXT_STEP =
-      "Make the site use a new stream_id. Compare the records with `tally ledger rejects --site %1$d --reason sequence_conflict`. To bill them, run `tally ledger rejects --site %1$d --reason sequence_conflict --bill-anyway --output conflicts-%1$d.csv` and then `tally send conflicts-%1$d.csv`. Otherwise run `tally ledger dismiss --site %1$d --reason sequence_conflict`.";
+      "Make the site use a new stream_id. Compare the records with `tally ledger rejects --site %1$d --reason sequence_conflict`. To bill them, run `tally ledger rejects --site %1$d --reason sequence_conflict --bill-anyway --output conflicts-%1$d.csv` and then `tally send conflicts-%1$d.csv`. Otherwise run `tally ledger dismiss --site %1$d --reason sequence_conflict --to-batch BATCH`, with the batch that the comparison printed.";
   private static final String FULL_NEXT_STEP =
-      "Fix the cause, and export with `tally ledger rejects --site %1$d --output rejects-%1$d.csv`. Correct that file and run `tally send rejects-%1$d.csv`, or keep it and run `tally ledger dismiss --site %1$d`.";
+      "Fix the cause, and export with `tally ledger rejects --site %1$d --output rejects-%1$d.csv`. Correct that file and run `tally send rejects-%1$d.csv`, or keep it and run `tally ledger dismiss --site %1$d --to-batch BATCH`, with the batch that the export printed.";
   private static final AlarmType BUDGET_LOW =
       new AlarmType(
           "reject_budget_low",
-          "Before input is refused, export them with `tally ledger rejects --output rejects.csv`. Correct that file and run `tally send rejects.csv`, or keep it and run `tally ledger dismiss --site ID` for each site.");
+          "Before input is refused, export them with `tally ledger rejects --output rejects.csv`. Correct that file and run `tally send rejects.csv`, or keep it and run `tally ledger dismiss --site ID --to-batch BATCH` for each site, with the batch that the export printed.");
   private static final AlarmType TOTAL_WOULD_RESTART =
       new AlarmType(
           "total_would_restart",

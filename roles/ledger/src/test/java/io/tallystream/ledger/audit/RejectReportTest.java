@@ -39,6 +39,21 @@ class RejectReportTest {
   }
 
   @Test
+  void advisesOnlyDismissalsThatEndAtTheExportedBatch() {
+    List<SiteRejects> conflict = List.of(new SiteRejects(17, 2, 1, 0, 4));
+
+    assertThat(
+            List.of(
+                createReport(800),
+                createReport(1000),
+                RejectReport.createReport("ledger-0", conflict, BUDGET_BYTES)))
+        .allSatisfy(
+            report ->
+                assertThat(report.alarms().get(0).getNextStep())
+                    .containsPattern("`tally ledger dismiss [^`]* --to-batch BATCH`"));
+  }
+
+  @Test
   void raisesOneAlarmForOpenRejectsThatWouldRestartATotal() {
     List<SiteRejects> sites =
         List.of(new SiteRejects(3, 5, 0, 2, 10), new SiteRejects(17, 2, 0, 1, 4));

@@ -1,11 +1,10 @@
 package io.tallystream.coordinator.leader.confirmations;
 
-import io.tallystream.coordinator.metadata.ids.IdSearch;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.metadata.ids.IdSearch;
 import io.tallystream.protocol.proto.ConfirmationRequest;
 import io.tallystream.protocol.proto.ConfirmationStatus;
 import io.tallystream.protocol.proto.ConfirmationStatus.MissingRange;
-import io.tallystream.protocol.proto.QueriedRange;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.runtime.TaskExecutor;

@@ -5,7 +5,6 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.MetadataSnapshot;
-import io.tallystream.protocol.proto.QueriedRange;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;

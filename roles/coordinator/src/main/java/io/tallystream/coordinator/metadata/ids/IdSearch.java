@@ -4,7 +4,6 @@ import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.QueriedRange;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches a {@link SequenceIndex} for the ranges of one request. However they overlap, it reads

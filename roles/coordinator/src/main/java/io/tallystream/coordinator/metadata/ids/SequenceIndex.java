@@ -1,33 +1,32 @@
 package io.tallystream.coordinator.metadata.ids;
 
-import java.util.Spliterators;
-import java.util.Spliterator;
-import java.util.stream.StreamSupport;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.Optional;
 import io.tallystream.coordinator.metadata.ids.StreamTable.Column;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.PackedIdSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.StreamKey;
-import io.tallystream.protocol.proto.QueriedRange;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /**
  * The exact set of record ids that plans have accepted, as intervals per stream. Recent intervals

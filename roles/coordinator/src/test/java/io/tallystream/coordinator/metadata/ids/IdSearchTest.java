@@ -1,8 +1,9 @@
 package io.tallystream.coordinator.metadata.ids;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.tallystream.protocol.RunList;
+
 import io.tallystream.protocol.PackedIdSet;
+import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.QueriedRange;
 import java.util.ArrayList;
 import java.util.BitSet;
