@@ -115,7 +115,7 @@ final class NewClusterOptions {
         .setPartitionCount(partitionCount)
         .setBatchInterval(batchInterval)
         .setBasePort(basePort)
-        .setJob(new JobConfig(jobName, jobOptions, jobClasspath))
+        .setJob(new JobConfig(jobName, BuiltInJobs.completeNewOptions(jobName, jobOptions), jobClasspath))
         .setLedgerDatabase(ledgerOptions.getDatabase())
         .setArchiveUrl(getArchiveUrl())
         .putSettings(settings)
@@ -139,7 +139,10 @@ final class NewClusterOptions {
     addDifference(conflicts, given, "--partitions", spec.partitionCount());
     addDifference(conflicts, given, "--ledger-shards", spec.getNodes(Role.LEDGER).size());
     addDifference(conflicts, given, "--job", existing.job().name());
-    addDifference(conflicts, given, "--job-option", existing.job().options());
+    JobConfig job = existing.job();
+    if (!BuiltInJobs.completeNewOptions(job.name(), jobOptions).equals(job.options())) {
+      addDifference(conflicts, given, "--job-option", job.options());
+    }
     addDifference(conflicts, given, "--for-tests", existing.isForTests());
     // A URL with a password is refused here, before a message could repeat it.
     if (ledgerOptions.getDatabase() != null) {

@@ -19,6 +19,14 @@ public final class KeyedStream {
     this.partitionFieldCount = partitionFieldCount;
   }
 
+  /**
+   * Keeps all keys with an equal first field in one partition, as a join does. The rows that one
+   * record forwards to this stage may then differ in the other key fields.
+   */
+  public KeyedStream partitionByFirstField() {
+    return new KeyedStream(source, keyFields, 1);
+  }
+
   /** Keeps running aggregates. Each batch writes the rows of the keys that it changed. */
   public Pipeline aggregate(Aggregate... aggregates) {
     return createPipeline(keyFields, List.of(aggregates), Optional.empty(), false);

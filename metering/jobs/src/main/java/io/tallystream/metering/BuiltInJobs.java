@@ -1,5 +1,7 @@
 package io.tallystream.metering;
 
+import java.util.TreeMap;
+import java.util.Map;
 import io.tallystream.api.job.Job;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +12,16 @@ public final class BuiltInJobs {
       List.of(UsageTotalsJob.NAME, PeriodTotalsJob.NAME, SessionTotalsJob.NAME);
 
   private BuiltInJobs() {}
+
+  /** Returns {@code options} with those that a new cluster of the job {@code name} also needs. */
+  public static Map<String, String> completeNewOptions(String name, Map<String, String> options) {
+    Map<String, String> completed = new TreeMap<>(options);
+    if (name.equals(SessionTotalsJob.NAME)) {
+      completed.putIfAbsent(
+          SessionTotalsJob.STATE_VERSION, Integer.toString(SessionTotalsJob.LATEST_STATE_VERSION));
+    }
+    return completed;
+  }
 
   public static Optional<Job> findJob(String name) {
     return switch (name) {

@@ -74,6 +74,7 @@ public final class PeriodTotalsJob implements Job {
                         ? row.getBatchContext().batch()
                         : 0)
             .keyBy(SUBSCRIBER_ID, BILLING_PERIOD, RATING_GROUP, ADJUSTMENT_BATCH)
+            .partitionByFirstField()
             .aggregate(aggregates);
     return evictClosedPeriods(totals, parameters);
   }

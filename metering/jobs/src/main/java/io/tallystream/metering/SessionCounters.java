@@ -1,5 +1,7 @@
 package io.tallystream.metering;
 
+import io.tallystream.api.job.MutableRow;
+import org.jspecify.annotations.Nullable;
 import static io.tallystream.metering.UsageRecord.DOWNLINK_BYTES;
 import static io.tallystream.metering.UsageRecord.EVENT_TIME;
 import static io.tallystream.metering.UsageRecord.RATING_GROUP;
@@ -31,11 +33,14 @@ final class SessionCounters {
   static final Field DOWNLINK_DELTA = Field.ofInteger(DOWNLINK_BYTES.name());
   static final Field RECORD_COUNT = Field.ofInteger("record_count");
 
-  /** The forwarded rows. */
+  static final Field ACCOUNT_ID = Field.ofString("account_id");
+
+  /** The forwarded rows. From state version 2, {@link #ACCOUNT_ID} follows these fields. */
   static final Schema DELTAS =
       Schema.of(
           SUBSCRIBER_ID, BILLING_PERIOD, RATING_GROUP, UPLINK_DELTA, DOWNLINK_DELTA, RECORD_COUNT);
 
+  private static final String COUNTER_DECREASED = "counter_decreased";
   private static final Field LATEST_PERIOD = Field.ofDate("latest_period");
   private static final Field LATEST_EVENT_TIME = Field.ofTimestamp("latest_event_time");
 
@@ -60,36 +65,84 @@ final class SessionCounters {
 
   private SessionCounters() {}
 
+  /** The rows of {@code sessions} must have their subscriber's {@link #ACCOUNT_ID}. */
   static Pipeline defineStage(KeyedStream sessions) {
+    return sessions.process(
+        List.of(RATING_GROUP, UPLINK_BYTES, DOWNLINK_BYTES),
+        List.of(LATEST_PERIOD, LATEST_EVENT_TIME, EARLIER_PERIODS, SessionAccounts.PERIOD_ACCOUNTS),
+        (update, session) -> {
+          checkUpdate(update, session);
+          session.setLong(RATING_GROUP, update.getLong(RATING_GROUP));
+          applyUpdate(update, session, selectAccount(update, session));
+        });
+  }
+
+  /** The key of {@code sessions} has the rating group, and the next stage joins the accounts. */
+  static Pipeline defineVersion1Stage(KeyedStream sessions) {
     return sessions.process(
         List.of(UPLINK_BYTES, DOWNLINK_BYTES),
         List.of(LATEST_PERIOD, LATEST_EVENT_TIME, EARLIER_PERIODS),
-        SessionCounters::applyUpdate);
+        (update, session) -> applyUpdate(update, session, null));
   }
 
-  private static void applyUpdate(Row update, KeyedState session) {
+  private static void checkUpdate(Row update, KeyedState session) {
+    if (session.isNew()) {
+      return;
+    }
+    // The update does not say whether its counters continue the session's or are the group's own.
+    if (update.getLong(RATING_GROUP) != session.getLong(RATING_GROUP)) {
+      throw new RecordRejectedException("rating_group_changed");
+    }
+    Counters previous = readCounters(session);
+    if (update.getLong(EVENT_TIME) < session.getLong(LATEST_EVENT_TIME)
+        && !previous.takeMaximum(readCounters(update)).equals(previous)) {
+      throw new RecordRejectedException(COUNTER_DECREASED);
+    }
+  }
+
+  /**
+   * Returns the account of the update's rows. The usage that a delayed update moves is a part of
+   * what the first update of the next period with one has billed, so it stays with that account.
+   */
+  private static String selectAccount(Row update, KeyedState session) {
+    long period = update.getLong(BILLING_PERIOD);
+    String accountId = update.getString(ACCOUNT_ID);
+    if (session.isNew() || period > session.getLong(LATEST_PERIOD)) {
+      SessionAccounts.addPeriod(session, period, accountId);
+    } else if (period < session.getLong(LATEST_PERIOD)) {
+      NavigableMap<Long, Counters> countersByPeriod = readPeriods(session);
+      accountId =
+          SessionAccounts.getAccountId(session, countersByPeriod.tailMap(period, false).firstKey());
+      if (!countersByPeriod.containsKey(period)) {
+        SessionAccounts.addPeriod(session, period, accountId);
+      }
+    }
+    return accountId;
+  }
+
+  private static void applyUpdate(Row update, KeyedState session, @Nullable String accountId) {
     long period = update.getLong(BILLING_PERIOD);
     Counters previous = readCounters(session);
     Counters latest = previous.takeMaximum(readCounters(update));
     if (session.isNew() || update.getLong(EVENT_TIME) > session.getLong(LATEST_EVENT_TIME)) {
       if (!latest.equals(readCounters(update))) {
         // The counter has restarted or wrapped, and the maximum would omit the usage since then.
-        throw new RecordRejectedException("counter_decreased");
+        throw new RecordRejectedException(COUNTER_DECREASED);
       }
       session.setLong(LATEST_EVENT_TIME, update.getLong(EVENT_TIME));
     }
     if (session.isNew() || period == session.getLong(LATEST_PERIOD)) {
       session.setLong(LATEST_PERIOD, period);
-      forwardDelta(update, session, period, latest.subtractCounters(previous));
+      forwardDelta(update, session, period, latest.subtractCounters(previous), accountId);
     } else {
-      applyAcrossPeriods(update, session);
+      applyAcrossPeriods(update, session, accountId);
     }
     session
         .setLong(UPLINK_BYTES, latest.uplinkBytes())
         .setLong(DOWNLINK_BYTES, latest.downlinkBytes());
   }
 
-  private static void applyAcrossPeriods(Row update, KeyedState session) {
+  private static void applyAcrossPeriods(Row update, KeyedState session, @Nullable String accountId) {
     long period = update.getLong(BILLING_PERIOD);
     NavigableMap<Long, Counters> countersByPeriod = readPeriods(session);
     Map.Entry<Long, Counters> floor = countersByPeriod.floorEntry(period);
@@ -99,7 +152,7 @@ final class SessionCounters {
       Counters raised = entry.getValue().takeMaximum(readCounters(update));
       Counters increase = raised.subtractCounters(entry.setValue(raised));
       if (entry.getKey() == period || !increase.equals(earlierIncrease)) {
-        forwardDelta(update, session, entry.getKey(), increase.subtractCounters(earlierIncrease));
+        forwardDelta(update, session, entry.getKey(), increase.subtractCounters(earlierIncrease), accountId);
       }
       earlierIncrease = increase;
     }
@@ -133,8 +186,8 @@ final class SessionCounters {
     return new Counters(row.getLong(UPLINK_BYTES), row.getLong(DOWNLINK_BYTES));
   }
 
-  private static void forwardDelta(Row update, KeyedState session, long period, Counters delta) {
-    session
+  private static void forwardDelta(Row update, KeyedState session, long period, Counters delta, @Nullable String accountId) {
+    MutableRow forwarded = session
         .forwardRow()
         .setLong(SUBSCRIBER_ID, update.getLong(SUBSCRIBER_ID))
         .setLong(BILLING_PERIOD, period)
@@ -142,5 +195,8 @@ final class SessionCounters {
         .setLong(UPLINK_DELTA, delta.uplinkBytes())
         .setLong(DOWNLINK_DELTA, delta.downlinkBytes())
         .setLong(RECORD_COUNT, period == update.getLong(BILLING_PERIOD) ? 1 : 0);
+    if (accountId != null) {
+      forwarded.setString(ACCOUNT_ID, accountId);
+    }
   }
 }

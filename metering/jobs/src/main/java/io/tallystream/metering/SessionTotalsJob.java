@@ -1,5 +1,6 @@
 package io.tallystream.metering;
 
+import static io.tallystream.metering.SessionCounters.ACCOUNT_ID;
 import static io.tallystream.metering.PeriodTotalsJob.ADJUSTMENT_BATCH;
 import static io.tallystream.metering.SessionCounters.BILLING_PERIOD;
 import static io.tallystream.metering.SessionCounters.DOWNLINK_DELTA;
@@ -44,13 +45,21 @@ public final class SessionTotalsJob implements Job {
    */
   public static final String REQUIRE_START_DATE = "require_session_start_date";
 
+  /**
+   * The parameter that selects the key and the fields of a session, which no upgrade can change. It
+   * is absent, or 1, in a cluster that release 0.4 created. A new cluster gets {@link
+   * #LATEST_STATE_VERSION}.
+   */
+  public static final String STATE_VERSION = "state_version";
+
+  public static final int LATEST_STATE_VERSION = 2;
+
   public static final Field SESSION_ID = Field.ofString("session_id");
   public static final Field SESSION_START_DATE = Field.ofDate("session_start_date").asOptional();
   public static final Schema SCHEMA =
       UsageRecord.SCHEMA.appendFields(List.of(SESSION_ID, SESSION_START_DATE));
 
   private static final long DAY_MILLIS = 86_400_000;
-  private static final Field ACCOUNT_ID = Field.ofString("account_id");
   private static final Field ALLOWANCE_BYTES =
       Field.ofInteger("allowance_bytes", 0, Long.MAX_VALUE);
   private static final Field THRESHOLD_PERCENT = Field.ofInteger("threshold_percent", 0, 100);
@@ -84,7 +93,8 @@ public final class SessionTotalsJob implements Job {
         PeriodTotalsJob.TIME_ZONE,
         PeriodTotalsJob.CLOSED_THROUGH,
         SESSIONS_CLOSED_THROUGH,
-        REQUIRE_START_DATE);
+        REQUIRE_START_DATE,
+        STATE_VERSION);
     return defineSessions(updates, parameters)
         .forwardTo(defineSubscribers(parameters))
         .forwardTo(defineAccounts(parameters));
@@ -104,7 +114,7 @@ public final class SessionTotalsJob implements Job {
                     SESSIONS_CLOSED_THROUGH,
                     text -> Map.of(KeyBound.CLOSED_THROUGH, LocalDate.parse(text).toString()))
                 .orElse(Map.of()));
-    KeyedStream sessions =
+    RecordStream checked =
         checkStartDates(UsageRecord.rejectLargeVolumes(updates), parameters)
             .rejectIf(row -> row.getString(SESSION_ID).isEmpty(), "session_id_empty")
             .withLong(
@@ -114,11 +124,26 @@ public final class SessionTotalsJob implements Job {
                         BillingCalendar.getEpochDay(
                             row.getLong(EVENT_TIME),
                             row.getBatchContext().zoneRules().orElse(localRules)),
-                        1))
-            .keyBy(SUBSCRIBER_ID, SESSION_ID, RATING_GROUP, SESSION_START_DATE);
-    return SessionCounters.defineStage(sessions)
-        .closeBy(SESSION_START_DATE, bound)
-        .nameOutput("sessions");
+                        1));
+    Pipeline sessions =
+        hasVersion1State(parameters)
+            ? SessionCounters.defineVersion1Stage(
+                checked.keyBy(SUBSCRIBER_ID, SESSION_ID, RATING_GROUP, SESSION_START_DATE))
+            : SessionCounters.defineStage(
+                checked.join(ACCOUNTS).keyBy(SUBSCRIBER_ID, SESSION_ID, SESSION_START_DATE));
+    return sessions.closeBy(SESSION_START_DATE, bound).nameOutput("sessions");
+  }
+
+  private static boolean hasVersion1State(JobParameters parameters) {
+    return parameters.findValue(STATE_VERSION, SessionTotalsJob::parseStateVersion).orElse(1) == 1;
+  }
+
+  private static int parseStateVersion(String text) {
+    int version = Integer.parseInt(text);
+    if (version < 1 || version > LATEST_STATE_VERSION) {
+      throw new IllegalArgumentException("expected 1 to " + LATEST_STATE_VERSION);
+    }
+    return version;
   }
 
   private static RecordStream checkStartDates(RecordStream updates, JobParameters parameters) {
@@ -150,7 +175,9 @@ public final class SessionTotalsJob implements Job {
 
   private static Pipeline defineSubscribers(JobParameters parameters) {
     return PeriodTotalsJob.aggregateByPeriod(
-        Pipeline.readFrom(SessionCounters.DELTAS).join(ACCOUNTS),
+        hasVersion1State(parameters)
+            ? Pipeline.readFrom(SessionCounters.DELTAS).join(ACCOUNTS)
+            : Pipeline.readFrom(SessionCounters.DELTAS.appendFields(List.of(ACCOUNT_ID))),
         parameters,
         Aggregate.sum(UPLINK_DELTA),
         Aggregate.sum(DOWNLINK_DELTA),

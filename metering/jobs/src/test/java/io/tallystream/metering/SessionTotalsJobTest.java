@@ -26,7 +26,11 @@ class SessionTotalsJobTest {
           "true");
 
   private final SessionTotalsJob job = new SessionTotalsJob();
-  private final JobTester tester = new JobTester(job, Instant.parse("2026-01-02T00:00:00Z"));
+  private final JobTester tester =
+      new JobTester(
+          job,
+          Instant.parse("2026-01-02T00:00:00Z"),
+          BuiltInJobs.completeNewOptions(SessionTotalsJob.NAME, Map.of()));
 
   @Test
   void movesUsageToEarlierMonthWhenItsUpdateArrivesLate() {
@@ -141,20 +145,14 @@ class SessionTotalsJobTest {
         .containsExactly(createRow("1", DECEMBER, 0, 0, 5000, 5000, 3));
   }
 
-  /** Expected to fail; see docs/known-issues.md. */
   @Test
   void reportsRestartedCounterThatArrivesBeforeEarlierUpdate() {
     addUpdate("1", 1, 100);
     addUpdate("1", 0, 5000);
     List<String> reasons = tester.runBatch().getRejectReasons();
-    assumeFalse(
-        reasons.isEmpty()
-            && tester.getLedgerRows().contains(createRow("1", DECEMBER, 0, 0, 5000, 5000, 2)),
-        "failed as expected: 100 bytes are neither billed nor rejected");
     assertThat(reasons).containsExactly("counter_decreased");
   }
 
-  /** Expected to fail; see docs/known-issues.md. */
   @Test
   void subtractsMovedUsageFromAccountThatWasBilledForIt() {
     tester.loadLookupTable(SessionTotalsJob.ACCOUNTS, List.of(createRow("1", "former")));
@@ -165,12 +163,46 @@ class SessionTotalsJobTest {
     tester.runBatch();
     assertThat(tester.getLedgerRows()).contains(createRow("1", JANUARY, 0, 0, 500, 500, 1));
     List<List<Object>> rows = tester.getLedgerRows("accounts");
-    assumeFalse(
-        rows.contains(createRow("current", JANUARY, 0, -3000, -3000, 0)),
-        "failed as expected: rows=" + rows);
     assertThat(rows)
         .filteredOn(row -> row.get(1).equals(JANUARY))
         .containsExactly(createRow("former", JANUARY, 0, 500, 500, 1));
+  }
+
+  @Test
+  void movedUsageStaysWithItsAccountAfterLaterUsageOfAnother() {
+    tester.loadLookupTable(SessionTotalsJob.ACCOUNTS, List.of(createRow("1", "a = b")));
+    addUpdate("1", 2, 3500);
+    tester.runBatch();
+    tester.loadLookupTable(SessionTotalsJob.ACCOUNTS, List.of(createRow("1", "current")));
+    addUpdate("1", 3, 4000);
+    addUpdate("1", 0, 1000);
+    addUpdate("1", 1, 3000);
+    tester.runBatch();
+    assertThat(tester.getLedgerRows("accounts"))
+        .containsExactlyInAnyOrder(
+            createRow("a = b", DECEMBER, 0, 3000, 3000, 2),
+            createRow("a = b", JANUARY, 0, 500, 500, 1),
+            createRow("current", JANUARY, 0, 500, 500, 1));
+  }
+
+  @Test
+  void rejectsUpdateWithAnotherRatingGroup() {
+    Instant time = Instant.parse("2025-12-31T00:00:00Z");
+    tester.addRecord("1", time, 7, 1000, 0, "session", START);
+    tester.addRecord("1", time.plusSeconds(1), 8, 1500, 0, "session", START);
+    assertThat(tester.runBatch().getRejectReasons()).containsExactly("rating_group_changed");
+    assertThat(tester.getLedgerRows()).containsExactly(createRow("1", DECEMBER, 7, 0, 1000, 0, 1));
+  }
+
+  @Test
+  void clusterWithoutStateVersionKeepsItsSessionKey() {
+    JobTester earlier = new JobTester(job, Instant.parse("2026-01-02T00:00:00Z"));
+    earlier.addRecord("1", Instant.parse("2025-12-31T00:00:00Z"), 7, 5, 6, "session", START);
+    earlier.runBatch();
+    assertThat(earlier.getLedgerRows("sessions"))
+        .containsExactly(createRow("1", "session", 7, START, 5, 6));
+    assertThatThrownBy(() -> earlier.upgradeJob(job, Map.of(SessionTotalsJob.STATE_VERSION, "2")))
+        .hasMessageContaining("incompatible upgrade");
   }
 
   private void addUpdate(String subscriberId, int dayIndex, long counterBytes) {

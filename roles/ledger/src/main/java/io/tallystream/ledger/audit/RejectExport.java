@@ -1,5 +1,6 @@
 package io.tallystream.ledger.audit;
 
+import io.tallystream.protocol.SessionRejects;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
@@ -109,10 +110,11 @@ public final class RejectExport {
     };
   }
 
-  private static boolean mayBeCounted(RejectRows rejects, int row) {
+  private boolean mayBeCounted(RejectRows rejects, int row) {
     String reason = rejects.getReason(row);
     return rejects.isPartlyCounted(row)
         || CorrectionIds.isReusedId(reason)
-        || CorrectionIds.isPossibleCopy(reason);
+        || CorrectionIds.isPossibleCopy(reason)
+        || SessionRejects.mayBeCounted(reason, schemas.inputSchema());
   }
 }

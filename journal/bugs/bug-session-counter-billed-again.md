@@ -1,0 +1,19 @@
+# `session-totals` billed a counter again, or to the wrong account
+
+Independent, model-run tests found the first two cases. The others were known issues.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A session reported 1,000 and then 1,500 bytes in another rating group, and was billed 2,500. | The rating group was part of the session's key. | It is now state, and another group is rejected as `rating_group_changed`. |
+| The correction of an evicted session's reject billed its whole counter again. | The export gave it a new id, like a record that is in no total. | Such rejects keep their own ids, unless they are exported with `--bill-anyway`. |
+| After a change of account, a delayed update made the new account's later month negative. | The second stage joined the current account. | The first stage joins it, and remembers the account of each period's first update. With counters that never decrease, all moved usage is a part of that update's increase. |
+| A restart was missed if its counters arrived first. | Only a later and lower update was refused. | An earlier and higher one is refused too. |
+
+Billing each increase to its update's rating group was not chosen. The groups' totals would depend on the order of arrival, and a source with one counter per group would be billed too little without a reject.
+
+All but the second fix need another key or other state, so they are selected by the job option `state_version=2`, which every new cluster gets. A cluster of release 0.4 keeps its behaviour: the counters of one session can be in several partitions there, and nothing says whether they are one counter or several.
+A restart whose counters pass the old ones between two updates looks exactly like a session that continues, so no check can find it.
+
+The cost is the account id in each session's state and in each forwarded row. Sessions are now partitioned by subscriber, for which the job API has `partitionByFirstField`.
+
+Tests: `SessionTotalsJobTest`, `regressions/session_correction_bills_counter_again.py` and `regressions/rating_group_change_bills_counter_again.py`.
