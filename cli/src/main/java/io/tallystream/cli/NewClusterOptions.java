@@ -115,7 +115,9 @@ final class NewClusterOptions {
         .setPartitionCount(partitionCount)
         .setBatchInterval(batchInterval)
         .setBasePort(basePort)
-        .setJob(new JobConfig(jobName, BuiltInJobs.completeNewOptions(jobName, jobOptions), jobClasspath))
+        .setJob(
+            new JobConfig(
+                jobName, BuiltInJobs.completeNewOptions(jobName, jobOptions), jobClasspath))
         .setLedgerDatabase(ledgerOptions.getDatabase())
         .setArchiveUrl(getArchiveUrl())
         .putSettings(settings)

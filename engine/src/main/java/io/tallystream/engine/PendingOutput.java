@@ -26,6 +26,11 @@ record PendingOutput(
   }
 
   @Override
+  public long getRetainedBytes() {
+    return rows.getSerializedSize() + forwardedBlocks.stream().mapToLong(ByteSlice::length).sum();
+  }
+
+  @Override
   public SchemaVersion getRankSchema() {
     return rankSchema;
   }

@@ -30,6 +30,9 @@ public interface ReduceResult {
    */
   PartitionOutput completeOutput(Map<Integer, ByteSlice> recordsByRange);
 
+  /** Returns roughly the heap that this result and its output take. */
+  long getRetainedBytes();
+
   /** Returns one opaque block for each partition of the next stage; none in the last stage. */
   List<ByteSlice> getForwardedBlocks();
 }

@@ -1,10 +1,10 @@
 package io.tallystream.metering;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.tallystream.api.job.Job;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** The jobs that need no JAR, by name. */
 public final class BuiltInJobs {

@@ -12,8 +12,8 @@ import java.util.Arrays;
 /** Remembers the account that was billed for the first usage of each of a session's periods. */
 final class SessionAccounts {
   /**
-   * For each period with an account: its epoch day, an equals sign, the URL-encoded account id and a
-   * space.
+   * For each period with an account: its epoch day, an equals sign, the URL-encoded account id and
+   * a space.
    */
   static final Field PERIOD_ACCOUNTS = Field.ofString("period_accounts");
 

@@ -1,7 +1,5 @@
 package io.tallystream.metering;
 
-import io.tallystream.api.job.MutableRow;
-import org.jspecify.annotations.Nullable;
 import static io.tallystream.metering.UsageRecord.DOWNLINK_BYTES;
 import static io.tallystream.metering.UsageRecord.EVENT_TIME;
 import static io.tallystream.metering.UsageRecord.RATING_GROUP;
@@ -12,6 +10,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.KeyedState;
 import io.tallystream.api.job.KeyedStream;
+import io.tallystream.api.job.MutableRow;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.RecordRejectedException;
 import io.tallystream.api.job.Row;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the cumulative counters of a session into usage by billing period.
@@ -142,7 +142,8 @@ final class SessionCounters {
         .setLong(DOWNLINK_BYTES, latest.downlinkBytes());
   }
 
-  private static void applyAcrossPeriods(Row update, KeyedState session, @Nullable String accountId) {
+  private static void applyAcrossPeriods(
+      Row update, KeyedState session, @Nullable String accountId) {
     long period = update.getLong(BILLING_PERIOD);
     NavigableMap<Long, Counters> countersByPeriod = readPeriods(session);
     Map.Entry<Long, Counters> floor = countersByPeriod.floorEntry(period);
@@ -152,7 +153,8 @@ final class SessionCounters {
       Counters raised = entry.getValue().takeMaximum(readCounters(update));
       Counters increase = raised.subtractCounters(entry.setValue(raised));
       if (entry.getKey() == period || !increase.equals(earlierIncrease)) {
-        forwardDelta(update, session, entry.getKey(), increase.subtractCounters(earlierIncrease), accountId);
+        forwardDelta(
+            update, session, entry.getKey(), increase.subtractCounters(earlierIncrease), accountId);
       }
       earlierIncrease = increase;
     }
@@ -186,15 +188,17 @@ final class SessionCounters {
     return new Counters(row.getLong(UPLINK_BYTES), row.getLong(DOWNLINK_BYTES));
   }
 
-  private static void forwardDelta(Row update, KeyedState session, long period, Counters delta, @Nullable String accountId) {
-    MutableRow forwarded = session
-        .forwardRow()
-        .setLong(SUBSCRIBER_ID, update.getLong(SUBSCRIBER_ID))
-        .setLong(BILLING_PERIOD, period)
-        .setLong(RATING_GROUP, update.getLong(RATING_GROUP))
-        .setLong(UPLINK_DELTA, delta.uplinkBytes())
-        .setLong(DOWNLINK_DELTA, delta.downlinkBytes())
-        .setLong(RECORD_COUNT, period == update.getLong(BILLING_PERIOD) ? 1 : 0);
+  private static void forwardDelta(
+      Row update, KeyedState session, long period, Counters delta, @Nullable String accountId) {
+    MutableRow forwarded =
+        session
+            .forwardRow()
+            .setLong(SUBSCRIBER_ID, update.getLong(SUBSCRIBER_ID))
+            .setLong(BILLING_PERIOD, period)
+            .setLong(RATING_GROUP, update.getLong(RATING_GROUP))
+            .setLong(UPLINK_DELTA, delta.uplinkBytes())
+            .setLong(DOWNLINK_DELTA, delta.downlinkBytes())
+            .setLong(RECORD_COUNT, period == update.getLong(BILLING_PERIOD) ? 1 : 0);
     if (accountId != null) {
       forwarded.setString(ACCOUNT_ID, accountId);
     }

@@ -1,7 +1,7 @@
 package io.tallystream.metering;
 
-import static io.tallystream.metering.SessionCounters.ACCOUNT_ID;
 import static io.tallystream.metering.PeriodTotalsJob.ADJUSTMENT_BATCH;
+import static io.tallystream.metering.SessionCounters.ACCOUNT_ID;
 import static io.tallystream.metering.SessionCounters.BILLING_PERIOD;
 import static io.tallystream.metering.SessionCounters.DOWNLINK_DELTA;
 import static io.tallystream.metering.SessionCounters.RECORD_COUNT;
@@ -18,7 +18,6 @@ import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.KeyBound;
 import io.tallystream.api.job.KeyedState;
-import io.tallystream.api.job.KeyedStream;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.RecordStream;

@@ -3,7 +3,6 @@ package io.tallystream.metering;
 import static io.tallystream.engine.testkit.JobTester.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tallystream.engine.testkit.JobTester;
 import java.time.Duration;

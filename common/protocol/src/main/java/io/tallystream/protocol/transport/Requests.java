@@ -196,6 +196,8 @@ public final class Requests {
     public void cancelRequest() {
       timer.cancel();
       outgoingById.remove(envelope.getRequest().getId());
+      // A caller may keep this call, which must not retain a large request.
+      envelope = Envelope.newBuilder().setRequest(envelope.getRequest()).build();
     }
 
     void sendEnvelope() {

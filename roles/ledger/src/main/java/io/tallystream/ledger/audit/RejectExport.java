@@ -1,6 +1,5 @@
 package io.tallystream.ledger.audit;
 
-import io.tallystream.protocol.SessionRejects;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
@@ -9,6 +8,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.formats.FormulaEscape;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RejectFilters;
+import io.tallystream.protocol.SessionRejects;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import java.io.IOException;

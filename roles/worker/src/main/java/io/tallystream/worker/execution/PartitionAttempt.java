@@ -85,6 +85,13 @@ final class PartitionAttempt {
   private int branchId;
   private long committedBatch;
   private long inputBytes;
+
+  /** The size of the largest output since the attempt last held none. */
+  private long maxOutputBytes;
+
+  /** The batches that the running task reduces. */
+  private int runningBatchCount;
+
   private List<BootstrapRequest> bootstrapChunks = List.of();
 
   PartitionAttempt(AttemptSpec spec, SpillableState state) {
@@ -167,6 +174,7 @@ final class PartitionAttempt {
 
   void finishTask() {
     runningTask = null;
+    runningBatchCount = 0;
     state.finishUse();
     if (phase == Phase.ENDED) {
       state.discardState();
@@ -191,8 +199,19 @@ final class PartitionAttempt {
     }
   }
 
-  /** Adds the size of a batch's input to its moving average. */
+  /** Returns the expected size of the next output. */
+  long getMaxOutputBytes() {
+    return maxOutputBytes;
+  }
+
+  /** Returns an upper estimate of the heap that the held outputs and those in progress take. */
+  long estimateOutputBytes() {
+    return maxOutputBytes * (outputs.size() + keptOutputs.size() + runningBatchCount);
+  }
+
+  /** Notes a batch of the next task, and adds the size of its input to the moving average. */
   void recordInput(long byteCount) {
+    runningBatchCount++;
     inputBytes += inputBytes == 0 ? byteCount : (byteCount - inputBytes) / 8;
   }
 
@@ -200,6 +219,10 @@ final class PartitionAttempt {
   void addOutputs(BatchHeader lastHeader, List<UncommittedOutput> newOutputs) {
     appliedBatch = lastHeader.getBatch();
     branchId = lastHeader.getBranchId();
+    if (outputs.isEmpty() && keptOutputs.isEmpty() && !newOutputs.isEmpty()) {
+      maxOutputBytes = 0;
+    }
+    newOutputs.forEach(output -> maxOutputBytes = Math.max(maxOutputBytes, output.retainedBytes));
     outputs.addAll(newOutputs);
   }
 

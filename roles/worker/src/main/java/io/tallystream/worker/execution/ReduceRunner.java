@@ -41,6 +41,9 @@ final class ReduceRunner {
   /** No image starts while those that await publication take this fraction of the heap. */
   private static final int IMAGE_HEAP_DIVISOR = 16;
 
+  /** Beyond this fraction of the heap in outputs, an attempt waits for each commit. */
+  private static final int OUTPUT_HEAP_DIVISOR = 8;
+
   /** Consecutive batches for one attempt. Its task fills {@code forwardedBlocks}. */
   private record Work(
       PartitionAttempt attempt,
@@ -89,11 +92,13 @@ final class ReduceRunner {
     long loadCount = 0;
     long imageCount = 0;
     long imageBytes = 0;
+    long freeOutputBytes = context.environment().getMaxHeapBytes() / OUTPUT_HEAP_DIVISOR;
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       seedCount += attempt.holdsBootstrap() ? 1 : 0;
       loadCount += attempt.isRunning(Task.LOAD) ? 1 : 0;
       imageCount += attempt.isRunning(Task.CHECKPOINT) ? 1 : 0;
       imageBytes += attempt.checkpoints.getImageBytes();
+      freeOutputBytes -= attempt.estimateOutputBytes();
     }
     StateCache cache = context.stateCache();
     int maxLoadCount = cache.limitLoadCount(MAX_CONCURRENT_LOADS);
@@ -129,10 +134,11 @@ final class ReduceRunner {
             attempt.checkpoints.createImageTask(context, attempt),
             attempt.checkpoints::setImage);
       } else if (attempt.canStartTask(Task.REDUCE)) {
-        Work work = takeWork(attempt);
+        Work work = takeWork(attempt, freeOutputBytes);
         if (work == null) {
           continue;
         }
+        freeOutputBytes -= work.inputs().size() * attempt.getMaxOutputBytes();
         if (attempt.getState().isSpilled()) {
           reduceGroup(List.of(work));
           continue;
@@ -223,12 +229,16 @@ final class ReduceRunner {
   }
 
   /** Takes the complete inputs that may run now under one limit, or starts their isolated run. */
-  private @Nullable Work takeWork(PartitionAttempt attempt) {
+  private @Nullable Work takeWork(PartitionAttempt attempt, long freeOutputBytes) {
     JobSandbox.Limit workLimit = null;
     List<BatchInput> inputs = new ArrayList<>();
     for (long batch = attempt.getAppliedBatch() + 1;
         batch <= attempt.getCommittedBatch() + (isolatesBatches() ? 1 : MAX_PENDING_OUTPUTS);
         batch++) {
+      if (batch > attempt.getCommittedBatch() + 1
+          && (inputs.size() + 1) * attempt.getMaxOutputBytes() > freeOutputBytes) {
+        break;
+      }
       BatchInput input =
           stageExchange.findInput(attempt, inbox.findInput(attempt.partition, batch));
       if (input == null) {

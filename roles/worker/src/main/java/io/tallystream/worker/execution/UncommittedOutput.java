@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A batch's output for one partition, from the reducer until the ledger has it. */
 final class UncommittedOutput {
   final long batch;
+  final long retainedBytes;
 
   /** When the commit or the lookup of rejected records is next sent. */
   long dueMillis = Long.MIN_VALUE;
@@ -32,6 +33,7 @@ final class UncommittedOutput {
     planHash = header.getPlanHash();
     previousPlanHash = header.getPreviousPlanHash();
     this.result = result;
+    retainedBytes = result.getRetainedBytes();
     missingRecords = new TreeMap<>(result.getRejectedRecordIndexes());
     if (missingRecords.isEmpty()) {
       setOutput(buildOutput());

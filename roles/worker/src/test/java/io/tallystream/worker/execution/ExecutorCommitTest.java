@@ -56,6 +56,22 @@ class ExecutorCommitTest {
   }
 
   @Test
+  void runsAheadOfItsCommitsOnlyWhileTheOutputsFitTheHeap() {
+    cluster.commitStatus = null;
+    cluster.runBatch(1, 5);
+    cluster.runBatch(2, 5);
+    assertThat(cluster.pollWorker(0).getAttempts(0).getAppliedBatch()).isEqualTo(2);
+
+    cluster.getWorker(0).host.setMaxHeapBytes(64);
+    cluster.runBatch(3, 5);
+    assertThat(cluster.pollWorker(0).getAttempts(0).getAppliedBatch()).isEqualTo(2);
+
+    cluster.commitStatus = CommitStatus.COMMIT_STATUS_DUPLICATE;
+    cluster.simulator.runFor(10_000);
+    assertThat(cluster.pollWorker(0).getAttempts(0).getCommittedBatch()).isEqualTo(3);
+  }
+
+  @Test
   void resendsUnconfirmedCommitUnderNewEpoch() {
     AttemptSpec.Builder spec = cluster.createSpec(0);
     cluster.assignAttempt(0, spec);

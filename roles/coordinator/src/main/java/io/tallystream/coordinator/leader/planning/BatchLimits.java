@@ -30,16 +30,22 @@ record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
   /** Encoding rejects with distinct reasons takes several copies of a range, on each thread. */
   private static final long HEAP_BYTES_PER_RANGE_BYTE = 128;
 
+  /**
+   * A decoded row takes about 100 bytes, in the growing buffers of two stages and several tasks.
+   */
+  private static final long HEAP_BYTES_PER_FORWARDED_RECORD = 1_024;
+
   /** Stands in while no worker has reported. */
   private static final long MIN_HEAP_BYTES = 64 << 20;
 
   static BatchLimits computeLimits(ClusterState state) {
     long configuredBytes = state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_BYTES);
+    long configuredRecords = state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_RECORDS);
+    BatchLimits shared = computeLimits(configuredRecords, configuredBytes, listHeapBytes(state));
     BatchLimits limits =
-        computeLimits(
-            state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_RECORDS),
-            configuredBytes,
-            listHeapBytes(state));
+        configuredRecords == 0 && state.getStageLayout().stageCount() > 1
+            ? shared.limitToOneHeap(listHeapBytes(state))
+            : shared;
     long rangeBytes = computeRangeBytes(state);
     if (configuredBytes > 0
         || rangeBytes == state.cluster.getSetting(CoordinatorSettings.MAX_RANGE_BYTES)) {
@@ -75,6 +81,14 @@ record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
         configuredRecords > 0
             ? 2 * configuredRecords
             : sumShares(heapBytes, HEAP_BYTES_PER_WINDOW_RECORD, WINDOW_RECORDS_PER_WORKER));
+  }
+
+  /** A later stage decodes a partition's whole input, and one key can get all rows of a batch. */
+  BatchLimits limitToOneHeap(long[] heapBytes) {
+    return new BatchLimits(
+        limitBySmallestHeap(recordCount, heapBytes, HEAP_BYTES_PER_FORWARDED_RECORD),
+        byteCount,
+        windowRecordCount);
   }
 
   /**

@@ -37,6 +37,13 @@ class BatchLimitsTest {
   }
 
   @Test
+  void boundsABatchOfSeveralStagesByTheSmallestHeap() {
+    long[] heapBytes = {8L << 30, 8L << 30, 512 << 20};
+    assertThat(BatchLimits.computeLimits(0, 0, heapBytes).limitToOneHeap(heapBytes).recordCount())
+        .isEqualTo(512 << 10);
+  }
+
+  @Test
   void splitsAnIntervalWithOverHalfOfTheBatchLimit() {
     BatchLimits limits = BatchLimits.computeLimits(0, 0, new long[] {1L << 34, 1L << 34});
     assertThat(limits.splitsInterval(3_000_000)).isFalse();
