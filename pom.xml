@@ -334,6 +334,8 @@
                 <excludes>
                   <!-- A job gets its Pipeline from the builder. -->
                   <exclude>io.tallystream.api.job.Pipeline#Pipeline(io.tallystream.api.job.RecordStream,java.util.List,int,java.util.List,java.util.Optional,boolean,java.util.Optional,boolean,java.util.Optional,boolean,java.util.List)</exclude>
+                  <!-- Repeating this call billed its records again. -->
+                  <exclude>io.tallystream.client.TallyClient#sendRecords(long,io.tallystream.client.RecordBatch)</exclude>
                   <!-- These take a CursorUpdate instead. -->
                   <exclude>io.tallystream.client.Spool#storeFrames(java.util.List,java.lang.String,io.tallystream.client.FrameListener)</exclude>
                   <exclude>io.tallystream.client.TallyClient#sendFrames(java.util.List,java.lang.String)</exclude>

@@ -103,12 +103,12 @@ class RestoredCluster(Cluster):
 
 
 class JavaClient:
-    """A process of ClientDriver.java."""
+    """A process of ClientInterpreter.java."""
 
     def __init__(self, work_directory):
-        jar_path, class_path = harness.compile_source(work_directory, "ClientDriver")
+        jar_path, class_path = harness.compile_source(work_directory, "ClientInterpreter")
         self.process = subprocess.Popen(["java", "-Xmx256m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2", "-XX:-UsePerfData", "-cp", f"{jar_path}:{class_path}",
-                                         "com.example.ClientDriver"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
+                                         "com.example.ClientInterpreter"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
 
     def run_command(self, command_name, **parameters):
         """Returns "ok", the command's result, or the class and message of its exception."""

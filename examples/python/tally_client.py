@@ -23,6 +23,7 @@ import struct
 import sys
 import threading
 import time
+import traceback
 import weakref
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager
@@ -129,6 +130,26 @@ def read_address(stream: io.BufferedIOBase) -> str:
     return f"{read_text(stream)}:{read_values(stream, 'I')[0]}"
 
 
+def check_message_size(content: bytes) -> None:
+    if len(content) + 4 > MAX_MESSAGE_BYTES:
+        raise ValueError(f"message size={len(content) + 4} exceeds {MAX_MESSAGE_BYTES}")
+
+
+def parse_receiver(receiver: str) -> tuple[str, int]:
+    host, _, port = receiver.rpartition(":")
+    if not (host and port.isascii() and port.isdigit() and 0 < int(port) < 65536):
+        raise ValueError(f"receiver={receiver!r} must be HOST:PORT")
+    return host.strip("[]"), int(port)
+
+
+def raise_if_from_signal_handler(problem: OSError) -> None:
+    """A handler's TimeoutError differs from a socket's only in the module that raised it."""
+    *_, (frame, _) = traceback.walk_tb(problem.__traceback__)
+    module_name = frame.f_globals.get("__name__", "").partition(".")[0]
+    if frame.f_globals is not globals() and module_name not in sys.stdlib_module_names:
+        raise problem
+
+
 def describe_problem(problem: OSError) -> str:
     if isinstance(problem, ssl.SSLCertVerificationError):
         if problem.verify_code in CERTIFICATE_NAME_CODES:
@@ -182,7 +203,8 @@ def connect_socket(address_entries: Sequence[Any], timeout_seconds: float) -> so
             connected.connect(address)
             cleanup.pop_all()
         return connected
-    except OSError:
+    except OSError as problem:
+        raise_if_from_signal_handler(problem)
         if len(address_entries) == 1:
             raise
         return connect_socket(address_entries[1:], timeout_seconds)
@@ -200,10 +222,9 @@ class Connection:
         """Holds `fork_lock` in the resolver and in OpenSSL, but never to wait for the worker."""
         self.fork_lock = fork_lock
         self.receiver = receiver
-        host, port = receiver.rsplit(":", 1)
-        self.host = host.strip("[]")
+        self.host, port = parse_receiver(receiver)
         with fork_lock:
-            entries = socket.getaddrinfo(self.host, int(port), type=socket.SOCK_STREAM)
+            entries = socket.getaddrinfo(self.host, port, type=socket.SOCK_STREAM)
         self.socket = connect_socket(entries, connect_timeout_seconds)
         self.reader: io.BufferedIOBase = io.BytesIO()
         self.fields: list[Field] = []
@@ -248,8 +269,6 @@ class Connection:
 
     def send_request(self, content: bytes, expected_type: int) -> io.BytesIO:
         """Returns the fields of the answer of `expected_type`. An OSError asks for a resend."""
-        if len(content) + 4 > MAX_MESSAGE_BYTES:
-            raise ValueError(f"message size={len(content) + 4} exceeds {MAX_MESSAGE_BYTES}")
         # After a failed write, the read finds the reason, such as a TLS alert.
         with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
             self.socket.sendall(
@@ -306,6 +325,8 @@ class ReceiverRotation:
     """
 
     def __init__(self, receivers: Sequence[str]) -> None:
+        for receiver in receivers:
+            parse_receiver(receiver)
         self.configured = list(receivers)
         self.regular = list(receivers)
         self.announced: list[str] = []
@@ -365,7 +386,7 @@ class TallyClient:
         self.timeout_seconds = INITIAL_TIMEOUT_SECONDS
         self.connection: Connection | None = None
         self.idle_connection: Connection | None = None
-        self.cluster_id = ""  # That of the configured receiver that answered last.
+        self.cluster_id = ""  # That of the configured receiver that answered first.
         self.start_stream()
         LIVE_CLIENTS.add(self)
 
@@ -474,6 +495,7 @@ class TallyClient:
         header = struct.pack(
             "<BQQQQI", DATA_FRAME, 1, site_id, stream_id, first_sequence, len(records)
         )
+        was_sent = False
         for failure_count in itertools.count():
             # Put back only after an answer, so that no later frame reads this one's.
             connection, self.connection = self.connection, None
@@ -482,9 +504,10 @@ class TallyClient:
             )
             try:
                 connection = connection or self.open_connection(receiver, failure_count)
-                self.await_acknowledgement(
-                    connection, header + encode_body(connection.fields, records)
-                )
+                content = header + encode_body(connection.fields, records)
+                check_message_size(content)
+                was_sent = True
+                self.await_acknowledgement(connection, content)
                 self.connection = connection
                 self.rotation.record_success(receiver)
                 self.acknowledged_record_count += len(records)
@@ -493,7 +516,13 @@ class TallyClient:
                 self.refused_record_count += len(records)
                 self.last_problem = f"{receiver}: {refusal}"
                 raise
-            except OSError as problem:
+            except (OSError, ValueError) as error:
+                # After an attempt without an answer, the records may be stored.
+                if not isinstance(error, OSError) and not was_sent:
+                    raise
+                problem = error if isinstance(error, OSError) else ConnectionError(error)
+                if problem is error:
+                    raise_if_from_signal_handler(problem)
                 self.last_problem = f"{receiver}: {describe_problem(problem)}"
                 print(f"resending: {self.last_problem}", file=sys.stderr)
                 delay_seconds = random.uniform(0, min(1, 0.05 * failure_count))
@@ -516,8 +545,11 @@ class TallyClient:
         fork_lock: AbstractContextManager[Any] = REFRESH_LOCK if is_refresh else NO_LOCK
         if self.credential_file:
             # The previous credential stays while the file is missing or half written.
-            with fork_lock, contextlib.suppress(OSError):
-                self.tls_context = create_tls_context(self.credential_file)
+            try:
+                with fork_lock:
+                    self.tls_context = create_tls_context(self.credential_file)
+            except OSError as problem:
+                raise_if_from_signal_handler(problem)
         connect_timeout_seconds = min(10, MIN_TIMEOUT_SECONDS * (1 + failure_count // 3))
         connection = Connection(receiver, connect_timeout_seconds, fork_lock)
         try:
@@ -528,7 +560,7 @@ class TallyClient:
             else:
                 with self.apply_timeout(connection, INITIAL_TIMEOUT_SECONDS):
                     connection.start_session(self.tls_context)
-            if receiver in self.rotation.configured:
+            if not self.cluster_id and receiver in self.rotation.configured:
                 self.cluster_id = connection.cluster_id
             elif connection.cluster_id != self.cluster_id:
                 raise ConnectionError(

@@ -75,7 +75,11 @@ final class SpoolCommand {
       @Option(names = "--output", paramLabel = "FILE", required = true, description = "A new file.")
           Path outputFile,
       @Option(names = "--remove", description = "Then remove the records from the spool.")
-          boolean remove)
+          boolean remove,
+      @Option(
+              names = "--unsent",
+              description = "Also write the unacknowledged records. They stay in the spool.")
+          boolean includesUnsent)
       throws IOException {
     if (Files.exists(outputFile)) {
       throw new ConfigurationException("--output %s already exists".formatted(outputFile));
@@ -86,6 +90,10 @@ final class SpoolCommand {
       OwnerOnlyFiles.writeBytes(outputFile, new byte[0]);
       try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(outputFile))) {
         spool.visitRefusedFrames(refused -> writeFrame(refused, spool.getSchema(), output));
+        if (includesUnsent) {
+          spool.visitUnsentFrames(
+              frame -> writeFrame(new RefusedFrame(frame, ""), spool.getSchema(), output));
+        }
       }
       OwnerOnlyFiles.syncPath(outputFile);
       if (remove) {
@@ -97,7 +105,29 @@ final class SpoolCommand {
           .printf(
               "Exported %d refused records to %s%s.%n",
               recordCount, outputFile, remove ? ", and removed them from the spool" : "");
+      if (spool.getPendingRecordCount() > 0) {
+        command
+            .commandLine()
+            .getErr()
+            .printf(
+                "The spool has %d unacknowledged records, which %s.%n",
+                spool.getPendingRecordCount(),
+                includesUnsent ? "the file has too" : "only --unsent exports");
+      }
     }
+  }
+
+  @Command(
+      name = "forget-cluster",
+      description = "Let the spool send to a cluster with another cluster_id than its last one.",
+      footer = "  tally spool forget-cluster /var/spool/tally")
+  void forgetCluster(
+      @Parameters(paramLabel = "SPOOL", description = "The spool's directory.") Path directory)
+      throws IOException {
+    try (OfflineSpool spool = OfflineSpool.openDirectory(directory)) {
+      spool.forgetCluster();
+    }
+    command.commandLine().getOut().println("The spool sends to the next cluster that answers.");
   }
 
   private static void writeFrame(RefusedFrame refused, Schema schema, OutputStream output) {

@@ -55,6 +55,10 @@ public final class IdRangeSet {
     return List.copyOf(ranges);
   }
 
+  int countRanges() {
+    return ranges.size();
+  }
+
   public boolean isEmpty() {
     return ranges.isEmpty();
   }

@@ -97,7 +97,8 @@ public final class OfflineSpool implements Closeable {
   }
 
   public Optional<String> findCursor() {
-    return store.createSummary().cursor().findValue();
+    SpoolStore.Summary summary = store.createSummary();
+    return summary.cursorLost() ? Optional.empty() : summary.cursor().findValue();
   }
 
   public List<String> listLosses() {
@@ -107,6 +108,16 @@ public final class OfflineSpool implements Closeable {
   /** Like {@link RefusedFrames#visitFrames}. */
   public void visitRefusedFrames(Consumer<RefusedFrame> visitor) throws IOException {
     store.visitRefusedFrames(visitor);
+  }
+
+  /** Passes each frame that the next start would send, and some that are acknowledged already. */
+  public void visitUnsentFrames(Consumer<Frame> visitor) throws IOException {
+    store.visitUnsentFrames(visitor);
+  }
+
+  /** Lets the next client send to a cluster with another id than the stored one. */
+  public void forgetCluster() throws IOException {
+    store.forgetCluster();
   }
 
   /** Like {@link RefusedFrames#removeVisitedFrames}. */

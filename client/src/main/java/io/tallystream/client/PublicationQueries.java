@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class PublicationQueries {
   private static final long REPEAT_MILLIS = 10_000;
 
+  /** An answer may rightly take long, so the repeats before a switch double up to this count. */
+  private static final int MAX_REPEATS_PER_RECEIVER = 32;
+
   private static final class Query {
     final List<IdRange> missingRanges = new ArrayList<>();
     final Consumer<List<IdRange>> listener;
@@ -38,11 +41,15 @@ final class PublicationQueries {
   private final EventLoop eventLoop;
   private final Runnable transmitAction;
   private final Deque<Query> queries = new ArrayDeque<>(1);
+  private final Runnable switchAction;
   private long pageId = 1;
+  private int repeatCount;
   private @Nullable ReceiverConnection pageConnection;
   private EventLoop.@Nullable Timer repeatTimer;
 
-  PublicationQueries(EventLoop eventLoop, Runnable transmitAction) {
+  /** {@code switchAction} selects another receiver for a page that stays unanswered. */
+  PublicationQueries(EventLoop eventLoop, Runnable transmitAction, Runnable switchAction) {
+    this.switchAction = switchAction;
     this.eventLoop = eventLoop;
     this.transmitAction = transmitAction;
   }
@@ -65,6 +72,11 @@ final class PublicationQueries {
             REPEAT_MILLIS,
             () -> {
               resetTransmission();
+              repeatCount++;
+              if ((repeatCount > 1 && Integer.bitCount(repeatCount) == 1)
+                  || repeatCount % MAX_REPEATS_PER_RECEIVER == 0) {
+                switchAction.run();
+              }
               transmitAction.run();
             });
   }
@@ -74,6 +86,7 @@ final class PublicationQueries {
       return;
     }
     pageId++;
+    repeatCount = 0;
     resetTransmission();
     Query query = queries.element();
     query.missingRanges.addAll(answer.missingRanges());

@@ -80,7 +80,7 @@ final class ReceiverLink {
    */
   private @Nullable ReceiverConnection slowHello;
 
-  /** The last id that a configured receiver named or that matched the options', or empty. */
+  /** The first id that a configured receiver named, or the options' once it matched, or empty. */
   private String learnedClusterId = "";
 
   private boolean closed;
@@ -105,7 +105,7 @@ final class ReceiverLink {
     this.listener = listener;
     eventLoop = environment.getEventLoop();
     frames = new PendingFrames(eventLoop, this::transmitFrames);
-    queries = new PublicationQueries(eventLoop, this::transmitFrames);
+    queries = new PublicationQueries(eventLoop, this::transmitFrames, this::leaveForQuery);
     timeout = new AdaptiveTimeout(options.minTimeoutMillis());
     timeoutTimer =
         new DeadlineTimer(
@@ -163,7 +163,7 @@ final class ReceiverLink {
   private boolean checkClusterId(Endpoint receiver, Welcome welcome) {
     String expectedId = getExpectedClusterId();
     if (welcome.clusterId().equals(expectedId)
-        || (options.clusterId() == null && options.receivers().contains(receiver))) {
+        || (expectedId.isEmpty() && options.receivers().contains(receiver))) {
       learnedClusterId = welcome.clusterId();
       return true;
     }
@@ -285,6 +285,13 @@ final class ReceiverLink {
     if (!silent.isWelcomed()) {
       // The return home would otherwise be a third handshake.
       selector.selectHomeUnlessSilent();
+    }
+  }
+
+  /** The receiver may be paused, or cut off from the leader. */
+  private void leaveForQuery() {
+    if (isConnected() && pendingSwitch == null) {
+      pendingSwitch = () -> switchReceiver("no answer to a publication query", null);
     }
   }
 

@@ -50,6 +50,7 @@ public final class RefusedFrames {
 
   /** Runs {@code call} on the event loop, and waits for its outcome or the client's end. */
   static void awaitSpoolCall(ProcessEnvironment environment, Callable<CompletableFuture<?>> call) {
+    environment.checkMayBlock();
     CompletableFuture<?> outcome = environment.callOnEventLoop(call);
     try {
       CompletableFuture.anyOf(outcome, environment.getTermination()).join();

@@ -22,8 +22,10 @@ public final class SiteClient {
   private final ReceiverSelector selector;
   private final ReceiverLink link;
   private final PendingFrames frames;
+  private final RangeCheckedSends checkedSends = new RangeCheckedSends(this::queueFrame);
   private Runnable workerListListener = () -> {};
   private Runnable welcomeListener = () -> {};
+  private boolean otherFieldsFound;
   private @Nullable Schema schema;
   private @Nullable SendException terminalFailure;
 
@@ -71,7 +73,8 @@ public final class SiteClient {
   }
 
   public ClientStatus getStatus() {
-    return frames.createStatus(isConnected(), getLastProblem());
+    return checkedSends.addToStatus(
+        frames.createStatus(isConnected(), getLastProblem()), eventLoop.getMonotonicMillis());
   }
 
   /**
@@ -112,6 +115,15 @@ public final class SiteClient {
     link.transmitFrames();
   }
 
+  /** Like {@link #queueFrame}. No frame is sent if any has a value outside the job's ranges. */
+  void queueSend(List<Frame> sendFrames, FrameListener listener) {
+    if (terminalFailure != null) {
+      sendFrames.forEach(frame -> queueFrame(frame, listener));
+    } else if (checkedSends.addSend(sendFrames, listener, eventLoop.getMonotonicMillis())) {
+      link.reconnect();
+    }
+  }
+
   /**
    * Adds workers that {@code clusterId} announced earlier, and runs {@code listener} at each
    * announcement.
@@ -128,6 +140,11 @@ public final class SiteClient {
 
   List<Endpoint> getConfiguredReceivers() {
     return options.receivers();
+  }
+
+  /** Returns whether the client has stopped because the job has other fields. */
+  boolean hasOtherFields() {
+    return otherFieldsFound;
   }
 
   boolean usesTls() {
@@ -163,6 +180,7 @@ public final class SiteClient {
       terminalFailure = failure;
       link.close();
       frames.failAll(failure);
+      checkedSends.failAll(failure);
     }
   }
 
@@ -173,10 +191,14 @@ public final class SiteClient {
         schema =
             new Schema(jobSchema.fields().stream().map(field -> field.withAdded(false)).toList());
       } else if (!isVersionOf(schema, jobSchema)) {
+        otherFieldsFound = true;
         stopClient(
             new SendException(
                 "the job's fields=%s differ from the client's fields=%s"
                     .formatted(describeLayout(jobSchema), describeLayout(schema))));
+      }
+      if (terminalFailure == null) {
+        checkedSends.handleWelcome(schema, jobSchema);
       }
       welcomeListener.run();
     }

@@ -41,6 +41,10 @@ public final class Spool implements Closeable {
 
   private static final long QUERY_INTERVAL_MILLIS = 30_000;
 
+  private static final String CURSOR_LOSS_MESSAGE =
+      "the spool's directory or both state files were lost, and with them its cursor; find out what"
+          + " was sent, and send an empty batch with new CursorUpdate(null, POSITION)";
+
   private interface StoreAction {
     void run() throws IOException;
   }
@@ -75,6 +79,7 @@ public final class Spool implements Closeable {
   private long startedCycleCount;
   private long finishedCycleCount;
   private int drainLossCount;
+  private boolean drainHasUnconfirmable;
   private SpoolRetention.@Nullable Answer newAnswer;
   private boolean queryDue;
   private boolean cycleRunning;
@@ -86,6 +91,12 @@ public final class Spool implements Closeable {
    * @param client has a schema, and no other user
    */
   public Spool(NodeEnvironment environment, SiteClient client, long maxBytes) throws IOException {
+    this(environment, client, maxBytes, /* hadCursor= */ false);
+  }
+
+  /** With {@code hadCursor}, an empty disk is a spool that was lost, not a new one. */
+  Spool(NodeEnvironment environment, SiteClient client, long maxBytes, boolean hadCursor)
+      throws IOException {
     Schema schema = client.getSchema();
     if (schema == null) {
       throw new IllegalArgumentException("a client with a spool needs a schema in its options");
@@ -98,7 +109,14 @@ public final class Spool implements Closeable {
     refusalWarning = new ThrottledWarning(LOG, environment.getEventLoop());
     fullDiskWarning = new ThrottledWarning(LOG, environment.getEventLoop());
     store =
-        new SpoolStore(environment.getDisk(), schema, maxBytes, environment.getRandom().nextLong());
+        new SpoolStore(
+            environment.getDisk(), schema, maxBytes, environment.getRandom().nextLong(), hadCursor);
+    try {
+      store.mergeSmallFiles();
+    } catch (IOException | RuntimeException failure) {
+      store.close();
+      throw failure;
+    }
     summary = store.createSummary();
     latestCursor = summary.cursor();
     List<Endpoint> learnedReceivers =
@@ -149,13 +167,15 @@ public final class Spool implements Closeable {
    * @throws SendException if there may have been one that is lost
    */
   public Optional<String> findCursor() {
-    Optional<String> value = summary.cursor().findValue();
-    if (value.isEmpty() && summary.losses().contains(SpoolStore.STATE_LOSS_MESSAGE)) {
-      throw new SendException(
-          SpoolStore.STATE_LOSS_MESSAGE
-              + "; find out what was sent, then flush and connect again, or delete the drained spool");
+    if (summary.cursorLost()) {
+      throw new SendException(CURSOR_LOSS_MESSAGE);
     }
-    return value;
+    return summary.cursor().findValue();
+  }
+
+  /** Returns whether a cursor was ever stored, even one that is lost. */
+  boolean hasCursor() {
+    return summary.cursor().version() > 0;
   }
 
   /**
@@ -170,6 +190,11 @@ public final class Spool implements Closeable {
   public void awaitFrames(FrameListener listener, boolean untilPublished) {
     drainWaits.add(new DrainWait(listener, untilPublished));
     requestCycle();
+  }
+
+  /** Ends the wait of {@code listener} without telling it. */
+  void cancelWait(FrameListener listener) {
+    drainWaits.removeIf(wait -> wait.listener == listener);
   }
 
   public ClientStatus getStatus() {
@@ -216,7 +241,14 @@ public final class Spool implements Closeable {
   /** Lets the next start forget the losses of the last drain, which the application has seen. */
   CompletableFuture<Boolean> markLossesReported() {
     int count = drainLossCount;
-    return runOnStore(() -> store.markLossesReported(count));
+    boolean coversUnconfirmable = drainHasUnconfirmable;
+    return runOnStore(
+        () -> {
+          store.markLossesReported(count);
+          if (coversUnconfirmable) {
+            store.markUnconfirmableReported();
+          }
+        });
   }
 
   /** Closes the files, after the environment has stopped. */
@@ -242,8 +274,16 @@ public final class Spool implements Closeable {
   }
 
   private @Nullable String findProblem(Write write, @Nullable CursorUpdate cursor) {
+    SendException terminalFailure = client.getTerminalFailure();
+    if (terminalFailure != null && client.hasOtherFields()) {
+      return terminalFailure.getMessage();
+    }
     String latestValue = latestCursor.findValue().orElse(null);
-    if (cursor != null && !Objects.equals(cursor.previous(), latestValue)) {
+    if (cursor != null && summary.cursorLost() && latestCursor.equals(summary.cursor())) {
+      if (cursor.previous() != null || !write.entry().frames().isEmpty()) {
+        return CURSOR_LOSS_MESSAGE;
+      }
+    } else if (cursor != null && !Objects.equals(cursor.previous(), latestValue)) {
       return "the send continues from cursor=%s, but the spool is at cursor=%s; wait for the earlier sends, and continue from findCursor()"
           .formatted(cursor.previous(), latestValue);
     }
@@ -336,6 +376,13 @@ public final class Spool implements Closeable {
         drainWaits.remove(wait);
         drainLossCount = summary.losses().size();
         SendException failure = findDrainFailure();
+        drainHasUnconfirmable =
+            failure == null && wait.untilPublished && summary.hasUnconfirmableRecords();
+        if (drainHasUnconfirmable) {
+          failure =
+              new SendException(
+                  "the publication of some acknowledged records cannot be confirmed, because the spool deleted them for space or now sends to another cluster; check 'tally audit gaps', and connect again");
+        }
         if (failure == null) {
           wait.listener.handleAcknowledgement();
         } else {

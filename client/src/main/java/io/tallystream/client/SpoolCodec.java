@@ -9,6 +9,7 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.SpoolEntry.Cursor;
 import io.tallystream.client.SpoolState.SyncedFile;
+import io.tallystream.protocol.site.IdRange;
 import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.runtime.Checksums;
 import io.tallystream.runtime.Endpoint;
@@ -32,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A state is the length (4) and the CRC-32C (4) of the rest, the format version (1), and the
  * components of {@link SpoolState}. Bytes after it are ignored. Version 2 lacks the files' complete
  * offsets and the configured receivers. A state that ends before the cluster id has an empty one.
- * The acknowledging cluster's id and each file's retention come last. Without them, nothing is
- * retained.
+ * The acknowledging cluster's id and each file's retention follow; without them, nothing is
+ * retained. The evicted ids and the least cursor version come last, and may be absent too.
  */
 final class SpoolCodec {
   private static final int FORMAT_VERSION = 3;
@@ -124,6 +125,17 @@ final class SpoolCodec {
       output.writeVarLong(file.retainedOffset());
       writeList(file.refusedSiteIds(), output, output::writeVarLong);
     }
+    writeList(
+        state.evictedIds().ranges(),
+        output,
+        range -> {
+          output.writeVarLong(range.siteId());
+          output.writeVarLong(range.streamId());
+          output.writeVarLong(range.firstSequence());
+          output.writeVarLong(range.count());
+        });
+    output.writeByte(state.evictedIds().incomplete() ? 1 : 0);
+    output.writeVarLong(state.minCursorVersion());
     int length = output.getLength() - STATE_HEADER_BYTES;
     output.setInt(0, length);
     output.setInt(
@@ -167,6 +179,7 @@ final class SpoolCodec {
                     input.readVarLong(),
                     readList(input, input::readVarLong)));
       }
+      boolean hasEvictedIds = input.getRemaining() > 0;
       return new SpoolState(
           generation,
           schema,
@@ -176,10 +189,25 @@ final class SpoolCodec {
           receivers,
           configuredReceivers,
           clusterId,
-          acknowledgingClusterId);
+          acknowledgingClusterId,
+          hasEvictedIds ? readEvictedIds(input) : EvictedIds.Stored.NONE,
+          hasEvictedIds ? input.readVarLong() : 0);
     } catch (MalformedDataException truncated) {
       return null;
     }
+  }
+
+  private static EvictedIds.Stored readEvictedIds(ByteReader input) {
+    List<IdRange> ranges =
+        readList(
+            input,
+            () ->
+                new IdRange(
+                    input.readVarLong(),
+                    input.readVarLong(),
+                    input.readVarLong(),
+                    input.readVarLong()));
+    return new EvictedIds.Stored(ranges, input.readByte() != 0);
   }
 
   private static SyncedFile readFile(ByteReader input, int version) {

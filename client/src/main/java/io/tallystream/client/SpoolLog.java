@@ -60,6 +60,10 @@ final class SpoolLog implements Closeable {
       return retainedOffset < getCompleteOffset();
     }
 
+    long getEndOffset() {
+      return endOffset;
+    }
+
     long getReadOffset() {
       return readOffset;
     }
@@ -80,6 +84,14 @@ final class SpoolLog implements Closeable {
 
     boolean isBefore(Position other) {
       return fileId == other.fileId ? offset < other.offset : fileId < other.fileId;
+    }
+
+    Position selectEarlier(Position other) {
+      return isBefore(other) ? this : other;
+    }
+
+    Position selectLater(Position other) {
+      return isBefore(other) ? other : this;
     }
   }
 
@@ -156,7 +168,9 @@ final class SpoolLog implements Closeable {
   /** Reports those of this log's {@code expectedFiles} that recovery did not find whole. */
   void verifyFiles(List<SyncedFile> expectedFiles) {
     for (SyncedFile expected : expectedFiles) {
-      if (expected.prefix().equals(prefix) && expected.completeOffset() < expected.endOffset()) {
+      if (expected.prefix().equals(prefix)
+          && Math.min(expected.retainedOffset(), expected.completeOffset())
+              < expected.endOffset()) {
         LogFile file = filesById.get(expected.fileId());
         if (file == null) {
           reportLoss(expected.fileId(), "missing or empty");
@@ -235,6 +249,16 @@ final class SpoolLog implements Closeable {
     }
   }
 
+  /** Appends and syncs acknowledged entries, before this process has appended any other kind. */
+  void appendCompleteEntries(List<SpoolEntry> entries) throws IOException {
+    long firstFileId = log.getActiveFileId();
+    appendEntries(entries, entries.stream().map(codec::encodeEntry).toList());
+    for (LogFile file : filesById.tailMap(firstFileId).values()) {
+      file.readOffset = file.endOffset;
+      file.recordCount = 0;
+    }
+  }
+
   /** Ends the active file, and returns an id above those of all files with entries. */
   long sealFiles() throws IOException {
     log.startNewFile();
@@ -255,9 +279,9 @@ final class SpoolLog implements Closeable {
     return null;
   }
 
-  /** Passes every entry to {@code visitor}, read or not. */
-  void visitEntries(Consumer<SpoolEntry> visitor) throws IOException {
-    for (LogFile file : filesById.values()) {
+  /** Passes every entry of the files that pass {@code filter} to {@code visitor}, read or not. */
+  void visitEntries(Predicate<LogFile> filter, Consumer<SpoolEntry> visitor) throws IOException {
+    for (LogFile file : filesById.values().stream().filter(filter).toList()) {
       for (LocatedEntry next = findEntry(file, 0);
           next != null;
           next = findEntry(file, next.location().getEndOffset())) {
@@ -381,7 +405,7 @@ final class SpoolLog implements Closeable {
 
   private void reportLoss(long fileId, String condition) {
     lossListener.accept(
-        "%s file %d is %s; unacknowledged records in it may be lost"
+        "%s file %d is %s; unacknowledged or unpublished records in it may be lost"
             .formatted(prefix, fileId, condition));
   }
 }

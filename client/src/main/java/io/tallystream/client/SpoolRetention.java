@@ -2,12 +2,15 @@ package io.tallystream.client;
 
 import io.tallystream.client.SpoolLog.LocatedEntry;
 import io.tallystream.client.SpoolLog.LogFile;
+import io.tallystream.client.SpoolLog.Position;
 import io.tallystream.client.SpoolLog.ReadEntry;
 import io.tallystream.protocol.site.IdRange;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,8 @@ final class SpoolRetention {
   private record Span(LogFile file, long startOffset, long endOffset) {}
 
   private final SpoolLog log;
+  private final EvictedIds evictedIds;
+  private final Consumer<String> lossListener;
 
   /** The retained size at which a query starts without being due. */
   private final long queryBytes;
@@ -41,8 +46,15 @@ final class SpoolRetention {
   private boolean queryDue;
   private String clusterId;
 
-  SpoolRetention(SpoolLog log, long maxBytes, String clusterId) {
+  SpoolRetention(
+      SpoolLog log,
+      long maxBytes,
+      String clusterId,
+      EvictedIds evictedIds,
+      Consumer<String> lossListener) {
     this.log = log;
+    this.evictedIds = evictedIds;
+    this.lossListener = lossListener;
     this.clusterId = clusterId;
     queryBytes = Math.min(MAX_QUERY_BYTES / 2, maxBytes / 4);
   }
@@ -58,6 +70,10 @@ final class SpoolRetention {
       return;
     }
     if (!clusterId.isEmpty()) {
+      if (log.listFiles().stream().anyMatch(LogFile::hasRetainedEntries)) {
+        evictedIds.markIncomplete();
+      }
+      evictedIds.abandonIds();
       log.listFiles().forEach(file -> releaseEntries(file, file.getReadOffset()));
       spans.clear();
     }
@@ -70,6 +86,38 @@ final class SpoolRetention {
     if (file.refusedSiteIds.size() > MAX_REFUSED_SITE_COUNT) {
       file.refusedSiteIds.clear();
       releaseEntries(file, Long.MAX_VALUE);
+    }
+  }
+
+  /** Keeps the ids of the retained entries of a complete file that is about to be deleted. */
+  void evictFile(LogFile file) throws IOException {
+    Position start = new Position(file.id, file.retainedOffset);
+    Position end = new Position(file.id, file.getEndOffset());
+    visitRetainedEntries(
+        file,
+        entry -> entry.frames().forEach(frame -> evictedIds.addRange(frame.getIds(), start, end)));
+  }
+
+  /** Copies the retained entries of a complete file to the end of the log, and releases them. */
+  void moveEntries(LogFile file) throws IOException {
+    List<SpoolEntry> entries = new ArrayList<>();
+    visitRetainedEntries(file, entries::add);
+    if (!entries.isEmpty()) {
+      log.appendCompleteEntries(entries);
+    }
+    releaseEntries(file, file.getEndOffset());
+  }
+
+  private void visitRetainedEntries(LogFile file, Consumer<SpoolEntry> visitor) throws IOException {
+    LocatedEntry next = findEntry(new Span(file, file.retainedOffset, file.getEndOffset()));
+    while (next != null) {
+      visitor.accept(
+          new SpoolEntry(
+              listRetainedFrames(file, next),
+              SpoolEntry.Cursor.NONE,
+              next.entry().storedMillis(),
+              ""));
+      next = findEntry(new Span(file, next.location().getEndOffset(), file.getEndOffset()));
     }
   }
 
@@ -87,6 +135,7 @@ final class SpoolRetention {
       return List.of();
     }
     IdRangeSet ids = new IdRangeSet();
+    ids.addRanges(evictedIds.startQuery());
     long scannedBytes = 0;
     for (LogFile file : log.listFiles()) {
       long offset = file.retainedOffset;
@@ -113,6 +162,12 @@ final class SpoolRetention {
   /** Entries with a missing id stay retained, so the next query also covers their resends. */
   void applyAnswer(Answer answer) {
     setClusterId(answer.clusterId());
+    List<IdRange> lostRanges = evictedIds.applyAnswer(answer.missingRanges());
+    if (!lostRanges.isEmpty()) {
+      lossListener.accept(
+          "the cluster lacks %d acknowledged records that the spool deleted for space, first %s"
+              .formatted(lostRanges.stream().mapToLong(IdRange::count).sum(), lostRanges.get(0)));
+    }
     if (answer.missingRanges().isEmpty()) {
       spans.forEach(span -> releaseEntries(span.file(), span.endOffset()));
       spans.clear();

@@ -16,6 +16,7 @@ import java.util.List;
  * @param clusterId that of the cluster of {@code receivers}, or empty if it is unknown
  * @param acknowledgingClusterId that of the cluster that acknowledged the retained entries, or
  *     empty
+ * @param minCursorVersion a cursor of a lower version may be stale, because a later one was lost
  */
 record SpoolState(
     long generation,
@@ -26,10 +27,22 @@ record SpoolState(
     List<Endpoint> receivers,
     List<Endpoint> configuredReceivers,
     String clusterId,
-    String acknowledgingClusterId) {
+    String acknowledgingClusterId,
+    EvictedIds.Stored evictedIds,
+    long minCursorVersion) {
   static SpoolState createEmpty(Schema schema) {
     return new SpoolState(
-        0, schema, List.of(), Cursor.NONE, List.of(), List.of(), List.of(), "", "");
+        0,
+        schema,
+        List.of(),
+        Cursor.NONE,
+        List.of(),
+        List.of(),
+        List.of(),
+        "",
+        "",
+        EvictedIds.Stored.NONE,
+        0);
   }
 
   /**

@@ -16,6 +16,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -55,8 +56,11 @@ final class SpoolStore implements Closeable {
   /** Bounds the number of files on a small disk. */
   private static final int MIN_SEAL_BYTES = 64 << 10;
 
-  /** Bounds the retained files of a client that restarts often, since each start adds one. */
-  private static final int MAX_FILE_COUNT = 2 * FILES_PER_FULL_SPOOL;
+  /** Bounds the retained files that {@link #mergeSmallFiles} leaves. */
+  private static final int MAX_FILE_COUNT = 4 * FILES_PER_FULL_SPOOL;
+
+  /** Bounds the heap and the time that merging a file takes at a start. */
+  private static final int MAX_MERGED_FILE_BYTES = 8 << 20;
 
   /** A refused frame of {@code source}, as an entry of the refused log. */
   record Refusal(ReadEntry source, SpoolEntry entry) {}
@@ -95,6 +99,8 @@ final class SpoolStore implements Closeable {
   /**
    * The store between two cycles.
    *
+   * @param cursorLost whether {@code cursor} may be older than one that was stored and lost
+   * @param hasUnconfirmableRecords whether records were deleted that no query can cover
    * @param losses all that this start knows of
    * @param detached whether the directory is no longer this store's, so that it writes nothing
    * @param diskFull whether a write waits for the file system's space
@@ -106,6 +112,8 @@ final class SpoolStore implements Closeable {
       long refusedRecordCount,
       long refusedByteCount,
       Cursor cursor,
+      boolean cursorLost,
+      boolean hasUnconfirmableRecords,
       List<String> losses,
       boolean detached,
       boolean diskFull,
@@ -122,6 +130,7 @@ final class SpoolStore implements Closeable {
   private final SpoolLog mainLog;
   private final SpoolLog refusedLog;
   private final SpoolRetention retention;
+  private final EvictedIds evictedIds;
   private final List<Closeable> openFiles = new ArrayList<>();
   private final Deque<Write> waitingWrites = new ArrayDeque<>();
   private final Deque<Write> waitingRefusals = new ArrayDeque<>();
@@ -135,6 +144,7 @@ final class SpoolStore implements Closeable {
   private List<Endpoint> configuredReceivers;
   private String clusterId;
   private Cursor cursor;
+  private long minCursorVersion;
   private long generation;
   private int reportedLossCount;
   private int savedLossCount;
@@ -150,6 +160,14 @@ final class SpoolStore implements Closeable {
   private long visitedEndFileId;
 
   SpoolStore(Disk disk, Schema schema, long maxBytes, long randomSeed) throws IOException {
+    this(disk, schema, maxBytes, randomSeed, /* hadCursor= */ false);
+  }
+
+  /**
+   * With {@code hadCursor}, a directory without a state is a spool that was lost, not a new one.
+   */
+  SpoolStore(Disk disk, Schema schema, long maxBytes, long randomSeed, boolean hadCursor)
+      throws IOException {
     this.disk = disk;
     this.schema = schema;
     this.maxBytes = maxBytes;
@@ -166,12 +184,19 @@ final class SpoolStore implements Closeable {
       clusterId = state.clusterId();
       state.losses().forEach(this::addLoss);
       mainLog = openLog("spool", randomSeed, state);
-      retention = new SpoolRetention(mainLog, maxBytes, state.acknowledgingClusterId());
+      minCursorVersion = state.minCursorVersion();
+      evictedIds = new EvictedIds(state.evictedIds());
+      retention =
+          new SpoolRetention(
+              mainLog, maxBytes, state.acknowledgingClusterId(), evictedIds, this::addLoss);
       if (recovered == null) {
         // The state precedes the refused log, which release 0.1 did not have.
-        if (version2EntryFound
+        if (hadCursor
+            || version2EntryFound
             || disk.listFiles().stream().anyMatch(name -> name.startsWith(REFUSED_LOG_PREFIX))) {
           addLoss(STATE_LOSS_MESSAGE);
+          // A deleted file may have had a later cursor than the files that remain.
+          minCursorVersion = cursor.version() + 1;
         }
         writeState(mainLog.listSyncedFiles(), true);
       }
@@ -224,6 +249,26 @@ final class SpoolStore implements Closeable {
     return clusterId;
   }
 
+  /**
+   * Moves the entries of the smallest retained files to the active one, since each start adds a
+   * file. Call it before the first cycle.
+   */
+  void mergeSmallFiles() throws IOException {
+    List<SpoolLog.LogFile> files =
+        mainLog.listFiles().stream()
+            .filter(SpoolLog.LogFile::isComplete)
+            .sorted(Comparator.comparingLong(SpoolLog.LogFile::getEndOffset))
+            .limit(Math.max(0, mainLog.listFiles().size() - FILES_PER_FULL_SPOOL))
+            .toList();
+    for (SpoolLog.LogFile file : files) {
+      if (file.getEndOffset() + SpoolLog.OVERHEAD_BYTES
+          <= Math.min(MAX_MERGED_FILE_BYTES, measureFreeBytes())) {
+        retention.moveEntries(file);
+        deleteFiles(mainLog.takeCompleteFiles(0, file::equals), List.of());
+      }
+    }
+  }
+
   Summary createSummary() {
     return new Summary(
         mainLog.getRecordCount(),
@@ -231,12 +276,14 @@ final class SpoolStore implements Closeable {
         refusedLog.getRecordCount(),
         refusedLog.getByteCount(),
         cursor,
+        cursor.version() < minCursorVersion,
+        evictedIds.isIncomplete(),
         List.copyOf(losses),
         detached,
         diskFull,
-        mainLog.getEndPosition(),
+        mainLog.getEndPosition().selectLater(evictedIds.getEndPosition()),
         mainLog.getCompletePosition(),
-        mainLog.getRetainedPosition(),
+        mainLog.getRetainedPosition().selectEarlier(evictedIds.getFirstPosition()),
         refusedLog.getCompletePosition().fileId() < resendEndFileId);
   }
 
@@ -286,12 +333,32 @@ final class SpoolStore implements Closeable {
     }
   }
 
+  /** Lets the next start forget the unconfirmable records, of which the application knows. */
+  void markUnconfirmableReported() throws IOException {
+    if (evictedIds.markReported() && checkAttached()) {
+      saveState(true);
+    }
+  }
+
   void visitRefusedFrames(Consumer<RefusedFrame> visitor) throws IOException {
     visitedEndFileId = 0;
     long endFileId = checkAttached() ? refusedLog.sealFiles() : 0;
     refusedLog.visitEntries(
+        file -> true,
         entry -> visitor.accept(new RefusedFrame(entry.frames().get(0), entry.refusalReason())));
     visitedEndFileId = endFileId;
+  }
+
+  /** Also passes the acknowledged frames that share a file with unacknowledged ones. */
+  void visitUnsentFrames(Consumer<Frame> visitor) throws IOException {
+    mainLog.visitEntries(file -> !file.isComplete(), entry -> entry.frames().forEach(visitor));
+  }
+
+  /** Lets the next client accept whichever cluster answers at its configured receivers. */
+  void forgetCluster() throws IOException {
+    receivers = List.of();
+    clusterId = "";
+    saveState(true);
   }
 
   void removeVisitedFrames() throws IOException {
@@ -429,8 +496,11 @@ final class SpoolStore implements Closeable {
   private boolean evictRetainedFile() throws IOException {
     Optional<SpoolLog.LogFile> oldest =
         mainLog.listFiles().stream().filter(SpoolLog.LogFile::isComplete).findFirst();
-    return oldest.isPresent()
-        && deleteFiles(mainLog.takeCompleteFiles(0, oldest.get()::equals), List.of());
+    if (oldest.isEmpty()) {
+      return false;
+    }
+    retention.evictFile(oldest.get());
+    return deleteFiles(mainLog.takeCompleteFiles(0, oldest.get()::equals), List.of());
   }
 
   private long measureFreeBytes() throws IOException {
@@ -535,7 +605,9 @@ final class SpoolStore implements Closeable {
             receivers,
             configuredReceivers,
             clusterId,
-            retention.getClusterId()),
+            retention.getClusterId(),
+            evictedIds.toStored(),
+            minCursorVersion),
         durable);
     savedLossCount = durable ? losses.size() : savedLossCount;
   }

@@ -43,21 +43,32 @@ public final class TallyClient implements AutoCloseable {
   private final Semaphore freeBytes;
   private final SiteClient client;
   private final @Nullable Spool spool;
+  private final @Nullable CursorMarker cursorMarker;
   private volatile @Nullable Schema schema;
   private volatile @Nullable SendException firstFailure;
   private volatile @Nullable SendException terminalFailure;
 
-  private TallyClient(ClientOptions options, ProcessEnvironment environment, long maxSpoolBytes) {
+  private TallyClient(
+      ClientOptions options, ProcessEnvironment environment, @Nullable SpoolOptions spoolOptions) {
     this.environment = environment;
     maxPendingBytes = options.maxPendingBytes();
     freeBytes = new Semaphore(maxPendingBytes, true);
     schema = options.schema();
     client =
         environment.callOnEventLoop(() -> new SiteClient(environment, options, random.nextLong()));
-    spool =
-        maxSpoolBytes == 0
-            ? null
-            : environment.callOnEventLoop(() -> new Spool(environment, client, maxSpoolBytes));
+    if (spoolOptions == null) {
+      spool = null;
+      cursorMarker = null;
+    } else {
+      cursorMarker = new CursorMarker(spoolOptions.directory());
+      boolean hadCursor = cursorMarker.isPresent();
+      spool =
+          environment.callOnEventLoop(
+              () -> new Spool(environment, client, spoolOptions.maxBytes(), hadCursor));
+      if (environment.callOnEventLoop(spool::hasCursor)) {
+        cursorMarker.createFile();
+      }
+    }
     var unused =
         environment.getTermination().whenComplete((none, cause) -> failPendingSends(cause));
   }
@@ -65,7 +76,7 @@ public final class TallyClient implements AutoCloseable {
   /** Creates a client, which connects in the background and accepts records at once. */
   public static TallyClient connect(ClientOptions options) {
     return new TallyClient(
-        options, ProcessEnvironment.createForClient(THREAD_NAME, options.credential()), 0);
+        options, ProcessEnvironment.createForClient(THREAD_NAME, options.credential()), null);
   }
 
   /**
@@ -82,7 +93,7 @@ public final class TallyClient implements AutoCloseable {
             new ProcessEnvironment.Options(
                 THREAD_NAME, spoolOptions.directory(), 1, false, options.credential()));
     try {
-      return new TallyClient(options, environment, spoolOptions.maxBytes());
+      return new TallyClient(options, environment, spoolOptions);
     } catch (RuntimeException failure) {
       environment.close();
       if (failure instanceof UncheckedIOException unreadable) {
@@ -129,7 +140,7 @@ public final class TallyClient implements AutoCloseable {
   /**
    * Returns the cursor of the last send that reached the spool, in this or an earlier process.
    *
-   * @throws SendException if the spool has lost its state, and with it any cursor
+   * @throws SendException if the spool or its state was lost, until an empty send sets a cursor
    * @throws IllegalStateException if the client has no spool
    */
   public Optional<String> findCursor() {
@@ -170,18 +181,6 @@ public final class TallyClient implements AutoCloseable {
   public CompletableFuture<@Nullable Void> sendRecords(NumberedBatch batch)
       throws InterruptedException {
     return sendFrames(batch.frames());
-  }
-
-  /**
-   * Assigns ids to new records, and sends them.
-   *
-   * @deprecated Repeating this call bills the records again. Call {@link #assignIds} once, and then
-   *     {@link #sendRecords(NumberedBatch)}.
-   */
-  @Deprecated(since = "0.4.0")
-  public CompletableFuture<@Nullable Void> sendRecords(long siteId, RecordBatch records)
-      throws InterruptedException {
-    return sendNewRecords(siteId, records.getColumns(), null);
   }
 
   /**
@@ -283,8 +282,11 @@ public final class TallyClient implements AutoCloseable {
 
   private void awaitSends(Duration timeout, boolean untilPublished)
       throws InterruptedException, TimeoutException {
+    environment.checkMayBlock();
     List<CompletableFuture<?>> outcomes = new ArrayList<>();
-    pendingSends.forEach(send -> outcomes.add(send.completionSignal));
+    pendingSends.stream()
+        .filter(send -> send.holdsRecords)
+        .forEach(send -> outcomes.add(send.completionSignal));
     PendingSend drain = new PendingSend(1, 0, false);
     if (spool == null) {
       drain.handleAcknowledgement();
@@ -303,6 +305,10 @@ public final class TallyClient implements AutoCloseable {
               ? pendingSends.size() + " sends were not acknowledged"
               : "the spool was not " + (untilPublished ? "published" : "drained"),
           timeout);
+    } finally {
+      if (spool != null && pendingSends.remove(drain)) {
+        environment.getEventLoop().execute(() -> requireSpool().cancelWait(drain));
+      }
     }
     SendException failure = drain.failure == null ? firstFailure : drain.failure;
     if (drain.failure != null && terminalFailure == null) {
@@ -336,7 +342,7 @@ public final class TallyClient implements AutoCloseable {
   }
 
   private CompletableFuture<@Nullable Void> sendNewRecords(
-      long siteId, Columns records, @Nullable CursorUpdate cursor) throws InterruptedException {
+      long siteId, Columns records, CursorUpdate cursor) throws InterruptedException {
     SendException invalid = checkRecords(records, 0, records.getRowCount());
     if (invalid != null) {
       return failSend(invalid);
@@ -347,7 +353,7 @@ public final class TallyClient implements AutoCloseable {
 
   /** Numbers the frames on the event loop, so that they are sent in order and leave no gap. */
   private void submitNewFrames(
-      long siteId, List<Frame> frames, @Nullable CursorUpdate cursor, PendingSend send) {
+      long siteId, List<Frame> frames, CursorUpdate cursor, PendingSend send) {
     synchronized (nextSequencesBySite) {
       long firstSequence = nextSequencesBySite.getOrDefault(siteId, 0L);
       if (!submitFrames(numberFrames(siteId, frames), cursor, send)) {
@@ -387,6 +393,9 @@ public final class TallyClient implements AutoCloseable {
     if (frames.isEmpty() && cursor == null) {
       return CompletableFuture.completedFuture(null);
     }
+    if (cursor != null && cursorMarker != null) {
+      cursorMarker.createFile();
+    }
     // A send without frames holds its cursor.
     long byteCount = frames.isEmpty() ? CursorUpdate.MAX_LENGTH : estimateMemoryBytes(frames);
     PendingSend send =
@@ -417,7 +426,7 @@ public final class TallyClient implements AutoCloseable {
       return spool.storeFrames(frames, cursor, send);
     }
     // The semaphore has applied the bound on the sending thread.
-    frames.forEach(frame -> client.queueFrame(frame, send));
+    client.queueSend(frames, send);
     return true;
   }
 
@@ -471,12 +480,12 @@ public final class TallyClient implements AutoCloseable {
     private final CompletableFuture<@Nullable Void> completionSignal = new CompletableFuture<>();
 
     private final int reservedBytes;
-    private final boolean failsLaterFlushes;
+    private final boolean holdsRecords;
     private int remainingFrameCount;
     private volatile @Nullable SendException failure;
 
-    PendingSend(int frameCount, int reservedBytes, boolean failsLaterFlushes) {
-      this.failsLaterFlushes = failsLaterFlushes;
+    PendingSend(int frameCount, int reservedBytes, boolean holdsRecords) {
+      this.holdsRecords = holdsRecords;
       remainingFrameCount = frameCount;
       this.reservedBytes = reservedBytes;
     }
@@ -493,7 +502,7 @@ public final class TallyClient implements AutoCloseable {
     public void handleFailure(SendException cause) {
       if (!outcome.isDone()) {
         failure = cause;
-        if (failsLaterFlushes && firstFailure == null) {
+        if (holdsRecords && firstFailure == null) {
           firstFailure = cause;
         }
       }

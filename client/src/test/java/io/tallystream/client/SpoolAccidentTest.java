@@ -46,11 +46,12 @@ class SpoolAccidentTest {
 
   private final FakeReceiver receiver = new FakeReceiver();
   private final Set<List<Long>> acknowledgedIds = ConcurrentHashMap.newKeySet();
-  @TempDir private Path directory;
+  private Path directory;
   private ClientOptions options;
 
   @BeforeEach
-  void startDeferringReceiver() throws IOException {
+  void startDeferringReceiver(@TempDir Path parentDirectory) throws IOException {
+    directory = Files.createDirectory(parentDirectory.resolve("spool"));
     receiver.responder = frame -> new RetryLater(frame.requestId(), 50, false, "", "disk is full");
     options =
         ClientOptions.forReceivers(List.of(receiver.listenOnFreePort(server)))
@@ -99,7 +100,11 @@ class SpoolAccidentTest {
     try (TallyClient client = openClient()) {
       assertThat(client.getStatus().losses()).hasSize(expectedLoss ? 1 : 0);
       assertThat(client.getStatus().pendingRecordCount()).isEqualTo(SEND_COUNT);
-      assertThat(client.findCursor()).contains(Integer.toString(SEND_COUNT));
+      if (expectedLoss) {
+        assertThatThrownBy(client::findCursor).hasMessageContaining("both state files");
+      } else {
+        assertThat(client.findCursor()).contains(Integer.toString(SEND_COUNT));
+      }
     }
   }
 
@@ -147,23 +152,53 @@ class SpoolAccidentTest {
   }
 
   @Test
-  void reportsLostStateAndRecoversCursorFromRetainedEntries() throws Exception {
+  void reportsLostStateAndTrustsNoCursorOfRetainedEntries() throws Exception {
+    acknowledgeWithoutPublication();
+    deleteFiles("state-");
+
+    try (TallyClient client = openClient()) {
+      assertThatThrownBy(client::findCursor).hasMessageContaining("both state files");
+      assertThatThrownBy(() -> client.flush(TIMEOUT)).hasMessageContaining("both state files");
+    }
+  }
+
+  @Test
+  void reportsMissingFileOfUnpublishedRecords() throws Exception {
+    acknowledgeWithoutPublication();
+    deleteFiles("spool-");
+
+    try (TallyClient client = openClient()) {
+      assertThatThrownBy(() -> client.flush(TIMEOUT)).hasMessageContaining("unpublished records");
+    }
+  }
+
+  @Test
+  void sendsToAnotherClusterOnceItHasForgottenTheFirst() throws Exception {
+    acknowledgeWithoutPublication();
+    receiver.clusterId = "other";
+    try (OfflineSpool spool = OfflineSpool.openDirectory(directory)) {
+      spool.forgetCluster();
+    }
+
+    try (TallyClient client = openClient()) {
+      client.sendRecords(client.assignIds(7, createBatch())).join();
+      client.flush(TIMEOUT);
+    }
+
+    assertThat(acknowledgedIds).hasSize(SEND_COUNT + 1);
+  }
+
+  private void acknowledgeWithoutPublication() throws Exception {
     receiver.answersQueries = false;
     acceptFrames();
     try (TallyClient client = openClient()) {
       sendRecords(client);
       client.flush(TIMEOUT);
     }
-    deleteFiles("state-");
-
-    try (TallyClient client = openClient()) {
-      assertThat(client.findCursor()).contains(Integer.toString(SEND_COUNT));
-      assertThatThrownBy(() -> client.flush(TIMEOUT)).hasMessageContaining("both state files");
-    }
   }
 
   @Test
-  void refusesCursorOfDrainedSpoolWithoutStateUntilFlushHasThrown() throws Exception {
+  void refusesCursorOfDrainedSpoolWithoutStateAlsoAfterFlushHasThrown() throws Exception {
     acceptFrames();
     try (TallyClient client = openClient()) {
       sendRecords(client);
@@ -176,12 +211,11 @@ class SpoolAccidentTest {
       assertThatThrownBy(() -> client.flush(TIMEOUT)).hasMessageContaining("both state files");
     }
     try (TallyClient client = openClient()) {
-      assertThat(client.findCursor()).isEmpty();
+      assertThatThrownBy(client::findCursor).hasMessageContaining("both state files");
     }
   }
 
   @Test
-  @SuppressWarnings("deprecation")
   void storesNoFrameOfOversizedSend() throws Exception {
     RecordBatch batch = new RecordBatch(FakeReceiver.SCHEMA);
     for (int index = 0; index <= SiteMessage.MAX_FRAME_RECORDS; index++) {
@@ -189,7 +223,7 @@ class SpoolAccidentTest {
     }
     acceptFrames();
     try (TallyClient client = openClient()) {
-      assertThatThrownBy(() -> client.sendRecords(7, batch).join())
+      assertThatThrownBy(() -> client.sendRecords(7, batch, new CursorUpdate(null, "1")).join())
           .hasMessageContaining("maxBytes");
       client.sendRecords(client.assignIds(7, createBatch())).join();
       assertThatThrownBy(() -> client.flush(TIMEOUT)).hasMessageContaining("maxBytes");

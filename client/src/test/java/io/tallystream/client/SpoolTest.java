@@ -2,6 +2,7 @@ package io.tallystream.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
@@ -40,6 +41,7 @@ class SpoolTest {
   private final List<Long> storedSequences = new ArrayList<>();
   private final Set<List<Long>> acknowledgedIds = new HashSet<>();
   private Endpoint configuredEndpoint = ENDPOINT;
+  private String expectedClusterId;
   private Simulator simulator;
   private SimulatedHost site;
   private SimulatedHost worker;
@@ -232,13 +234,15 @@ class SpoolTest {
   }
 
   @Test
-  void replacesStoredClusterIdWhenAConfiguredReceiverNamesAnother() {
+  void replacesStoredClusterIdWhenTheOptionsNameAnother() {
     FakeReceiver learnedReceiver = startHostsWithLearnedReceiver();
     site.killProcess();
     receiver.clusterId = "recreated";
     learnedReceiver.clusterId = "recreated";
+    expectedClusterId = "recreated";
     restartSite();
     simulator.runFor(1000);
+    expectedClusterId = null;
     site.killProcess();
     worker.killProcess();
     restartSite();
@@ -556,11 +560,60 @@ class SpoolTest {
     receiver.clusterId = "other";
     receiver.missingRanges = List.of(new IdRange(7, 42, 0, 20));
     worker.restartProcess();
+    receiver.answersQueries = true;
+    storeFrames(1);
+    simulator.runFor(60_000);
+    assertThat(site.callOnEventLoop(spool::getStatus).lastProblem()).contains("cluster_id=other");
+    site.killProcess();
+    restartSite();
+    simulator.runFor(60_000);
+    assertThat(listReceivedSequences()).isEmpty();
+
+    site.killProcess();
+    expectedClusterId = "other";
+    restartSite();
+
+    assertThatThrownBy(awaitPublication()::join).hasMessageContaining("cannot be confirmed");
+    assertThat(listReceivedSequences()).containsExactly(20L);
+  }
+
+  @Test
+  void awaitsThePublicationOfEvictedFrames() {
+    acknowledgeWithoutPublication(5);
+    CompletableFuture<Void> published = new CompletableFuture<>();
+    site.getEnvironment()
+        .getEventLoop()
+        .execute(() -> spool.awaitFrames(new FutureListener(published), true));
+    storeFrames(500);
+    assertThat(drainSpool()).isCompleted();
+    assertThat(published).isNotDone();
 
     assertThat(awaitPublication()).isCompleted();
 
-    assertThat(receiver.missingRanges).as("after the answer").isEmpty();
-    assertThat(listReceivedSequences()).isEmpty();
+    assertThat(published).isCompleted();
+    assertThat(receiver.queries.get(receiver.queries.size() - 1).ranges())
+        .containsExactly(new IdRange(7, 42, 0, 505));
+  }
+
+  @Test
+  void retainsTheFramesOfManyStarts() {
+    maxSpoolBytes = 1 << 30;
+    acknowledgeWithoutPublication(1);
+    for (int startCount = 1; startCount < 200; startCount++) {
+      site.cutPower();
+      restartSite();
+      storeFrames(1);
+      assertThat(drainSpool()).isCompleted();
+    }
+    assertThat(site.getDisk().listFiles()).hasSizeLessThan(64);
+    site.killProcess();
+    receiver.frames.clear();
+    receiver.missingRanges = List.of(new IdRange(7, 42, 0, 200));
+    restartSite();
+
+    assertThat(awaitPublication()).isCompleted();
+
+    assertThat(Set.copyOf(listReceivedSequences())).hasSize(200);
   }
 
   @Test
@@ -571,9 +624,11 @@ class SpoolTest {
     receiver.missingRanges = List.of(new IdRange(7, 42, 0, 500));
     restartSite();
 
-    assertThat(awaitPublication()).isCompleted();
+    CompletableFuture<?> published = awaitPublication();
 
     assertThat(listReceivedSequences()).hasSizeBetween(50, 200).isSorted().endsWith(499L);
+    assertThatThrownBy(published::join)
+        .hasMessageContaining("lacks %d acknowledged", 500 - listReceivedSequences().size());
   }
 
   @Test
@@ -672,6 +727,9 @@ class SpoolTest {
   private void openSpool(NodeEnvironment environment) {
     ClientOptions options =
         ClientOptions.forReceivers(List.of(configuredEndpoint)).withSchema(FakeReceiver.SCHEMA);
+    if (expectedClusterId != null) {
+      options = options.withClusterId(expectedClusterId);
+    }
     try {
       spool = new Spool(environment, new SiteClient(environment, options, 0), maxSpoolBytes);
     } catch (IOException failure) {

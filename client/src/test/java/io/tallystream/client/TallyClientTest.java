@@ -16,6 +16,7 @@ import io.tallystream.protocol.site.SiteMessage.RetryLater;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.process.ProcessEnvironment;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -162,34 +163,100 @@ class TallyClientTest {
   }
 
   @Test
-  @SuppressWarnings("deprecation")
-  void assignsNewIdsToAnUnchangedBatchAfterATimeout() throws Exception {
-    receiver.responder = frame -> new RetryLater(frame.requestId(), 10, false, "", "disk is full");
-    try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
+  void interruptedSendUsesNoSequences(@TempDir Path directory) throws Exception {
+    try (TallyClient client = connectWithSpool(directory.resolve("spool"))) {
       RecordBatch batch = createBatch(3);
-      CompletableFuture<?> first = client.sendRecords(7, batch);
-      assertThatThrownBy(() -> client.flush(Duration.ZERO)).isInstanceOf(TimeoutException.class);
-      receiver.responder = FakeReceiver::acknowledgeFrame;
-      first.join();
-
-      client.sendRecords(7, batch).join();
-      assertThat(receiver.frames)
-          .extracting(DataFrame::firstSequence, DataFrame::recordCount)
-          .containsOnly(tuple(0L, 3), tuple(3L, 3));
+      CursorUpdate cursor = new CursorUpdate(null, "3");
+      Thread.currentThread().interrupt();
+      assertThatThrownBy(() -> client.sendRecords(7, batch, cursor).join())
+          .isInstanceOf(InterruptedException.class);
+      client.sendRecords(7, batch, cursor).join();
+      client.flush(TIMEOUT);
+      assertThat(receiver.frames).extracting(DataFrame::firstSequence).containsExactly(0L);
     }
   }
 
   @Test
-  @SuppressWarnings("deprecation")
-  void interruptedSendUsesNoSequences() throws Exception {
-    try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
-      RecordBatch batch = createBatch(3);
-      Thread.currentThread().interrupt();
-      assertThatThrownBy(() -> client.sendRecords(7, batch).join())
-          .isInstanceOf(InterruptedException.class);
-      client.sendRecords(7, batch).join();
-      assertThat(receiver.frames).extracting(DataFrame::firstSequence).containsExactly(0L);
+  void refusesToContinueFromADeletedSpoolUntilItsCursorIsSet(@TempDir Path directory)
+      throws Exception {
+    Path spool = directory.resolve("spool");
+    try (TallyClient client = connectWithSpool(spool)) {
+      client.sendRecords(7, createBatch(3), new CursorUpdate(null, "3")).join();
+      client.flush(TIMEOUT);
     }
+    Files.move(spool, directory.resolve("deleted"));
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      try (TallyClient client = connectWithSpool(spool)) {
+        assertThatThrownBy(client::findCursor).hasMessageContaining("lost");
+        assertThat(client.sendRecords(7, createBatch(3), new CursorUpdate(null, "3")))
+            .failsWithin(TIMEOUT);
+        assertThatThrownBy(() -> client.flush(TIMEOUT)).isInstanceOf(SendException.class);
+      }
+    }
+    try (TallyClient client = connectWithSpool(spool)) {
+      client.sendRecords(7, createBatch(0), new CursorUpdate(null, "3")).join();
+      assertThat(client.findCursor()).contains("3");
+      client.sendRecords(7, createBatch(1), new CursorUpdate("3", "4")).join();
+      client.flush(TIMEOUT);
+    }
+    assertThat(receiver.frames).extracting(DataFrame::recordCount).containsExactly(3, 1);
+  }
+
+  @Test
+  void flushesAfterAWaitForPublicationHasTimedOut(@TempDir Path directory) throws Exception {
+    receiver.answersQueries = false;
+    try (TallyClient client = connectWithSpool(directory)) {
+      client.sendRecords(client.assignIds(7, createBatch(3))).join();
+      assertThatThrownBy(() -> client.awaitPublication(Duration.ofMillis(100)))
+          .isInstanceOf(TimeoutException.class);
+
+      client.flush(TIMEOUT);
+
+      assertThat(client.getStatus().acknowledgedRecordCount()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void answersGettersInACallback() throws Exception {
+    receiver.responder = frame -> new RetryLater(frame.requestId(), 10, false, "", "disk is full");
+    try (TallyClient client = TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA))) {
+      CompletableFuture<ClientStatus> status =
+          client
+              .sendRecords(client.assignIds(7, createBatch(3)))
+              .thenApply(none -> client.getStatus());
+      receiver.responder = FakeReceiver::acknowledgeFrame;
+
+      assertThat(status).succeedsWithin(TIMEOUT).returns(3L, ClientStatus::acknowledgedRecordCount);
+    }
+  }
+
+  @Test
+  void sendsNoFrameOfACallWithAValueOutsideTheJobsRange() throws Exception {
+    Schema wideSchema = Schema.of(FakeReceiver.SCHEMA.getField(0), Field.ofInteger("volume"));
+    RecordBatch batch = new RecordBatch(wideSchema);
+    for (int index = 0; index < SiteMessage.MAX_FRAME_RECORDS; index++) {
+      batch.addRecord(Map.of("subscriber_id", "1", "volume", 1));
+    }
+    batch.addRecord(Map.of("subscriber_id", "1", "volume", 2));
+    try (TallyClient client = TallyClient.connect(options.withSchema(wideSchema))) {
+      NumberedBatch valid = client.assignIds(7, batch);
+      batch.addRecord(Map.of("subscriber_id", "1", "volume", Long.MIN_VALUE));
+
+      // The first call may precede the welcome, and the second follows it.
+      for (int callCount = 0; callCount < 2; callCount++) {
+        assertThatThrownBy(client.sendRecords(client.assignIds(7, batch))::join)
+            .hasMessageContaining("nothing was sent");
+      }
+      client.sendRecords(valid).join();
+
+      assertThat(receiver.frames).extracting(DataFrame::firstSequence).containsExactly(0L, 65_536L);
+    }
+  }
+
+  private TallyClient connectWithSpool(Path directory) throws IOException {
+    return TallyClient.connect(
+        options.withSchema(FakeReceiver.SCHEMA), new SpoolOptions(directory, 1 << 20));
   }
 
   @Test

@@ -10,6 +10,7 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
 import java.io.ByteArrayInputStream;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -160,6 +161,23 @@ record CsvHeader(
         exactValuesColumn);
   }
 
+  /** A spreadsheet saves a header cell that spans two rows in the upper one. */
+  private void checkNoMergedName(CsvRecord titleRow, FieldNames names) {
+    for (int columnIndex = 0;
+        columnIndex < Math.min(titleRow.getFieldCount(), fieldIndexes.length);
+        columnIndex++) {
+      int fieldIndex = findFieldIndex(titleRow.getField(columnIndex), names);
+      if (fieldIndex != UNKNOWN_FIELD
+          && fieldIndexes[columnIndex] == UNKNOWN_FIELD
+          && Arrays.stream(fieldIndexes).noneMatch(index -> index == fieldIndex)) {
+        throw createLineError(
+            titleRow.getStartingLineNumber(),
+            "%s is above the header in line %d, as after a merged cell; put all names in one row"
+                .formatted(names.getSchema().getField(fieldIndex).name(), lineNumber));
+      }
+    }
+  }
+
   /**
    * Refuses a row that has enough values to be a record under any delimiter, which would otherwise
    * be skipped. A title may always contain another delimiter than the header's once.
@@ -171,6 +189,9 @@ record CsvHeader(
     for (char rowDelimiter : DELIMITERS) {
       int minValueCount = Math.max(rowDelimiter == delimiter ? 2 : 3, names.countRequiredFields());
       for (CsvRecord row : readLeadingRows(prefix, rowDelimiter)) {
+        if (row.getStartingLineNumber() < lineNumber && rowDelimiter == delimiter) {
+          checkNoMergedName(row, names);
+        }
         if (row.getStartingLineNumber() < lineNumber
             && ((countValues(row) >= minValueCount && !isTitleCell(row, rowDelimiter, names))
                 || countFieldNames(row, names) >= Math.max(2, names.countRequiredFields()))) {

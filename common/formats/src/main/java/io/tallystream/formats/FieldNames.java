@@ -27,6 +27,11 @@ final class FieldNames {
   private final int firstOmissibleField;
   private final Map<String, Integer> indexesByName = new HashMap<>();
   private final RejectedId rejectedId = new RejectedId();
+  private final int firstAddedField;
+
+  /** The unknown names since the last check that resemble a field which an upgrade added. */
+  private final Map<Integer, String> similarNamesByField = new HashMap<>();
+
   private boolean rejectExport;
   private long unknownNameCount;
   private int namedFieldCount;
@@ -41,6 +46,7 @@ final class FieldNames {
                 .limit(firstOmissibleField)
                 .filter(field -> !field.added())
                 .count();
+    firstAddedField = namedFieldCount;
     for (int fieldIndex = 0; fieldIndex < schema.getFieldCount(); fieldIndex++) {
       indexesByName.put(schema.getField(fieldIndex).name(), fieldIndex);
     }
@@ -84,6 +90,11 @@ final class FieldNames {
 
   void markUnknown(String name) {
     unknownNameCount++;
+    for (int fieldIndex = firstAddedField; fieldIndex < firstOmissibleField; fieldIndex++) {
+      if (NameSimilarity.isSimilar(name, schema.getField(fieldIndex).name())) {
+        similarNamesByField.put(fieldIndex, name);
+      }
+    }
     rejectExport |=
         name.length() >= FormulaEscape.REJECT_EXPORT_FIELD.length()
             && REJECT_EXPORT_NAME.matcher(name.strip()).matches();
@@ -134,11 +145,15 @@ final class FieldNames {
     for (int fieldIndex = 0;
         unknownName != null && fieldIndex < firstOmissibleField;
         fieldIndex++) {
-      // Input that was valid before an upgrade added a field stays valid.
-      if (!presentFields[fieldIndex] && !schema.getField(fieldIndex).added()) {
+      // Input that was valid before an upgrade added a field stays valid, unless a name is similar.
+      String misspelling =
+          schema.getField(fieldIndex).added()
+              ? similarNamesByField.remove(fieldIndex)
+              : unknownName;
+      if (!presentFields[fieldIndex] && misspelling != null) {
         throw new MalformedDataException(
             "unknown field %s may be a misspelling of the absent %s; rename or remove it, or add %2$s"
-                .formatted(FieldValues.quoteText(unknownName), schema.getField(fieldIndex).name()));
+                .formatted(FieldValues.quoteText(misspelling), schema.getField(fieldIndex).name()));
       }
     }
   }

@@ -2,6 +2,8 @@ package io.tallystream.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
@@ -10,7 +12,11 @@ import io.tallystream.api.job.Aggregate;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class OptionalFieldsTest {
@@ -19,6 +25,51 @@ class OptionalFieldsTest {
           Field.ofDigits("callee").asOptional(),
           Field.ofInteger("priority", 1, 5).asOptional(),
           Field.ofInteger("seconds"));
+
+  @ParameterizedTest
+  @CsvSource({
+    "surchage,false",
+    "surchrage,false",
+    "Sur-Charge,false",
+    "imeii,false",
+    "imsi,true",
+    "operator,true"
+  })
+  void refusesOnlySimilarNamesBesideAnAbsentAppendedField(String name, boolean accepted) {
+    Schema schema =
+        Schema.of(
+            Field.ofInteger("seconds"),
+            Field.ofInteger("surcharge").asOptional().withAdded(true),
+            Field.ofDigits("imei").asOptional().withAdded(true));
+    Map.of(
+            TextFormat.CSV, "seconds,%s,other\n60,5,a\n",
+            TextFormat.JSON_LINES, "{\"seconds\":60,\"%s\":5,\"other\":1}\n")
+        .forEach(
+            (format, template) -> {
+              Throwable failure =
+                  catchThrowable(() -> readFirstRow(format, template.formatted(name), schema));
+              if (accepted) {
+                assertThat(failure).isNull();
+              } else {
+                assertThat(failure).hasMessageContainingAll(name, "misspelling");
+              }
+            });
+  }
+
+  @Test
+  void refusesFieldNameInMergedHeaderCell() {
+    Schema schema = SCHEMA.appendFields(List.of(Field.ofInteger("a"), Field.ofInteger("b")));
+    assertThatThrownBy(
+            () -> readFirstRow(TextFormat.CSV, "priority,,,\n,seconds,a,b\n3,60,1,2\n", schema))
+        .hasMessageContaining("priority is above the header");
+  }
+
+  private static void readFirstRow(TextFormat format, String text, Schema schema)
+      throws IOException {
+    format
+        .openReader(new ByteArrayInputStream(text.getBytes(UTF_8)), schema)
+        .readRow(new Columns(schema, 1));
+  }
 
   @ParameterizedTest
   @EnumSource

@@ -27,6 +27,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
@@ -129,12 +130,13 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
   }
 
   /**
-   * Runs {@code action} on the main event loop, from another thread, and waits for its result. A
-   * failure is thrown here and does not halt the node.
+   * Runs {@code action} on the main event loop, and waits for its result. On that loop's own
+   * thread, it runs at once. A failure is thrown here and does not halt the node.
    */
   public <T> T callOnEventLoop(Callable<T> action) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    mainLoop.execute(
+    Executor executor = isOnEventLoop() ? Runnable::run : mainLoop::execute;
+    executor.execute(
         () -> {
           try {
             result.complete(action.call());
@@ -153,6 +155,19 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
       throw new IllegalStateException("environment %s is closed".formatted(options.name()));
     }
     return result.join();
+  }
+
+  /** Throws on the main event loop, where a wait for that loop would never end. */
+  public void checkMayBlock() {
+    if (isOnEventLoop()) {
+      throw new IllegalStateException(
+          "this call waits, so a callback on the thread of %s must not make it"
+              .formatted(options.name()));
+    }
+  }
+
+  private boolean isOnEventLoop() {
+    return Thread.currentThread().getId() == mainThreadId;
   }
 
   /** Returns a future that completes on {@link #close}, or fails with the cause of a halt. */

@@ -1,0 +1,15 @@
+# The Java client billed records twice, or gave them to another cluster
+
+Independent, model-run tests of the clients found four ways.
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| A program repeats `sendRecords(siteId, batch)` after a timeout. | Each call assigned new ids. | The deprecated method is removed. | The API comparison lists it. |
+| The spool's directory is deleted. | An empty directory passed for a new spool, without a cursor. | A file beside the directory says that it had a cursor. | `TallyClientTest.refusesToContinueFromADeletedSpoolUntilItsCursorIsSet` |
+| Both state files are lost. | Files are deleted out of order, so the cursor of a remaining one can be stale. | The cursor counts as lost, also after a restart, until an empty send sets it. | `SpoolAccidentTest.reportsLostStateAndTrustsNoCursorOfRetainedEntries` |
+| Another cluster starts at the same addresses. | The client adopted any id from a configured address. | The Java and Python clients keep the first id, and a spool stores it. | `SpoolTest.resendsNothingToAnotherCluster` |
+
+Creating a spool only on an explicit request would also cover the loss of the parent directory. It would make the first start of every program fail, so it was not built, and that case is open.
+
+Cost: programs that use the removed method must change. A move to a cluster with another id needs `withClusterId` or `tally spool forget-cluster`. After the loss of both state files an agent stops, even if its newest cursor survived.
+The spool's state has two more trailing fields, which 0.4.0 ignores.
