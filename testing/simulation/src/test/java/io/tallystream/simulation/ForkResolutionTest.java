@@ -524,6 +524,7 @@ class ForkResolutionTest {
     faults = new Faults(cluster, workload.listHosts());
     PublishedPlansNeverChange.checkCluster(cluster);
     cluster.startNodes();
+    cluster.finalizeUpgrade();
   }
 
   /** Returns the number of records that were ever acknowledged, once all are published. */

@@ -135,7 +135,7 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
    */
   public <T> T callOnEventLoop(Callable<T> action) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    Executor executor = isOnEventLoop() ? Runnable::run : mainLoop::execute;
+    Executor executor = isOnEventLoop() ? Runnable::run : mainLoop;
     executor.execute(
         () -> {
           try {
