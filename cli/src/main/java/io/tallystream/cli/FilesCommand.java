@@ -1,6 +1,8 @@
 package io.tallystream.cli;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.cli.send.ReplacementNames;
+import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.formats.TextTable;
 import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.sources.FileKeys;
@@ -13,13 +15,18 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code tally files}. */
 @Command(
     name = "files",
     description = "Manage the files that 'tally send --assign-ids' has registered.",
     footer = "  tally files list --directory my-cluster",
-    subcommands = {FilesCommand.ListFiles.class, FilesCommand.FinishUpgrade.class})
+    subcommands = {
+      FilesCommand.ListFiles.class,
+      FilesCommand.AbandonReplacement.class,
+      FilesCommand.FinishUpgrade.class
+    })
 final class FilesCommand {
   private FilesCommand() {}
 
@@ -58,6 +65,31 @@ final class FilesCommand {
                 Long.toString(file.rowCount())));
       }
       options.printResult(Map.of("files", files), table.formatTable().stripTrailing());
+    }
+  }
+
+  @Command(
+      name = "abandon-replacement",
+      description =
+          "Stop reporting a 'tally send --replace' that cannot finish. The totals keep the unreversed records of the earlier file, and lack the unsent rows of the new one.",
+      footer = "  tally files abandon-replacement 'north (replacement 1)' --directory my-cluster")
+  static final class AbandonReplacement implements Runnable {
+    @Mixin private JobClientOptions options;
+
+    @Parameters(paramLabel = "NAME", description = "The name that 'tally audit reconcile' prints.")
+    private String sourceName;
+
+    @Override
+    public void run() {
+      if (!new ReplacementNames(options.createSourceStore()).endReplacement(sourceName)) {
+        throw new ClusterException(
+            "no unfinished replacement has the name '%s'; 'tally audit reconcile' lists them"
+                .formatted(sourceName));
+      }
+      options.printResult(
+          Map.of("abandoned", sourceName),
+          "The replacement is abandoned. To bill the new file's unsent rows, send it with --source-name='%s' and without --replace."
+              .formatted(sourceName));
     }
   }
 

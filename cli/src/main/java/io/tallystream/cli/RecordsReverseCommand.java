@@ -3,12 +3,15 @@ package io.tallystream.cli;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cli.records.ArchivedJob;
+import io.tallystream.cli.records.BilledIds;
 import io.tallystream.cli.records.RecordReverser;
+import io.tallystream.cli.send.FileReversal;
 import io.tallystream.cli.send.SentFile;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.sources.SourceStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -65,7 +68,13 @@ final class RecordsReverseCommand implements Callable<Integer> {
             "%d records were not reversed, because their totals are final or would overflow."
                 .formatted(result.refused()));
       }
-      return result.refused() > 0 || result.reversed() + result.reversedBefore() == 0
+      if (result.unknown() > 0) {
+        options.printNote(
+            "%d records were not reversed and may be billed, in batches that the archive lacks or under the ids that they had before --billed-rows."
+                .formatted(result.unknown()));
+      }
+      return result.refused() + result.unknown() > 0
+              || result.reversed() + result.reversedBefore() == 0
           ? ExitCode.FAILURE
           : ExitCode.SUCCESS;
     }
@@ -73,17 +82,24 @@ final class RecordsReverseCommand implements Callable<Integer> {
 
   private RecordReverser.Result reverseRecords(ArchivedJob archive, ClusterConfig config)
       throws IOException, InterruptedException {
-    RecordReverser reverser =
-        new RecordReverser(archive, options.createClient(), options::printNote);
-    long lastBatch = reverser.waitForEarlierInput(config, options.getTimeout());
+    RecordReverser reverser = new RecordReverser(archive, config, options.getTimeout());
+    long lastBatch = reverser.waitForEarlierInput();
     if (file != null) {
-      SentFile sent =
-          SentFile.readFile(file, archive.inputSchema(), sourceName, options.createSourceStore());
-      return reverser.reverseRecords(
-          sent.getIds(), lastBatch, /* requiresAllBatches= */ false, sent::checkValues);
+      SourceStore registry = options.createSourceStore();
+      return new FileReversal(config, options.getTimeout(), registry, options::printNote)
+          .reverseFile(
+              SentFile.readFile(file, archive.inputSchema(), sourceName, registry),
+              reverser,
+              lastBatch);
     }
     RecordIdSet ids = new RecordIdSet();
     ids.addIds(new StreamKey(id.get(0), id.get(1)), id.get(2), 1);
-    return reverser.reverseRecords(ids, lastBatch, /* requiresAllBatches= */ false, records -> {});
+    BilledIds before = reverser.findRecords(() -> ids, lastBatch);
+    ArchivedJob.describeMissingBatches(before.getMissingBatches()).ifPresent(options::printNote);
+    return RecordReverser.Result.compareLookups(
+        before,
+        reverser.reverseRecords(() -> ids, before),
+        /* recordCount= */ 1,
+        /* unknownCount= */ 0);
   }
 }

@@ -95,6 +95,17 @@ final class SampleTask implements OperatorContext {
     return reduceChain.getOutput().getColumns();
   }
 
+  /** Consumes {@link #getInput}, and runs the steps whose results depend on no lookup table. */
+  Rejections computeRejections() {
+    Rejections rejections = new Rejections();
+    mapRecords(rejections);
+    if (program.lookupTables.isEmpty()) {
+      reduceChain.run(this, rejections, origin -> {});
+    }
+    getInput().clear();
+    return rejections;
+  }
+
   /** Returns the shuffled rows, which are the input of the reduce chain. */
   private Columns mapRecords(Rejections rejections) {
     mapChain.getInput().resetOrigins();

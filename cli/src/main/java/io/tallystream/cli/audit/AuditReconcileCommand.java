@@ -10,6 +10,7 @@ import io.tallystream.cli.common.ExitCode;
 import io.tallystream.ledger.read.AuditReader;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.sources.FileKeys;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -103,6 +104,8 @@ final class AuditReconcileCommand extends ReadCommand {
     for (JsonNode alarm : pending.path("alarms")) {
       printNote(AlarmText.formatAlarm(alarm, getDirectory()));
     }
+    JsonNode unfinishedNames = pending.path("unfinished_replacements");
+    unfinishedNames.forEach(name -> printNote(FileKeys.describeUnfinished(name.asText()) + "."));
 
     long difference = totals[RECEIVED] - LongStream.of(totals).skip(1).sum();
     long negativeSiteCount =
@@ -125,6 +128,12 @@ final class AuditReconcileCommand extends ReadCommand {
     if (!pending.path("alarms").isEmpty()) {
       printNote(
           "POSSIBLY INCOMPLETE as of batch %d: the counts add up, but lost, unreadable or unreachable records may be in none of them."
+              .formatted(batch));
+      return ExitCode.FAILURE;
+    }
+    if (!unfinishedNames.isEmpty()) {
+      printNote(
+          "INCOMPLETE as of batch %d: the counts add up, but the totals may lack a replaced file."
               .formatted(batch));
       return ExitCode.FAILURE;
     }

@@ -48,7 +48,7 @@ public final class RecordsGetCommand extends ReadCommand {
       long batch = ledger.waitForBatch(0);
       RecordFinder.Result result = archive.createFinder().findByKey(key, batch);
       printTable(batch, result.records());
-      ArchivedJob.describeMissingBatches(result).ifPresent(this::printNote);
+      ArchivedJob.describeMissingBatches(result.missingBatches()).ifPresent(this::printNote);
       if (result.records().getRowCount() == 0) {
         printNote("No such record as of batch " + batch + ".");
         return ExitCode.FAILURE;

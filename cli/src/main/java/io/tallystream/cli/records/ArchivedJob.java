@@ -14,6 +14,7 @@ import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.recovery.ClusterRestorer;
 import io.tallystream.engine.BilledLayout;
 import io.tallystream.engine.CompiledJob;
+import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.archive.ArchiveReader;
 import io.tallystream.protocol.proto.ArchiveClaim;
 import io.tallystream.runtime.store.ObjectStore;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -78,9 +80,9 @@ public record ArchivedJob(ObjectStore store, CompiledJob job, Pipeline pipeline,
         pipeline.source().getInputSchema());
   }
 
-  /** Returns a sentence about the batches that {@code result} lacks, if there are any. */
-  public static Optional<String> describeMissingBatches(RecordFinder.Result result) {
-    return result.missingBatches().stream()
+  /** Returns a sentence about the batches that a lookup lacks, if there are any. */
+  public static Optional<String> describeMissingBatches(List<IntervalSet.Interval> missingBatches) {
+    return missingBatches.stream()
         .map(batches -> batches.start() + " to " + (batches.end() - 1))
         .reduce((earlier, later) -> earlier + ", " + later)
         .map("The archive lacks the records of batches %s, which the totals include."::formatted);

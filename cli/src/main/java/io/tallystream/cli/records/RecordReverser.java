@@ -1,20 +1,25 @@
 package io.tallystream.cli.records;
 
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
-import io.tallystream.archive.records.RecordFinder;
+import io.tallystream.api.job.JobParameters;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.archive.ArchiveClient;
 import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.job.JobLoader;
+import io.tallystream.cluster.job.LoadedJob;
+import io.tallystream.cluster.job.command.JobStatus;
 import io.tallystream.coordinator.status.ArchiveStatus;
+import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.ReversalRules;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.ReversalCommands;
-import io.tallystream.protocol.StreamKey;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -25,14 +30,30 @@ public final class RecordReverser {
   private static final int MAX_CELL_BYTES = 10;
 
   /**
-   * What became of the requested ids.
+   * What became of the requested records.
    *
-   * @param notBilled the ids that are unknown, rejected or filtered
+   * @param notBilled those that never arrived, or are rejected or filtered
    * @param refused the billed records whose totals the cluster did not change
+   * @param unknown those that may be billed, but that the archive cannot yield
    * @param batch the batch as of which the counts hold
    */
   public record Result(
-      long reversed, long reversedBefore, long notBilled, long refused, long batch) {
+      long reversed, long reversedBefore, long notBilled, long refused, long unknown, long batch) {
+    /** Compares the lookups before and after the reversal of {@code recordCount} records. */
+    public static Result compareLookups(
+        BilledIds before, BilledIds after, long recordCount, long unknownCount) {
+      long reversedBefore = before.getReversedIds().countIds();
+      long reversed = after.getReversedIds().countIds() - reversedBefore;
+      long refused = after.listUnreversedIds().countIds();
+      return new Result(
+          reversed,
+          reversedBefore,
+          Math.max(0, recordCount - reversed - reversedBefore - refused - unknownCount),
+          refused,
+          unknownCount,
+          after.getBatch());
+    }
+
     public String formatText() {
       return String.format(
           Locale.ROOT,
@@ -44,141 +65,167 @@ public final class RecordReverser {
     }
   }
 
-  /** {@code billed} excludes the reversed records. */
-  public record Counts(long billed, long reversed) {}
+  /** The records to reverse. */
+  public interface Selection {
+    /** Returns their ids. A later call may return more. */
+    RecordIdSet listIds();
+
+    /** Receives originals before they are reversed, and may refuse them. */
+    default void checkOriginals(Columns originals) {}
+
+    /**
+     * Closes the ids under which the records could still be billed. Returns whether any of those
+     * may have been open at the batch of {@code found}.
+     */
+    default boolean closeIds(BilledIds found) {
+      return false;
+    }
+  }
 
   private final ArchivedJob archive;
+  private final ClusterConfig config;
+  private final Duration timeout;
   private final JobClient client;
-  private final Consumer<String> notes;
+  private final LoadedJob currentJob;
+  private long versionNumber;
 
-  public RecordReverser(ArchivedJob archive, JobClient client, Consumer<String> notes) {
+  /** Throws {@link MalformedDataException} unless the job's current version allows reversals. */
+  public RecordReverser(ArchivedJob archive, ClusterConfig config, Duration timeout) {
     this.archive = archive;
-    this.client = client;
-    this.notes = notes;
+    this.config = config;
+    this.timeout = timeout;
+    client = new JobClient(config, timeout);
+    JobStatus status = client.getStatus();
+    versionNumber = status.version();
+    currentJob =
+        new JobLoader(config.job())
+            .loadVersion(
+                JobVersions.createVersion(
+                    versionNumber,
+                    status.job(),
+                    status.jarHash(),
+                    new JobParameters(status.parameters())),
+                status.jarHash().isEmpty() ? ByteSlice.EMPTY : client.fetchJar(status.jarHash()));
+    ReversalRules.checkReversible(currentJob.pipeline());
+  }
+
+  public LoadedJob getCurrentJob() {
+    return currentJob;
   }
 
   /** Returns an archived batch by which every record that is acknowledged by now is processed. */
-  public long waitForEarlierInput(ClusterConfig config, Duration timeout) {
-    ReversalRules.checkReversible(archive.pipeline());
-    checkNotPaused(config, timeout);
+  public long waitForEarlierInput() {
+    checkNotPaused();
     if (!client.waitUntilInputIsPlanned()) {
       throw new ClusterException(
-          "acknowledged records may still be without a batch after %d s; see 'tally cluster status' (nothing was reversed)"
+          "acknowledged records may still be without a batch after %d s; see 'tally cluster status'"
               .formatted(timeout.toSeconds()));
     }
-    long batch = client.getPlannedBatch();
-    client.waitUntilVisible(batch);
-    checkNotPaused(config, timeout);
-    return batch;
+    return waitForPlannedBatch();
   }
 
-  private static void checkNotPaused(ClusterConfig config, Duration timeout) {
-    if (new ArchiveClient(config, timeout).fetchStatus().state() == ArchiveStatus.State.PAUSED) {
-      throw new ClusterException(
-          "the archive is paused; first run 'tally archive resume' (nothing was reversed)");
+  /** Looks {@code selection} up as of {@code batch}, and changes nothing. */
+  public BilledIds findRecords(Selection selection, long batch) throws IOException {
+    BilledIds found =
+        new BilledIds(
+            archive, currentJob.pipeline(), selection.listIds(), batch, selection::checkOriginals);
+    // The planner would apply only the first row of an id.
+    List<RecordIdSet.Range> multiRowIds = found.listMultiRowIds().listRanges();
+    if (!multiRowIds.isEmpty()) {
+      RecordIdSet.Range range = multiRowIds.get(0);
+      throw new MalformedDataException(
+          "an earlier job version billed the record with site_id=%d, stream_id=%d, sequence=%d as several rows (nothing was reversed)"
+              .formatted(range.stream().siteId(), range.stream().streamId(), range.firstSequence()));
     }
-  }
-
-  public Counts countRecords(RecordIdSet ids, long lastBatch) throws IOException {
-    Columns records = archive.createFinder().findByIds(ids, lastBatch).records();
-    return new Counts(selectOriginals(records).getRowCount(), listReversedIds(records).countIds());
+    return found;
   }
 
   /**
-   * Reverses those of {@code ids} that are billed as of {@code lastBatch}.
-   *
-   * @param requiresAllBatches whether to refuse an id that may be billed in a batch that the
-   *     archive lacks
-   * @param check receives the records that are about to be reversed, and may refuse them
+   * Reverses the records of {@code first}, and any that are billed until their ids are closed.
+   * Returns the lookup that verifies the result.
    */
-  public Result reverseRecords(
-      RecordIdSet ids, long lastBatch, boolean requiresAllBatches, Consumer<Columns> check)
-      throws IOException {
-    RecordFinder.Result found = archive.createFinder().findByIds(ids, lastBatch);
-    ArchivedJob.describeMissingBatches(found).ifPresent(notes);
-    long reversedBefore = listReversedIds(found.records()).countIds();
-    Columns originals = selectOriginals(found.records());
-    checkDistinctIds(originals);
-    check.accept(originals);
-    long notBilled = ids.countIds() - reversedBefore - originals.getRowCount();
-    if (requiresAllBatches && notBilled > 0 && !found.missingBatches().isEmpty()) {
-      throw new ClusterException(
-          "%d records may be billed in batches that the archive lacks (nothing was reversed)"
-              .formatted(notBilled));
+  public BilledIds reverseRecords(Selection selection, BilledIds first) throws IOException {
+    RecordIdSet submittedIds = new RecordIdSet();
+    long previousSkippedCount = Long.MAX_VALUE;
+    BilledIds found = first;
+    while (true) {
+      boolean hasClosedIds = selection.closeIds(found);
+      RecordIdSet billedIds = found.listUnreversedIds().subtractIds(found.listClosedKeyIds());
+      RecordIdSet newIds = billedIds.subtractIds(submittedIds);
+      if (!newIds.isEmpty()) {
+        submitReversals(found, newIds, /* isRetry= */ false);
+        submittedIds.addAll(newIds);
+      } else if (!billedIds.isEmpty() && billedIds.countIds() < previousSkippedCount) {
+        previousSkippedCount = billedIds.countIds();
+        submitReversals(found, billedIds, /* isRetry= */ true);
+      } else if (!hasClosedIds) {
+        return found;
+      }
+      found = findRecords(selection, waitForPlannedBatch());
+      if (!found.getMissingBatches().equals(first.getMissingBatches())) {
+        throw new ClusterException(
+            "the reversal is published by batch=%d, but the archive lacks the batches that confirm it; see 'tally archive status'"
+                .formatted(found.getBatch()));
+      }
     }
-    if (originals.getRowCount() == 0) {
-      return new Result(0, reversedBefore, notBilled, 0, lastBatch);
-    }
-    long batch = submitReversals(originals);
+  }
+
+  private long waitForPlannedBatch() {
+    long batch = client.getPlannedBatch();
     client.waitUntilVisible(batch);
-    RecordFinder.Result verified = archive.createFinder().findByIds(ids, batch);
-    if (!verified.missingBatches().equals(found.missingBatches())) {
-      throw new ClusterException(
-          "the reversal is published in batch=%d, but the archive lacks the batches that confirm it; see 'tally archive status'"
-              .formatted(batch));
-    }
-    long refused = selectOriginals(verified.records()).getRowCount();
-    return new Result(originals.getRowCount() - refused, reversedBefore, notBilled, refused, batch);
-  }
-
-  /** The planner would apply only the first row of an id. */
-  private static void checkDistinctIds(Columns originals) {
-    RecordIdSet ids = new RecordIdSet();
-    for (int row = 0; row < originals.getRowCount(); row++) {
-      StreamKey stream = StreamKey.fromRow(originals, row);
-      long sequence = originals.getLong(RecordIdSet.SEQUENCE_FIELD, row);
-      if (ids.containsId(stream, sequence)) {
-        throw new MalformedDataException(
-            "an earlier job version billed the record with site_id=%d, stream_id=%d, sequence=%d as several rows (nothing was reversed)"
-                .formatted(stream.siteId(), stream.streamId(), sequence));
-      }
-      ids.addIds(stream, sequence, 1);
-    }
-  }
-
-  /** Returns the batch of the last command. */
-  private long submitReversals(Columns originals) {
-    long versionNumber = client.getStatus().version();
-    long batch = 0;
-    Columns chunk = new Columns(originals.getSchema(), 0);
-    for (int row = 0; row < originals.getRowCount(); row++) {
-      chunk.appendRow(originals, row);
-      long maxBytes =
-          (long) chunk.getRowCount() * chunk.getSchema().getFieldCount() * MAX_CELL_BYTES
-              + chunk.getStringByteCount();
-      if (row == originals.getRowCount() - 1
-          || chunk.getRowCount() == ReversalCommands.MAX_ROW_COUNT
-          || maxBytes >= JobCommands.MAX_PAYLOAD_BYTES / 2) {
-        batch =
-            client.submitCommand(
-                ReversalCommands.createCommand(UUID.randomUUID().toString(), chunk, versionNumber));
-        chunk.clear();
-      }
-    }
+    checkNotPaused();
     return batch;
   }
 
-  private Columns selectOriginals(Columns records) {
-    RecordIdSet reversedIds = listReversedIds(records);
-    Columns originals = new Columns(records.getSchema(), 0);
-    for (int row = 0; row < records.getRowCount(); row++) {
-      if (!reversedIds.containsId(
-          StreamKey.fromRow(records, row), records.getLong(RecordIdSet.SEQUENCE_FIELD, row))) {
-        originals.appendRow(records, row);
-      }
+  private void checkNotPaused() {
+    if (new ArchiveClient(config, timeout).fetchStatus().state() == ArchiveStatus.State.PAUSED) {
+      throw new ClusterException("the archive is paused; first run 'tally archive resume'");
     }
-    return originals;
   }
 
-  private RecordIdSet listReversedIds(Columns records) {
-    int signField = archive.createLayout().getSignFieldIndex();
-    RecordIdSet ids = new RecordIdSet();
-    for (int row = 0; row < records.getRowCount(); row++) {
-      if (records.getLong(signField, row) < 0) {
-        ids.addIds(
-            StreamKey.fromRow(records, row), records.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1);
+  /**
+   * A retry states that the workers skipped the ids. That is unknown for an original that precedes
+   * a missing batch, which may have its reversal.
+   */
+  private void submitReversals(BilledIds found, RecordIdSet ids, boolean isRetry)
+      throws IOException {
+    long lastMissingBatch =
+        found.getMissingBatches().stream().mapToLong(batches -> batches.end() - 1).max().orElse(0);
+    long unreversedBatch = isRetry ? found.getBatch() : 0;
+    Columns chunk = new Columns(archive.createLayout().getSchema(), 0);
+    Consumer<Columns> addOriginals =
+        originals -> {
+          for (int row = 0; row < originals.getRowCount(); row++) {
+            chunk.appendRow(originals, row);
+            long maxBytes =
+                (long) chunk.getRowCount() * chunk.getSchema().getFieldCount() * MAX_CELL_BYTES
+                    + chunk.getStringByteCount();
+            if (chunk.getRowCount() == ReversalCommands.MAX_ROW_COUNT
+                || maxBytes >= JobCommands.MAX_PAYLOAD_BYTES / 2) {
+              submitChunk(chunk, unreversedBatch);
+            }
+          }
+        };
+    found.visitOriginals(ids, isRetry ? lastMissingBatch : 0, addOriginals);
+    submitChunk(chunk, unreversedBatch);
+  }
+
+  /** Returns once {@code chunk} is planned, and clears it. */
+  private void submitChunk(Columns chunk, long unreversedBatch) {
+    while (chunk.getRowCount() > 0) {
+      try {
+        client.submitCommand(
+            ReversalCommands.createCommand(
+                UUID.randomUUID().toString(), chunk, versionNumber, unreversedBatch));
+        chunk.clear();
+      } catch (ClusterException failure) {
+        // The leader refuses a command for an earlier version, as after a concurrent period close.
+        long currentNumber = client.getStatus().version();
+        if (currentNumber == versionNumber) {
+          throw failure;
+        }
+        versionNumber = currentNumber;
       }
     }
-    return ids;
   }
 }

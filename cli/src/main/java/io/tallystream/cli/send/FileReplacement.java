@@ -1,135 +1,276 @@
 package io.tallystream.cli.send;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cli.audit.OpenRejects;
 import io.tallystream.cli.records.ArchivedJob;
+import io.tallystream.cli.records.BilledIds;
 import io.tallystream.cli.records.RecordReverser;
 import io.tallystream.cli.send.FileRegistrar.Declaration;
+import io.tallystream.cli.send.FileRegistrar.Registration;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.FileEntry;
+import io.tallystream.protocol.proto.FileVersion;
+import io.tallystream.protocol.proto.SourceUpdate;
+import io.tallystream.protocol.proto.UnfinishedReplacement;
 import io.tallystream.protocol.sources.FileKeys;
+import io.tallystream.protocol.sources.SourceCommands;
+import io.tallystream.protocol.sources.SourceStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Reverses the earlier contents of a file for {@code tally send --replace}. Each replacement is a
- * registered file of its own, so the registry shows which one a repeated command continues.
+ * One attempt of {@code tally send --replace}. Each replacement is a registered file of its own.
+ * Every check precedes one update of the registry, which registers the new file, closes the ids of
+ * the earlier ones, and logs the replacement as unfinished. The reversal and the send follow, and
+ * are idempotent, so a repeated command continues from the logged state.
  */
 final class FileReplacement {
-  private final ClusterConfig config;
-  private final Duration timeout;
-  private final ReplacementNames names;
-  private final String originalName;
-  private final Consumer<String> notes;
-
-  /** The number of first entries that are replaced. */
-  private int replacedEntryCount;
-
-  private long reversedIdCount;
-
-  /** {@code sourceName} is the name of the original or of any of its replacements. */
-  FileReplacement(
+  /** The cluster in which a file is replaced. */
+  record Target(
       ClusterConfig config,
       Duration timeout,
-      ReplacementNames names,
-      String sourceName,
-      Consumer<String> notes) {
-    this.config = config;
-    this.timeout = timeout;
-    this.names = names;
-    this.notes = notes;
-    originalName = ReplacementNames.getOriginalName(sourceName);
-  }
+      SourceStore registry,
+      IdStore acceptedIds,
+      RecordReverser reverser,
+      Consumer<String> notes) {}
 
   /**
-   * Selects the name under which {@code rows} are sent, and changes nothing in the cluster.
+   * What the user states.
    *
-   * @param isNewUsage whether {@code rows} may start with all rows of an unrelated file
+   * @param sourceName the name of the original or of any of its replacements
+   * @param isNewUsage whether the file may start with all rows of an unrelated file
    */
-  Declaration planReplacement(FileRows rows, boolean isNewUsage) throws IOException {
-    List<FileEntry> entries = names.listEntries(originalName);
+  record Request(String sourceName, boolean isNewUsage, boolean allowsRejects) {}
+
+  private final Target target;
+  private final Request request;
+  private final String originalName;
+  private final String unfinishedKey;
+  private final ByteString unfinishedValue;
+  private final List<FileEntry> entries;
+  private final long batch;
+
+  /** The index of the new file's entry, which equals the number of replaced entries. */
+  private final int number;
+
+  /** Selects the name under which {@code rows} are sent, and changes nothing in the cluster. */
+  FileReplacement(Target target, Request request, FileRows rows) throws IOException {
+    this.target = target;
+    this.request = request;
+    originalName = ReplacementNames.getOriginalName(request.sourceName());
+    unfinishedKey = ReplacementNames.formatUnfinishedKey(originalName);
+    // In the other order, an unfinished replacement could pass for a finished one.
+    entries = new ReplacementNames(target.registry()).listEntries(originalName);
+    unfinishedValue = target.registry().readValue(unfinishedKey);
     if (entries.isEmpty()) {
-      throw new MalformedDataException(
-          "no file with --source-name=%s is registered; see 'tally files list' (nothing was sent)"
+      throw createRefusal(
+          "no file with --source-name=%s is registered; see 'tally files list'"
               .formatted(originalName));
     }
-    FileEntry latest = entries.get(entries.size() - 1);
-    boolean continuesLatest =
-        rows.hashPrefixes(List.of()).contains(latest.getVersions(latest.getVersionsCount() - 1))
-            && !isReversed(latest);
-    replacedEntryCount = entries.size() - (continuesLatest ? 1 : 0);
+    batch = target.reverser().waitForEarlierInput();
+    number = entries.size() - (continuesLatestEntry(rows) ? 1 : 0);
+  }
+
+  Declaration createDeclaration() {
     Set<String> replacedNames =
         entries.stream().map(FileEntry::getSourceName).collect(Collectors.toSet());
     return new Declaration(
-        ReplacementNames.formatName(originalName, replacedEntryCount),
-        replacedEntryCount == 0 ? null : Long.valueOf(0),
-        other -> isNewUsage || replacedNames.contains(other.getSourceName()));
+        getNewName(),
+        number == 0 ? null : Long.valueOf(0),
+        other -> request.isNewUsage() || replacedNames.contains(other.getSourceName()));
   }
 
   /**
-   * Returns once no record of an earlier content counts in a total. A further call reverses what a
-   * concurrent send has added since.
+   * Checks that both the reversal and the new file can succeed, and then commits {@code
+   * registration} and reverses the earlier files. Returns false, with nothing changed, if another
+   * sender came first.
    */
-  void reverseRecords() throws IOException {
-    RecordIdSet replacedIds =
-        collectIds(names.listEntries(originalName).stream().limit(replacedEntryCount).toList());
-    if (replacedIds.countIds() == reversedIdCount) {
+  boolean commitAndReverse(Registration registration, ChunkSpool spool) throws IOException {
+    if (number == 0) {
+      return registration.commitUpdate(target.registry());
+    }
+    boolean isNew = number == entries.size();
+    if (isNew && !request.allowsRejects()) {
+      checkNoRejects(spool);
+    }
+    // A replacement ends only once its predecessors are reversed.
+    int firstUnreversedNumber =
+        unfinishedValue.isEmpty()
+            ? entries.size() - 1
+            : Math.min(
+                number, FileKeys.parseUnfinished(unfinishedValue).getFirstUnreversedNumber());
+    List<FileEntry> replacedEntries = entries.subList(0, number);
+    FileIds ids = collectIds(replacedEntries);
+    BilledIds before = target.reverser().findRecords(ids, batch);
+    checkReversible(before, collectIds(entries.subList(firstUnreversedNumber, number)));
+    SourceUpdate.Builder update =
+        registration.update().orElse(SourceUpdate.getDefaultInstance()).toBuilder();
+    if (isNew) {
+      UnfinishedReplacement unfinished =
+          UnfinishedReplacement.newBuilder()
+              .setSourceName(getNewName())
+              .setFirstUnreversedNumber(firstUnreversedNumber)
+              .build();
+      update.addChanges(
+          SourceCommands.createChange(unfinishedKey, unfinishedValue, unfinished.toByteString()));
+      ids.addClosure(before, update);
+    }
+    if (update.getChangesCount() > 0
+        && !new Registration(
+                registration.ids(), Optional.of(update.build()), registration.eviction())
+            .commitUpdate(target.registry())) {
+      return false;
+    }
+    RecordReverser.Result result =
+        RecordReverser.Result.compareLookups(
+            before,
+            target.reverser().reverseRecords(ids, before),
+            replacedEntries.stream().mapToLong(FileKeys::getRowCount).sum(),
+            /* unknownCount= */ 0);
+    if (result.refused() > 0) {
+      throw new ClusterException(
+          "%d records of the replaced file were reversed, but %d were not, because their totals are final or would overflow; %s"
+              .formatted(
+                  result.reversed() + result.reversedBefore(),
+                  result.refused(),
+                  FileKeys.describeUnfinished(getNewName())));
+    }
+    target.notes().accept("Replaced file: " + result.formatText());
+    return true;
+  }
+
+  /** Logs the end, once every row that was sent to {@code stream} has an outcome. */
+  void finishReplacement(StreamKey stream) throws IOException, InterruptedException {
+    target.reverser().waitForEarlierInput();
+    new ReplacementNames(target.registry()).endReplacement(getNewName());
+    if (request.allowsRejects()) {
       return;
     }
-    try (ArchivedJob archive = ArchivedJob.openCluster(config, timeout)) {
-      RecordReverser reverser = new RecordReverser(archive, new JobClient(config, timeout), notes);
-      RecordReverser.Result result =
-          reverser.reverseRecords(
-              replacedIds,
-              reverser.waitForEarlierInput(config, timeout),
-              /* requiresAllBatches= */ true,
-              records -> {});
-      if (result.refused() > 0) {
-        throw new ClusterException(
-            "%d records of the replaced file were reversed, but %d were not, because their totals are final or would overflow (nothing was sent)"
-                .formatted(result.reversed() + result.reversedBefore(), result.refused()));
-      }
-      if (reversedIdCount == 0 || result.reversed() > 0) {
-        notes.accept("Replaced file: " + result.formatText());
-      }
-      reversedIdCount = result.reversed() + result.reversedBefore();
+    long rejectCount =
+        new OpenRejects(target.config(), target.timeout()).countUnbilledRejects(stream.siteId());
+    if (rejectCount > 0) {
+      throw new ClusterException(
+          "the file is replaced, but %d of its rows are open rejects, and in no total; correct those of 'tally ledger rejects --site %d', or remove their cause and give --replace with --source-name='%s'"
+              .formatted(rejectCount, stream.siteId(), getNewName()));
     }
   }
 
-  /** Returns whether all billed records of {@code entry} are reversed, and refuses only some. */
-  private boolean isReversed(FileEntry entry) throws IOException {
-    try (ArchivedJob archive = ArchivedJob.openCluster(config, timeout)) {
-      RecordReverser reverser = new RecordReverser(archive, new JobClient(config, timeout), notes);
-      RecordReverser.Counts counts =
-          reverser.countRecords(
-              collectIds(List.of(entry)), reverser.waitForEarlierInput(config, timeout));
-      if (counts.reversed() > 0 && counts.billed() > 0) {
-        throw new MalformedDataException(
-            "the file is registered as --source-name='%s', with %d records billed and %d reversed; to bill all of them, first run 'tally records reverse --file' with that name (nothing was sent)"
-                .formatted(entry.getSourceName(), counts.billed(), counts.reversed()));
+  private String getNewName() {
+    return ReplacementNames.formatName(originalName, number);
+  }
+
+  /**
+   * Returns whether {@code rows} are sent under the latest name. The command that registered that
+   * name gave an earlier one, so a command that gives the latest is no repetition of it.
+   */
+  private boolean continuesLatestEntry(FileRows rows) throws IOException {
+    FileEntry latest = entries.get(entries.size() - 1);
+    FileVersion latestVersion = latest.getVersions(latest.getVersionsCount() - 1);
+    List<FileVersion> prefixes = rows.hashPrefixes(latest.getVersionsList());
+    FileVersion version = prefixes.get(prefixes.size() - 1);
+    if (!unfinishedValue.isEmpty()) {
+      return version.equals(latestVersion);
+    }
+    boolean isRepetition =
+        entries.size() > 1
+            && !request.sourceName().equals(latest.getSourceName())
+            && latest.getVersionsList().contains(version);
+    if (isRepetition && !version.equals(latestVersion)) {
+      throw createRepetitionRefusal(latest, "rows were appended since");
+    }
+    if (!prefixes.contains(latestVersion)) {
+      return false;
+    }
+    FileIds ids = collectIds(List.of(latest));
+    BilledIds found = target.reverser().findRecords(ids, batch);
+    long reversedCount = found.getReversedIds().countIds();
+    long billedCount = found.listUnreversedIds().countIds();
+    long unknownCount = ids.countUnknownIds(found);
+    if (isRepetition) {
+      if (reversedCount > 0) {
+        throw createRepetitionRefusal(latest, reversedCount + " of its records are reversed");
       }
-      return counts.reversed() > 0;
+      if (unknownCount > 0) {
+        throw createRepetitionRefusal(latest, "the archive lacks the batches of its records");
+      }
+      return true;
+    }
+    if (reversedCount > 0 && billedCount > 0) {
+      throw createRefusal(
+          "the file is registered as --source-name='%s', with %d records billed and %d reversed; to bill all of them, first run 'tally records reverse --file' with that name"
+              .formatted(latest.getSourceName(), billedCount, reversedCount));
+    }
+    // Otherwise the rows need new ids: those of a reject stay used, and unused ones may be closed.
+    return reversedCount == 0
+        && found.listUnbilledIds().isEmpty()
+        && billedCount == latestVersion.getRowCount();
+  }
+
+  private void checkNoRejects(ChunkSpool spool) throws IOException {
+    RejectPrediction prediction =
+        new RejectPrediction(
+            target.reverser().getCurrentJob(),
+            spool,
+            new JobClient(target.config(), target.timeout()).getTimeStatus().planTimeMillis());
+    if (prediction.getRejectCount() > 0) {
+      throw createRefusal(
+          "the job would reject %d rows of the new file, the first as \"%s\"; correct those rows or the job's limits, or give --allow-rejects to reverse the earlier file although they will be in no total"
+              .formatted(prediction.getRejectCount(), prediction.getFirstReason()));
     }
   }
 
-  private static RecordIdSet collectIds(List<FileEntry> entries) {
+  /** {@code unreversedIds} are those of the entries that no finished replacement has reversed. */
+  private void checkReversible(BilledIds found, FileIds unreversedIds) {
+    long unknownCount = unreversedIds.countUnknownIds(found);
+    if (unknownCount > 0) {
+      ArchivedJob.describeMissingBatches(found.getMissingBatches()).ifPresent(target.notes());
+      throw new ClusterException(
+          "%d records may be billed in batches that the archive lacks (nothing was reversed)"
+              .formatted(unknownCount));
+    }
+    long closedCount = found.listClosedKeyIds().countIds();
+    if (closedCount > 0) {
+      throw createRefusal(
+          "%d records of the earlier file have keys that closed_through has made final, so it cannot be replaced as a whole; reverse single records with 'tally records reverse'"
+              .formatted(closedCount));
+    }
+  }
+
+  /** Includes the ids of the rows that a concurrent sender may append. */
+  private FileIds collectIds(List<FileEntry> replacedEntries) {
     RecordIdSet ids = new RecordIdSet();
-    for (FileEntry entry : entries) {
+    for (FileEntry entry : replacedEntries) {
       if (entry.getFirstSequence() > 0) {
-        throw new MalformedDataException(
-            "the first %d rows of %s were billed under ids that the registry lacks, so they cannot be reversed (nothing was sent)"
+        throw createRefusal(
+            "the first %d rows of %s were billed under ids that the registry lacks, so they cannot be reversed"
                 .formatted(entry.getFirstSequence(), entry.getSourceName()));
       }
       ids.addIds(
-          new StreamKey(entry.getSiteId(), entry.getStreamId()), 0, FileKeys.getRowCount(entry));
+          new StreamKey(entry.getSiteId(), entry.getStreamId()),
+          0,
+          CorrectionIds.CONSECUTIVE_SEQUENCE_COUNT);
     }
-    return ids;
+    return new FileIds(target.registry(), target.acceptedIds(), ids, ids);
+  }
+
+  private static MalformedDataException createRepetitionRefusal(FileEntry latest, String change) {
+    return createRefusal(
+        "this file has already replaced the earlier one, but %s; give --source-name='%s', without --replace to send only its missing rows, or with --replace to bill exactly this file again"
+            .formatted(change, latest.getSourceName()));
+  }
+
+  private static MalformedDataException createRefusal(String reason) {
+    return new MalformedDataException(reason + " (nothing was sent)");
   }
 }

@@ -1,5 +1,6 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.site.IdRange;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -10,6 +11,19 @@ import java.util.stream.Stream;
 interface IdStore {
   /** Returns how many ids of {@code ranges} are accepted. */
   long countIds(List<IdRange> ranges);
+
+  default long countIds(RecordIdSet ids) {
+    return countIds(
+        ids.listRanges().stream()
+            .map(
+                range ->
+                    new IdRange(
+                        range.stream().siteId(),
+                        range.stream().streamId(),
+                        range.firstSequence(),
+                        range.count()))
+            .toList());
+  }
 
   /** Returns the sites of the streams that any release may have derived from files. */
   LongSet listHashedSiteIds();

@@ -12,7 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The source names under which a file and its replacements are registered. */
-record ReplacementNames(SourceStore registry) {
+public record ReplacementNames(SourceStore registry) {
   private static final Pattern REPLACEMENT_PATTERN =
       Pattern.compile("(.*) \\(replacement [1-9][0-9]*\\)", Pattern.DOTALL);
 
@@ -26,6 +26,27 @@ record ReplacementNames(SourceStore registry) {
   static String getOriginalName(String sourceName) {
     Matcher parts = REPLACEMENT_PATTERN.matcher(sourceName);
     return parts.matches() ? parts.group(1) : sourceName;
+  }
+
+  static String formatUnfinishedKey(String sourceName) {
+    return FileKeys.formatUnfinishedKey(
+        FileRows.deriveNameStream(getOriginalName(sourceName)).siteId());
+  }
+
+  /**
+   * Logs the end of the replacement that registered {@code sourceName}. Returns false if it has
+   * ended before, or another has superseded it.
+   */
+  public boolean endReplacement(String sourceName) {
+    String key = formatUnfinishedKey(sourceName);
+    boolean wasUnfinished = false;
+    for (ByteString value = registry.readValue(key);
+        !value.isEmpty() && FileKeys.parseUnfinished(value).getSourceName().equals(sourceName);
+        value = registry.readValue(key)) {
+      wasUnfinished = true;
+      registry.compareAndSet(key, value, ByteString.EMPTY);
+    }
+    return wasUnfinished;
   }
 
   /** Returns the entries of the original and its replacements, oldest first. */
@@ -53,9 +74,18 @@ record ReplacementNames(SourceStore registry) {
   }
 
   /**
-   * Refuses a replaced name, and a replacement's name that {@code --replace} has not registered.
+   * Refuses a replaced name, one whose replacement is unfinished, and a replacement's name that
+   * {@code --replace} has not registered.
    */
   void checkCurrentName(String sourceName, String outcome) {
+    ByteString unfinished = registry.readValue(formatUnfinishedKey(sourceName));
+    if (!unfinished.isEmpty()) {
+      throw new MalformedDataException(
+          "%s (%s)"
+              .formatted(
+                  FileKeys.describeUnfinished(FileKeys.parseUnfinished(unfinished).getSourceName()),
+                  outcome));
+    }
     Optional<String> successor = findSuccessor(sourceName);
     if (successor.isPresent()) {
       throw new MalformedDataException(

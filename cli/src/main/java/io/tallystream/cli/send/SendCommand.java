@@ -5,6 +5,8 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.cli.common.DirectoryOption;
 import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cli.common.SenderOptions;
+import io.tallystream.cli.records.ArchivedJob;
+import io.tallystream.cli.records.RecordReverser;
 import io.tallystream.cli.send.ChunkSpool.AssignedIds;
 import io.tallystream.cli.send.FileRegistrar.Declaration;
 import io.tallystream.cli.send.FileRegistrar.Registration;
@@ -27,6 +29,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
@@ -105,6 +108,12 @@ public final class SendCommand implements Callable<Integer> {
       description =
           "With --source-name, reverse the records that were sent under that name, and bill this file instead.")
   private boolean replace;
+
+  @Option(
+      names = "--allow-rejects",
+      description =
+          "With --replace, reverse the earlier file even if rows of this one are rejected, and so are in no total.")
+  private boolean allowsRejects;
 
   @Option(
       names = "--complete",
@@ -295,73 +304,101 @@ public final class SendCommand implements Callable<Integer> {
             runs -> acceptedIds.countAccepted(runs, Duration.ZERO).orElse(0));
     SourceStore registry = new SourceRegistryClient(config, httpClient, timeout);
     ReplacementNames names = new ReplacementNames(registry);
-    Optional<FileReplacement> replacement = createReplacement(config, spool, fileRows, names);
-    Declaration declaration = new Declaration(sourceName, billedRowCount);
-    if (replacement.isPresent()) {
-      declaration = replacement.get().planReplacement(fileRows, billedRowCount != null);
+    IdStore ids = new ClusterIdStore(config, acceptedIds, timeout);
+    if (replace) {
+      checkReplaceable(spool, fileRows);
     } else if (sourceName != null && fileRows.getRowCount() > 0) {
       names.checkCurrentName(sourceName, "nothing was sent");
     }
-    FileRegistrar registrar =
-        new FileRegistrar(
-            registry, new ClusterIdStore(config, acceptedIds, timeout), fileRows, declaration);
-    if (replacement.isPresent()) {
-      // A refused file must reverse nothing.
-      prepareRegistration(path, registrar, checked);
-      replacement.get().reverseRecords();
-    }
 
-    try (ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Sending");
+    try (ArchivedJob archive = replace ? ArchivedJob.openCluster(config, timeout) : null;
+        ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Sending");
         SpoolSender sender = new SpoolSender(options, spool, timeout, progress)) {
-
+      Optional<FileReplacement> replacement;
+      Declaration declaration;
       Registration registration;
       Optional<HoldPlan> holdPlan;
       do {
-        registration = prepareRegistration(path, registrar, checked);
+        replacement =
+            archive == null
+                ? Optional.empty()
+                : Optional.of(planReplacement(config, archive, registry, ids, fileRows));
+        declaration =
+            replacement
+                .map(FileReplacement::createDeclaration)
+                .orElse(new Declaration(sourceName, billedRowCount));
+        registration =
+            prepareRegistration(
+                path, new FileRegistrar(registry, ids, fileRows, declaration), checked);
         spool.startReading(registration.ids());
         // The entry of a refused file would cause the refusal of its sorted version.
         holdPlan = planHold(path, spool, prefixes, target);
-      } while (!registration.commitUpdate(registry));
-      if (replacement.isPresent()) {
-        // A concurrent send that ends after the registration fails checkNotReplaced instead.
-        replacement.get().reverseRecords();
-      }
-      AssignedIds ids = registration.ids();
-      spool.startReading(ids);
+      } while (!(replacement.isPresent()
+          ? replacement.get().commitAndReverse(registration, spool)
+          : registration.commitUpdate(registry)));
+      AssignedIds assignedIds = registration.ids();
+      spool.startReading(assignedIds);
       OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
-      spool.startReading(ids);
+      spool.startReading(assignedIds);
       boolean published =
           sender.sendRecords(job.pipeline().window().isPresent(), holdPlan, publicationTimeout);
-      if (published && fileRows.getRowCount() > 0) {
-        checkNotReplaced(names, declaration.sourceName());
+      String sentName = fileRows.getRowCount() > 0 ? declaration.sourceName() : null;
+      checkNotReplaced(
+          sentName,
+          published || replace
+              ? Optional.ofNullable(sentName).flatMap(names::findSuccessor)
+              : findSuccessorAtOnce(config, httpClient, sentName));
+      if (replacement.isPresent()) {
+        replacement.get().finishReplacement(assignedIds.stream());
       }
       return new Outcome(
-          duplicateCount.stream().map(count -> count + ids.skippedCount()).findAny(), published);
+          duplicateCount.stream().map(count -> count + assignedIds.skippedCount()).findAny(),
+          published);
     }
   }
 
-  private static void checkNotReplaced(ReplacementNames names, @Nullable String sentName) {
-    Optional<String> successor = Optional.ofNullable(sentName).flatMap(names::findSuccessor);
+  /** Acknowledged rows are saved, so their send succeeds even if no leader answers. */
+  private static Optional<String> findSuccessorAtOnce(
+      ClusterConfig config, NodeHttpClient httpClient, @Nullable String sentName) {
+    ReplacementNames names =
+        new ReplacementNames(new SourceRegistryClient(config, httpClient, Duration.ZERO));
+    try {
+      return Optional.ofNullable(sentName).flatMap(names::findSuccessor);
+    } catch (ClusterException unanswered) {
+      return Optional.empty();
+    }
+  }
+
+  private static void checkNotReplaced(@Nullable String sentName, Optional<String> successor) {
     if (successor.isPresent()) {
       throw new ClusterException(
-          "--source-name=%s was replaced by '%s' during this send, so the totals may include both files; repeat 'tally send --replace' with the file that should be billed"
+          "--source-name=%s was replaced by '%s' during this send, so its rows are reversed or rejected; repeat 'tally send --replace' with the file that should be billed"
               .formatted(sentName, successor.get()));
     }
   }
 
-  private Optional<FileReplacement> createReplacement(
-      ClusterConfig config, ChunkSpool spool, FileRows fileRows, ReplacementNames names) {
-    if (!replace || sourceName == null) {
-      return Optional.empty();
-    }
+  private void checkReplaceable(ChunkSpool spool, FileRows fileRows) {
     if (fileRows.getRowCount() == 0 || fileRows.getRowCount() != spool.getRecordCount()) {
       throw new MalformedDataException(
           "%s: --replace needs at least one record, and none with its own id; use 'tally records reverse --file' (nothing was sent)"
               .formatted(file));
     }
-    return Optional.of(
-        new FileReplacement(
-            config, timeout, names, sourceName, command.commandLine().getErr()::println));
+  }
+
+  private FileReplacement planReplacement(
+      ClusterConfig config, ArchivedJob archive, SourceStore registry, IdStore ids, FileRows rows)
+      throws IOException {
+    return new FileReplacement(
+        new FileReplacement.Target(
+            config,
+            timeout,
+            registry,
+            ids,
+            new RecordReverser(archive, config, timeout),
+            command.commandLine().getErr()::println),
+        new FileReplacement.Request(
+            Objects.requireNonNull(sourceName), billedRowCount != null, allowsRejects),
+        rows);
   }
 
   private static Optional<HoldPlan> planHold(

@@ -27,6 +27,8 @@ public final class SentFile {
 
   private final Schema schema;
   private final RecordIdSet ids = new RecordIdSet();
+  private final RecordIdSet assignedIds = new RecordIdSet();
+  private final RecordIdSet skippedIds = new RecordIdSet();
   private final Map<StreamKey, Long2LongMap> hashesByStream = new HashMap<>();
 
   private SentFile(Schema schema) {
@@ -50,6 +52,7 @@ public final class SentFile {
         }
         writer.awaitWrite();
       }
+      SentFile file = new SentFile(schema);
       if (rows.getRowCount() > 0) {
         if (sourceName != null) {
           new ReplacementNames(registry).checkCurrentName(sourceName, "nothing was reversed");
@@ -65,10 +68,12 @@ public final class SentFile {
                   .formatted(path));
         }
         FileEntry entry = FileKeys.parseEntry(value);
-        spool.startReading(
-            new ChunkSpool.AssignedIds(new StreamKey(entry.getSiteId(), entry.getStreamId()), 0));
+        StreamKey stream = new StreamKey(entry.getSiteId(), entry.getStreamId());
+        spool.startReading(new ChunkSpool.AssignedIds(stream, 0));
+        file.assignedIds.addIds(
+            stream, 0, Math.min(rows.getRowCount(), FileKeys.getRowCount(entry)));
+        file.skippedIds.addIds(stream, 0, Math.min(rows.getRowCount(), entry.getFirstSequence()));
       }
-      SentFile file = new SentFile(schema);
       while (spool.hasNextChunk()) {
         file.addChunk(spool.readChunk());
       }
@@ -76,8 +81,18 @@ public final class SentFile {
     }
   }
 
-  public RecordIdSet getIds() {
+  RecordIdSet getIds() {
     return ids;
+  }
+
+  /** Returns the ids of the registered rows. */
+  RecordIdSet getAssignedIds() {
+    return assignedIds;
+  }
+
+  /** Returns the ids of the rows that were billed before their registration, under any id. */
+  RecordIdSet getSkippedIds() {
+    return skippedIds;
   }
 
   /**

@@ -27,6 +27,12 @@ public final class CorrectionIds {
   /** The reason of a record with the id that release 0.1 derives for a row of a registered file. */
   public static final String REGISTERED_FILE_REASON = "file_already_registered";
 
+  /** The reason of a record that arrives after its file was reversed or replaced. */
+  public static final String REVERSED_FILE_REASON = "file_reversed";
+
+  /** The corrections of consecutive ids are consecutive between multiples of this sequence. */
+  public static final long CONSECUTIVE_SEQUENCE_COUNT = 1L << 38;
+
   /** The low bits of a correction's stream id, which {@link #derivePartialId} varies. */
   public static final int MISSED_WINDOW_MASK = 0xFFFF;
 
@@ -63,7 +69,8 @@ public final class CorrectionIds {
   public static boolean isPossibleCopy(String reason) {
     return reason.equals(REPEATED_REASON)
         || reason.equals(NOT_ADMITTED_REASON)
-        || reason.equals(REGISTERED_FILE_REASON);
+        || reason.equals(REGISTERED_FILE_REASON)
+        || reason.equals(REVERSED_FILE_REASON);
   }
 
   /** Returns whether a reject with {@code reason} has the id of another, accepted record. */
@@ -113,6 +120,28 @@ public final class CorrectionIds {
   /** Returns the ids that the correction of an accepted record has under any plan version. */
   public static List<CorrectionId> listPossibleIds(long streamId, long sequence) {
     return List.of(deriveId(streamId, sequence, 0), deriveId(streamId, sequence, 2));
+  }
+
+  /** Returns the corrections of {@code ids}, as one set for each of {@link #listPossibleIds}. */
+  public static List<RecordIdSet> listPossibleIds(RecordIdSet ids) {
+    List<RecordIdSet> sets = List.of(new RecordIdSet(), new RecordIdSet());
+    for (RecordIdSet.Range range : ids.listRanges()) {
+      for (long offset = 0; offset < range.count(); ) {
+        long sequence = range.firstSequence() + offset;
+        long count =
+            Math.min(
+                range.count() - offset,
+                CONSECUTIVE_SEQUENCE_COUNT - sequence % CONSECUTIVE_SEQUENCE_COUNT);
+        List<CorrectionId> firstIds = listPossibleIds(range.stream().streamId(), sequence);
+        for (int index = 0; index < firstIds.size(); index++) {
+          CorrectionId first = firstIds.get(index);
+          sets.get(index)
+              .addIds(new StreamKey(range.stream().siteId(), first.streamId()), first.sequence(), count);
+        }
+        offset += count;
+      }
+    }
+    return sets;
   }
 
   /** Returns the id for the correction of an accepted record. */

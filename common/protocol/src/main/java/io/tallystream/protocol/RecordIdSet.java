@@ -3,6 +3,7 @@ package io.tallystream.protocol;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,9 @@ import java.util.stream.LongStream;
 public final class RecordIdSet {
   /** The index of the sequence in a row of records, rejects or runs. */
   public static final int SEQUENCE_FIELD = 2;
+
+  /** Consecutive ids of one stream. */
+  public record Range(StreamKey stream, long firstSequence, long count) {}
 
   /** Holds each sequence minus 1, so that an interval can end after {@link Long#MAX_VALUE}. */
   private final Map<StreamKey, IntervalSet> intervalsByStream = new LinkedHashMap<>();
@@ -52,6 +56,53 @@ public final class RecordIdSet {
 
   public void addIds(StreamKey stream, long firstSequence, long count) {
     getIntervals(stream).addInterval(firstSequence - 1, firstSequence - 1 + count);
+  }
+
+  public void addIds(Range range) {
+    addIds(range.stream(), range.firstSequence(), range.count());
+  }
+
+  public void addAll(RecordIdSet other) {
+    other.listRanges().forEach(this::addIds);
+  }
+
+  /** Returns a new set with the ids that {@code other} lacks. */
+  public RecordIdSet subtractIds(RecordIdSet other) {
+    RecordIdSet difference = new RecordIdSet();
+    intervalsByStream.forEach(
+        (stream, intervals) -> {
+          IntervalSet removed = other.intervalsByStream.getOrDefault(stream, new IntervalSet());
+          for (IntervalSet.Interval interval : intervals.listIntervals()) {
+            removed
+                .listAbsent(interval.start(), interval.end())
+                .forEach(
+                    part -> difference.getIntervals(stream).addInterval(part.start(), part.end()));
+          }
+        });
+    return difference;
+  }
+
+  /** Returns a new set with the ids that {@code other} has too. */
+  public RecordIdSet intersectIds(RecordIdSet other) {
+    return subtractIds(subtractIds(other));
+  }
+
+  public boolean isEmpty() {
+    return intervalsByStream.values().stream().allMatch(IntervalSet::isEmpty);
+  }
+
+  public List<Range> listRanges() {
+    List<Range> ranges = new ArrayList<>();
+    intervalsByStream.forEach(
+        (stream, intervals) -> {
+          for (IntervalSet.Interval interval : intervals.listIntervals()) {
+            ranges.add(
+                new Range(stream,
+                    interval.start() + 1,
+                    interval.end() - interval.start()));
+          }
+        });
+    return ranges;
   }
 
   public void removeId(StreamKey stream, long sequence) {

@@ -19,10 +19,17 @@ public final class ReversalCommands {
   private ReversalCommands() {}
 
   public static ControlCommand createCommand(String id, Columns records, long jobVersionNumber) {
+    return createCommand(id, records, jobVersionNumber, /* unreversedBatch= */ 0);
+  }
+
+  /** See {@link Reversal#getUnreversedBatch}. */
+  public static ControlCommand createCommand(
+      String id, Columns records, long jobVersionNumber, long unreversedBatch) {
     Reversal.Builder reversal =
         Reversal.newBuilder()
             .setRecords(RowCodec.encodeRows(records))
-            .setJobVersionNumber(jobVersionNumber);
+            .setJobVersionNumber(jobVersionNumber)
+            .setUnreversedBatch(unreversedBatch);
     for (Field field : records.getSchema().fields()) {
       reversal.addColumns(
           Reversal.Column.newBuilder()

@@ -7,6 +7,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.CorrectionIds.CorrectionId;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CorrectionIdsTest {
@@ -53,5 +54,28 @@ class CorrectionIdsTest {
     rejects.setLong(3, 0, amount);
     rejects.setString(4, 0, reason);
     return CorrectionIds.deriveId(rejects, 0, planVersion);
+  }
+
+  @Test
+  void listsTheCorrectionsOfARunAcrossADiscontinuity() {
+    RecordIdSet ids = new RecordIdSet();
+    ids.addIds(new StreamKey(1, 31), CorrectionIds.CONSECUTIVE_SEQUENCE_COUNT - 2, 4);
+    ids.addIds(new StreamKey(1, 32), Long.MAX_VALUE - 1, 2);
+
+    List<RecordIdSet> corrections = CorrectionIds.listPossibleIds(ids);
+
+    assertThat(corrections).extracting(RecordIdSet::countIds).containsExactly(6L, 6L);
+    ids.visitIds(
+        (stream, sequence) -> {
+          for (int index = 0; index < corrections.size(); index++) {
+            CorrectionIds.CorrectionId id =
+                CorrectionIds.listPossibleIds(stream.streamId(), sequence).get(index);
+            assertThat(
+                    corrections
+                        .get(index)
+                        .containsId(new StreamKey(1, id.streamId()), id.sequence()))
+                .isTrue();
+          }
+        });
   }
 }

@@ -134,9 +134,13 @@ class ParquetExportTest extends ScenarioTestBase {
 
   /** A lookup throws if files overlap or one is missing, and replays the batches after them. */
   private void checkExportedRows() throws IOException {
-    RecordFinder.Result result = createFinder().findByIds(billedIds, lastBatch);
-    assertThat(result.missingBatches()).isEmpty();
-    assertThat(formatRows(result.records())).isEqualTo(expectedRows);
+    List<String> rows = new ArrayList<>();
+    RecordFinder.Coverage coverage =
+        createFinder()
+            .visitByIds(billedIds, lastBatch, records -> rows.addAll(formatRows(records)));
+    assertThat(coverage.missingBatches()).isEmpty();
+    assertThat(billedIds.subtractIds(coverage.acceptedIds()).listRanges()).isEmpty();
+    assertThat(rows.stream().sorted().toList()).isEqualTo(expectedRows);
     // Retention deletes the batches before the latest checkpoint.
     long exportedBatch =
         new ParquetExporter(store, compileJob(), maxBufferBytes).getExportedBatch();

@@ -1,5 +1,6 @@
 package io.tallystream.archive.records;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
@@ -16,9 +17,11 @@ import io.tallystream.protocol.proto.ArchiveManifest;
 import io.tallystream.protocol.proto.RecordFile;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -31,9 +34,19 @@ public final class RecordFinder {
    */
   public record Result(Columns records, List<IntervalSet.Interval> missingBatches) {}
 
+  /**
+   * What the archive covers of a lookup by id.
+   *
+   * @param acceptedIds the requested ids that its batches have accepted or reversed, including the
+   *     rejected and filtered ones. A Parquet file may add those of later batches than requested.
+   */
+  public record Coverage(RecordIdSet acceptedIds, List<IntervalSet.Interval> missingBatches) {}
+
   private interface RowPredicate {
     boolean matchesRow(Columns rows, int row);
   }
+
+  private static final int PAGE_ROW_COUNT = 4096;
 
   private final ObjectStore store;
   private final CompiledJob job;
@@ -66,51 +79,125 @@ public final class RecordFinder {
             .map(Field::name)
             .mapToInt(schema::getFieldIndex)
             .toArray();
-    return findRecords(
-        key, partition, file -> true, (rows, row) -> hasKey(rows, row, fields, key), lastBatch);
+    RowPredicate hasKey = (rows, row) -> hasKey(rows, row, fields, key);
+    List<RecordFiles.Entry> entries = new RecordFiles(store).listFiles();
+    Columns records = new Columns(schema, 0);
+    RowPredicate matchesAll = (rows, row) -> true;
+    ParallelReads.readAll(
+            entries,
+            entry -> {
+              Columns matches = new Columns(schema, 0);
+              readFile(entry, key, lastBatch, rows -> appendMatches(rows, hasKey, matches));
+              return matches;
+            })
+        .forEach(matches -> appendMatches(matches, matchesAll, records));
+    return new Result(
+        records,
+        replayBatches(
+            entries,
+            partition,
+            lastBatch,
+            rows -> appendMatches(rows, hasKey, records),
+            acceptedRuns -> {}));
   }
 
-  /** Returns the records with {@code ids}, and their reversals. */
-  public Result findByIds(RecordIdSet ids, long lastBatch) throws IOException {
-    return findRecords(
-        new Columns(Schema.of(), 0),
-        OptionalInt.empty(),
-        file -> containsAnyId(RunList.decodeRuns(file.getIdRuns()), ids),
-        (rows, row) ->
-            ids.containsId(
-                StreamKey.fromRow(rows, row), rows.getLong(RecordIdSet.SEQUENCE_FIELD, row)),
-        lastBatch);
-  }
-
-  private Result findRecords(
-      Columns key,
-      OptionalInt partition,
-      Predicate<RecordFile> fileFilter,
-      RowPredicate predicate,
-      long lastBatch)
+  /**
+   * Passes on the records with {@code ids} and their reversals, in any order. It calls {@code
+   * consumer} on one thread at a time, with pages that are valid during the call.
+   */
+  public Coverage visitByIds(RecordIdSet ids, long lastBatch, Consumer<Columns> consumer)
       throws IOException {
-    RecordFiles files = new RecordFiles(store);
-    List<RecordFiles.Entry> entries = files.listFiles();
+    // An exception within the read of a file would be reported as damage of that file.
+    List<RuntimeException> consumerFailures = new ArrayList<>();
+    Consumer<Columns> guardedConsumer =
+        matches -> {
+          synchronized (consumerFailures) {
+            try {
+              if (consumerFailures.isEmpty()) {
+                consumer.accept(matches);
+              }
+            } catch (RuntimeException failure) {
+              consumerFailures.add(failure);
+            }
+          }
+        };
+    Consumer<Columns> filter = rows -> visitMatches(rows, ids, guardedConsumer);
+    RecordIdSet acceptedIds = new RecordIdSet();
+    List<RecordFiles.Entry> entries = new RecordFiles(store).listFiles();
+    List<RecordFiles.Entry> matchingEntries = new ArrayList<>();
+    for (RecordFiles.Entry entry : entries) {
+      if (addCommonIds(entry.descriptor().getIdRuns(), ids, acceptedIds)) {
+        matchingEntries.add(entry);
+      }
+    }
+    ParallelReads.readAll(
+        matchingEntries,
+        entry -> {
+          readFile(entry, new Columns(Schema.of(), 0), lastBatch, filter);
+          return entry;
+        });
+    List<IntervalSet.Interval> missingBatches =
+        replayBatches(
+            entries,
+            OptionalInt.empty(),
+            lastBatch,
+            filter,
+            acceptedRuns -> addCommonIds(acceptedRuns, ids, acceptedIds));
+    if (!consumerFailures.isEmpty()) {
+      throw consumerFailures.get(0);
+    }
+    return new Coverage(acceptedIds, missingBatches);
+  }
+
+  private void visitMatches(Columns rows, RecordIdSet ids, Consumer<Columns> consumer) {
+    Columns page = new Columns(schema, 0);
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      if (ids.containsId(
+          StreamKey.fromRow(rows, row), rows.getLong(RecordIdSet.SEQUENCE_FIELD, row))) {
+        page.appendRow(rows, row);
+      }
+      if (page.getRowCount() == PAGE_ROW_COUNT
+          || (row == rows.getRowCount() - 1 && page.getRowCount() > 0)) {
+        consumer.accept(page);
+        page.clear();
+      }
+    }
+  }
+
+  private void readFile(
+      RecordFiles.Entry entry, Columns key, long lastBatch, Consumer<Columns> consumer)
+      throws IOException {
+    int batchField = layout.getBatchFieldIndex();
+    new RecordFiles(store)
+        .readRows(
+            entry,
+            schema,
+            key,
+            rows -> {
+              Columns visible = rows;
+              if (entry.descriptor().getEnd().getBatch() > lastBatch) {
+                visible = new Columns(schema, 0);
+                appendMatches(
+                    rows, (source, row) -> source.getLong(batchField, row) <= lastBatch, visible);
+              }
+              consumer.accept(visible);
+            });
+  }
+
+  /** Replays the batches after {@code entries}, and returns those that neither source yields. */
+  private List<IntervalSet.Interval> replayBatches(
+      List<RecordFiles.Entry> entries,
+      OptionalInt partition,
+      long lastBatch,
+      Consumer<Columns> recordConsumer,
+      Consumer<ByteString> acceptedRunsConsumer)
+      throws IOException {
     IntervalSet missingBatches = new IntervalSet();
     missingBatches.addInterval(1, lastBatch + 1);
     entries.forEach(
         entry ->
             missingBatches.removeInterval(
                 entry.descriptor().getFirstBatch(), entry.descriptor().getEnd().getBatch() + 1));
-    List<Columns> matchesByFile =
-        ParallelReads.readAll(
-            entries.stream().filter(entry -> fileFilter.test(entry.descriptor())).toList(),
-            entry -> {
-              Columns matches = new Columns(schema, 0);
-              files.readRows(entry, schema, key, rows -> appendMatches(rows, predicate, matches));
-              return matches;
-            });
-    Columns records = new Columns(schema, 0);
-    int batchField = layout.getBatchFieldIndex();
-    matchesByFile.forEach(
-        matches ->
-            appendMatches(
-                matches, (rows, row) -> rows.getLong(batchField, row) <= lastBatch, records));
     if (RecordFiles.getEnd(entries).getBatch() < lastBatch) {
       ArchiveReplay replay = new ArchiveReplay(store, job, partition, RecordFiles.getEnd(entries));
       for (Optional<ArchiveManifest> next = replay.findNextManifest();
@@ -118,12 +205,13 @@ public final class RecordFinder {
           next = replay.findNextManifest()) {
         if (replay.prepareManifest(next.get())) {
           missingBatches.removeInterval(next.get().getBatch(), next.get().getBatch() + 1);
+          acceptedRunsConsumer.accept(
+              next.get().getArchivedBatch().getPlan().getManifest().getAcceptedRuns());
         }
-        replay.applyManifest(
-            next.get(), rows -> appendMatches(convertRows(rows), predicate, records));
+        replay.applyManifest(next.get(), rows -> recordConsumer.accept(convertRows(rows)));
       }
     }
-    return new Result(records, missingBatches.listIntervals());
+    return missingBatches.listIntervals();
   }
 
   /** Gives the rows of another job version the fields of {@link #schema}. */
@@ -165,15 +253,22 @@ public final class RecordFinder {
     return true;
   }
 
-  private static boolean containsAnyId(RunList runs, RecordIdSet ids) {
-    return IntStream.range(0, runs.getRunCount())
-        .anyMatch(
-            run ->
-                !ids.listOffsets(
-                        runs.getSiteId(run),
-                        runs.getStreamId(run),
-                        runs.getFirstSequence(run),
-                        runs.getCount(run))
-                    .isEmpty());
+  /** Adds those of {@code ids} that are in {@code encodedRuns}, and returns whether any is. */
+  private static boolean addCommonIds(ByteString encodedRuns, RecordIdSet ids, RecordIdSet target) {
+    RunList runs = RunList.decodeRuns(encodedRuns);
+    boolean hasCommonId = false;
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      long firstSequence = runs.getFirstSequence(run);
+      for (IntervalSet.Interval offsets :
+          ids.listOffsets(
+              runs.getSiteId(run), runs.getStreamId(run), firstSequence, runs.getCount(run))) {
+        target.addIds(
+            new StreamKey(runs.getSiteId(run), runs.getStreamId(run)),
+            firstSequence + offsets.start(),
+            offsets.end() - offsets.start());
+        hasCommonId = true;
+      }
+    }
+    return hasCommonId;
   }
 }

@@ -15,6 +15,7 @@ import io.tallystream.cluster.routes.BackupRoute;
 import io.tallystream.cluster.routes.DiskRoutes;
 import io.tallystream.cluster.routes.DismissalRoute;
 import io.tallystream.cluster.routes.InvoiceRoutes;
+import io.tallystream.cluster.routes.JobJarRoute;
 import io.tallystream.cluster.routes.JobRoutes;
 import io.tallystream.cluster.routes.MembershipRoutes;
 import io.tallystream.cluster.routes.PendingRoute;
@@ -80,6 +81,7 @@ final class RoleAssembly {
     BackupRoute.addRoute(context, coordinator, tls);
     SchemaRoute.addLeaderRoute(context, coordinator);
     JobRoutes.addRoutes(context, coordinator);
+    JobJarRoute.addRoute(context, coordinator);
     TimelineRoutes.addRoutes(context, coordinator);
     TimeRoutes.addRoutes(context, coordinator);
     return () -> findLogRefusalReason(coordinator.getStatus().log());

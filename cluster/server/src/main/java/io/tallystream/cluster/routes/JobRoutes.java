@@ -26,6 +26,7 @@ import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupTableState;
+import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import java.time.Duration;
@@ -214,7 +215,13 @@ public final class JobRoutes {
               409,
               "nothing was closed, because billing is held and the held usage would become an adjustment or be rejected; first run `tally cluster end-hold`"));
     }
-    return Optional.empty();
+    return coordinator.getMetadata().getSourceRegistry().listUnfinishedReplacements().stream()
+        .filter(sourceName -> JobCommands.closesPeriod(command))
+        .findFirst()
+        .map(
+            sourceName ->
+                HttpResponse.createError(
+                    409, "nothing was closed, because " + FileKeys.describeUnfinished(sourceName)));
   }
 
   private void submitCommand(ControlCommand command, HttpResponder responder) {

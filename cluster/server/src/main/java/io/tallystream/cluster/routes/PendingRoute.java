@@ -23,7 +23,8 @@ public final class PendingRoute {
       long publishedBatch,
       long lastInexactBatch,
       Map<Long, Long> sites,
-      List<AlarmStatus> alarms) {}
+      List<AlarmStatus> alarms,
+      List<String> unfinishedReplacements) {}
 
   private PendingRoute() {}
 
@@ -53,6 +54,8 @@ public final class PendingRoute {
     boolean mayHaveSplitRecords =
         hasFlatMap
             || !coordinator.getMetadata().getJobRegistry().getVersion().getJarHash().isEmpty();
+    List<String> unfinishedReplacements =
+        coordinator.getMetadata().getSourceRegistry().listUnfinishedReplacements();
     coordinator
         .findPendingRecords()
         .ifPresentOrElse(
@@ -66,7 +69,8 @@ public final class PendingRoute {
                                     pending.publishedBatch(),
                                     mayHaveSplitRecords ? pending.lastVersion1Batch() : 0,
                                     pending.countBySite(),
-                                    pending.alarms())),
+                                    pending.alarms(),
+                                    unfinishedReplacements)),
                         json -> responder.sendResponse(HttpResponse.createJson(200, json)),
                         failure ->
                             responder.sendResponse(

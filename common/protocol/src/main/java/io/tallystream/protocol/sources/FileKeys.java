@@ -8,6 +8,7 @@ import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.proto.FileEntryOrBuilder;
 import io.tallystream.protocol.proto.FileFilter;
 import io.tallystream.protocol.proto.FileSummary;
+import io.tallystream.protocol.proto.UnfinishedReplacement;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.HexFormat;
@@ -29,6 +30,9 @@ public final class FileKeys {
   /** Changes with each registration of a file without a name, which serializes those. */
   public static final String UNNAMED_REVISION = "file/unnamed-revision";
 
+  /** The prefix of the keys whose values are {@link UnfinishedReplacement} messages. */
+  public static final String UNFINISHED_PREFIX = "file/unfinished-replacement/";
+
   private static final String FILTER_PREFIX = "file/filter/";
   private static final HexFormat HEX = HexFormat.of();
 
@@ -37,6 +41,21 @@ public final class FileKeys {
   /** Returns the key of the entry of a file, from the hash of its name or first row. */
   public static String formatEntryKey(long sourceHash) {
     return ENTRY_PREFIX + HEX.toHexDigits(sourceHash);
+  }
+
+  /** Returns the key for the replacements of a name, from the hash of the original's name. */
+  public static String formatUnfinishedKey(long sourceHash) {
+    return UNFINISHED_PREFIX + HEX.toHexDigits(sourceHash);
+  }
+
+  public static UnfinishedReplacement parseUnfinished(ByteString value) {
+    return ByteStrings.parseMessage(UnfinishedReplacement.parser(), ByteStrings.toSlice(value));
+  }
+
+  /** Returns the operator's next steps for an unfinished replacement. */
+  public static String describeUnfinished(String sourceName) {
+    return "the replacement that registered --source-name='%s' is unfinished; wait for its 'tally send --replace' or repeat it, or else run 'tally files abandon-replacement' with that name"
+        .formatted(sourceName);
   }
 
   public static String formatSummaryKey(long sourceHash) {
@@ -72,6 +91,8 @@ public final class FileKeys {
     }
     if (key.startsWith(ENTRY_PREFIX)) {
       parseEntry(value);
+    } else if (key.startsWith(UNFINISHED_PREFIX)) {
+      parseUnfinished(value);
     } else if (key.startsWith(SUMMARY_PREFIX)) {
       ByteStrings.parseMessage(FileSummary.parser(), ByteStrings.toSlice(value));
     } else if (key.startsWith(FILTER_PREFIX)) {

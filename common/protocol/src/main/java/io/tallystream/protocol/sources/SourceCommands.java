@@ -46,6 +46,7 @@ public final class SourceCommands {
       FileKeys.checkEntry(change.getKey(), change.getValue());
       KafkaEntries.checkEntry(change.getKey(), change.getValue());
       EventConsumers.checkEntry(change.getKey(), change.getValue());
+      ClosedIds.checkEntry(change.getKey(), change.getValue());
       if (!keys.add(change.getKey())) {
         throw new MalformedDataException("the update repeats key=" + change.getKey());
       }

@@ -417,7 +417,7 @@ public final class Metadata {
     boolean accepted =
         SourceCommands.isUpdate(command)
             ? sources.applyUpdate(SourceCommands.parseUpdate(command), header.getBatch())
-            : jobRegistry.planCommand(reversedIds.planCommand(command), header);
+            : jobRegistry.planCommand(reversedIds.planCommand(command, header), header);
     commands.addCommand(command, accepted, header.getBatch());
   }
 

@@ -40,6 +40,7 @@ import java.util.Set;
 final class PlanBuilder implements SequenceIndex.RunVisitor {
   private final SequenceIndex index;
   private final RecordIdSet correctedIds;
+  private final RecordIdSet closedIds;
   private final LateIds lateIds;
   private final SourceRegistry sources;
   private final int formatVersion;
@@ -65,6 +66,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
       SequenceIndex index, TimelineState timeline, SourceRegistry sources, int formatVersion) {
     this.index = index;
     correctedIds = timeline.getCorrectedIds();
+    closedIds = formatVersion >= 5 ? sources.getClosedIds() : new RecordIdSet();
     lateIds = timeline.getLateIds();
     this.sources = sources;
     this.formatVersion = formatVersion;
@@ -211,18 +213,20 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
               CorrectionIds.REGISTERED_FILE_REASON));
       return;
     }
+    long siteId = blockRuns.getSiteId(runIndex);
+    long streamId = blockRuns.getStreamId(runIndex);
+    List<IntervalSet.Interval> excludedIndexes =
+        sources.getKafkaAdmission().listExcludedIndexes(siteId, streamId, firstSequence, count);
+    String reason = CorrectionIds.NOT_ADMITTED_REASON;
+    // No stream is both a Kafka partition's and a file's.
+    if (excludedIndexes.isEmpty()) {
+      excludedIndexes = closedIds.listOffsets(siteId, streamId, firstSequence, count);
+      reason = CorrectionIds.REVERSED_FILE_REASON;
+    }
     long startIndex = 0;
-    for (IntervalSet.Interval excluded :
-        sources
-            .getKafkaAdmission()
-            .listExcludedIndexes(
-                blockRuns.getSiteId(runIndex),
-                blockRuns.getStreamId(runIndex),
-                firstSequence,
-                count)) {
+    for (IntervalSet.Interval excluded : excludedIndexes) {
       quarantineCorrectedIds(firstSequence, startIndex, excluded.start());
-      range.addQuarantinedRecords(
-          createQuarantine(rangeRecordCount, excluded, CorrectionIds.NOT_ADMITTED_REASON));
+      range.addQuarantinedRecords(createQuarantine(rangeRecordCount, excluded, reason));
       startIndex = excluded.end();
     }
     quarantineCorrectedIds(firstSequence, startIndex, count);
@@ -269,10 +273,12 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
         plan.getRangesList().stream().map(PlanRange::toBuilder).toList();
     for (RepeatedCorrections.AcceptedRun run : corrections) {
       IntervalSet offsets = repeated.findOffsets(run);
-      correctedIds
-          .listOffsets(
-              run.stream().siteId(), run.stream().streamId(), run.firstSequence(), run.count())
-          .forEach(corrected -> offsets.removeInterval(corrected.start(), corrected.end()));
+      for (RecordIdSet quarantinedIds : List.of(correctedIds, closedIds)) {
+        quarantinedIds
+            .listOffsets(
+                run.stream().siteId(), run.stream().streamId(), run.firstSequence(), run.count())
+            .forEach(quarantined -> offsets.removeInterval(quarantined.start(), quarantined.end()));
+      }
       for (IntervalSet.Interval interval : offsets.listIntervals()) {
         ranges
             .get(run.rangeIndex())

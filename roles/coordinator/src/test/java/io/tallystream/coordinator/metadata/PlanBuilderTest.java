@@ -11,6 +11,7 @@ import io.tallystream.coordinator.metadata.sources.SourceRegistry;
 import io.tallystream.coordinator.metadata.timelines.TimelineState;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.PackedIdSet;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.AllocatedRange;
@@ -24,6 +25,7 @@ import io.tallystream.protocol.proto.LateRecords;
 import io.tallystream.protocol.proto.LateRuns;
 import io.tallystream.protocol.proto.MissedWindows;
 import io.tallystream.protocol.proto.SourceUpdate;
+import io.tallystream.protocol.sources.ClosedIds;
 import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.protocol.sources.SourceCommands;
 import io.tallystream.protocol.sources.kafka.KafkaEntries;
@@ -42,6 +44,7 @@ class PlanBuilderTest {
   private final TimelineState timeline = new TimelineState();
   private final SequenceIndex index = new SequenceIndex(new PackedIdSet(4), 1);
   private final SourceRegistry sources = new SourceRegistry(siteId -> new TreeMap<>());
+  private int formatVersion = 3;
 
   @Test
   void quarantinesKafkaOffsetsOutsideTheIntervalsButNoCorrection() {
@@ -107,6 +110,28 @@ class PlanBuilderTest {
 
     assertThat(planQuarantines(runs))
         .containsExactly("1=file_already_registered", "2=file_already_registered");
+  }
+
+  @Test
+  void quarantinesClosedIdsFromFormatVersion5() {
+    RecordIdSet closedIds = new RecordIdSet();
+    closedIds.addIds(new StreamKey(7, 1), 1, 2);
+    closedIds.addIds(new StreamKey(7, 2), 1, 2);
+    SourceUpdate.Builder update = SourceUpdate.newBuilder();
+    ClosedIds.encodeEntries(closedIds)
+        .forEach(
+            (key, value) ->
+                update.addChanges(SourceCommands.createChange(key, ByteString.EMPTY, value)));
+    sources.applyUpdate(update.build(), 1);
+    RunList earlierRuns = new RunList();
+    earlierRuns.addRun(7, 1, 0, 4, 0);
+    RunList laterRuns = new RunList();
+    laterRuns.addRun(7, 2, 0, 4, 0);
+
+    formatVersion = 4;
+    assertThat(planQuarantines(earlierRuns)).isEmpty();
+    formatVersion = 5;
+    assertThat(planQuarantines(laterRuns)).containsExactly("1=file_reversed", "2=file_reversed");
   }
 
   @Test
@@ -221,7 +246,7 @@ class PlanBuilderTest {
   }
 
   private PlanBuilder planRuns(RunList runs) {
-    PlanBuilder builder = new PlanBuilder(index, timeline, sources, /* formatVersion= */ 3);
+    PlanBuilder builder = new PlanBuilder(index, timeline, sources, formatVersion);
     builder.planRanges(
         BatchAllocation.newBuilder()
             .addRanges(AllocatedRange.newBuilder().addBlockRuns(runs.encodeRuns()))

@@ -13,6 +13,7 @@ import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.command.JobStatus;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.routes.DismissalRoute;
+import io.tallystream.cluster.routes.JobJarRoute;
 import io.tallystream.cluster.routes.JobRoutes;
 import io.tallystream.cluster.routes.TimeRoutes;
 import io.tallystream.coordinator.status.TimeStatus;
@@ -35,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +66,13 @@ public final class JobClient {
 
   public JobStatus getStatus() {
     return Json.convertJson(callLeader(JobRoutes.JOB_PATH, null), JobStatus.class);
+  }
+
+  /** Returns the JAR of the current job version, which has {@code jarHash}. */
+  public ByteSlice fetchJar(String jarHash) {
+    return ByteSlice.wrap(
+        Base64.getDecoder()
+            .decode(callLeader(JobJarRoute.PATH + jarHash, null).path("base64").asText()));
   }
 
   /**

@@ -5,6 +5,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.ReversalCommands;
 import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.proto.BatchHeaderOrBuilder;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.proto.Reversal;
@@ -18,13 +19,26 @@ public final class ReversedIds {
   /** The encoding of {@link #ids}, or null after a change. */
   private @Nullable ByteString encodedIds = ByteString.EMPTY;
 
-  /** Returns {@code command} for a batch's header; in a reversal, it marks the repeated ids. */
-  public ControlCommand planCommand(ControlCommand command) {
+  private long lastReversalBatch;
+
+  /** Returns {@code command} for {@code header}; in a reversal, it marks the repeated ids. */
+  public ControlCommand planCommand(ControlCommand command, BatchHeaderOrBuilder header) {
     if (!ReversalCommands.isReversal(command)) {
       return command;
     }
     Reversal reversal = ReversalCommands.parseReversal(command);
     Columns records = ReversalCommands.decodeRecords(reversal);
+    if (header.getPlanVersion() >= 5) {
+      if (reversal.getUnreversedBatch() >= Math.max(1, lastReversalBatch)
+          && reversal.getUnreversedBatch() < header.getBatch()) {
+        // The workers skipped these ids, and no later reversal can have applied them.
+        for (int row = 0; row < records.getRowCount(); row++) {
+          ids.removeId(
+              StreamKey.fromRow(records, row), records.getLong(RecordIdSet.SEQUENCE_FIELD, row));
+        }
+      }
+      lastReversalBatch = header.getBatch();
+    }
     BitSet repeatedRows = new BitSet();
     for (int row = 0; row < records.getRowCount(); row++) {
       StreamKey stream = StreamKey.fromRow(records, row);
@@ -44,10 +58,11 @@ public final class ReversedIds {
     if (encodedIds == null) {
       encodedIds = ids.encodeRuns();
     }
-    snapshot.setReversedRuns(encodedIds);
+    snapshot.setReversedRuns(encodedIds).setLastReversalBatch(lastReversalBatch);
   }
 
   public void readSnapshot(MetadataSnapshot snapshot) {
+    lastReversalBatch = snapshot.getLastReversalBatch();
     encodedIds = snapshot.getReversedRuns();
     ids = RecordIdSet.decodeRuns(snapshot.getReversedRuns());
   }

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.events.EventConsumers;
 import io.tallystream.protocol.proto.SourceEntry;
 import io.tallystream.protocol.proto.SourcePage;
@@ -11,7 +13,9 @@ import io.tallystream.protocol.proto.SourceQuery;
 import io.tallystream.protocol.proto.SourceRegistrySnapshot;
 import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.proto.StreamEnd;
+import io.tallystream.protocol.sources.ClosedIds;
 import io.tallystream.protocol.sources.EvictedKeyDecision;
+import io.tallystream.protocol.sources.FileKeys;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -43,6 +47,9 @@ public final class SourceRegistry {
   /** That of a hash table with the least load factor, 3/8. */
   private static final int FINGERPRINT_BYTES = 22;
 
+  /** That of a run in {@link #closedIds} that is the only one of its stream. */
+  private static final int CLOSED_RUN_BYTES = 240;
+
   private final NavigableMap<String, SourceEntry> entriesByKey = new TreeMap<>();
 
   /** The entries of deleted keys, which stay until no reader has to wait for their batches. */
@@ -50,6 +57,7 @@ public final class SourceRegistry {
 
   private final LongSet fingerprints = new LongOpenHashSet();
   private final KafkaAdmission kafkaAdmission = new KafkaAdmission();
+  private final RecordIdSet closedIds = new RecordIdSet();
   private final LongFunction<NavigableMap<Long, Long>> findLastSequences;
   private long changeCount;
   private long lastChangeBatch;
@@ -67,6 +75,18 @@ public final class SourceRegistry {
 
   public KafkaAdmission getKafkaAdmission() {
     return kafkaAdmission;
+  }
+
+  /** Returns the union of the {@link ClosedIds} entries, which the caller must not modify. */
+  public RecordIdSet getClosedIds() {
+    return closedIds;
+  }
+
+  /** Returns the source name of each replacement of a file that has started and not ended. */
+  public List<String> listUnfinishedReplacements() {
+    return listValues(FileKeys.UNFINISHED_PREFIX).values().stream()
+        .map(value -> FileKeys.parseUnfinished(value).getSourceName())
+        .toList();
   }
 
   /** Returns the value of {@code key}, which is empty if the key is absent. */
@@ -252,6 +272,10 @@ public final class SourceRegistry {
       tombstones.add(entry);
     }
     kafkaAdmission.applyEntry(entry);
+    if (key.startsWith(ClosedIds.KEY_PREFIX)) {
+      closedIds.addRuns(entry.getValue());
+      retainedBytes += (long) CLOSED_RUN_BYTES * RunList.decodeRuns(entry.getValue()).getRunCount();
+    }
     changeCount++;
     lastChangeBatch = Math.max(lastChangeBatch, batch);
   }

@@ -1,0 +1,112 @@
+package io.tallystream.cli.send;
+
+import com.google.protobuf.ByteString;
+import io.tallystream.cli.records.BilledIds;
+import io.tallystream.cli.records.RecordReverser;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.proto.SourceUpdate;
+import io.tallystream.protocol.sources.ClosedIds;
+import io.tallystream.protocol.sources.SourceCommands;
+import io.tallystream.protocol.sources.SourceStore;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+
+/**
+ * The ids under which the rows of some files are billed, or could be later: their own, and those of
+ * the corrections of their rejects, which may be rejected and corrected in turn.
+ */
+class FileIds implements RecordReverser.Selection {
+  private final SourceStore registry;
+  private final IdStore acceptedIds;
+  private final RecordIdSet ownIds;
+  private final RecordIdSet assignedIds;
+  private final RecordIdSet closedIds = new RecordIdSet();
+
+  /**
+   * {@code assignedIds} are those of {@code ownIds} that the registry has assigned. Any other one
+   * may be that of a site's future record, so it is never closed.
+   */
+  FileIds(SourceStore registry, IdStore acceptedIds, RecordIdSet ownIds, RecordIdSet assignedIds) {
+    this.registry = registry;
+    this.acceptedIds = acceptedIds;
+    this.ownIds = ownIds;
+    this.assignedIds = assignedIds;
+  }
+
+  @Override
+  public RecordIdSet listIds() {
+    RecordIdSet ids = new RecordIdSet();
+    Queue<RecordIdSet> pendingSets = new ArrayDeque<>(List.of(ownIds));
+    while (!pendingSets.isEmpty()) {
+      RecordIdSet next = pendingSets.remove();
+      ids.addAll(next);
+      CorrectionIds.listPossibleIds(next).stream()
+          .filter(corrections -> acceptedIds.countIds(corrections) > 0)
+          .forEach(pendingSets::add);
+    }
+    return ids;
+  }
+
+  @Override
+  public boolean closeIds(BilledIds found) {
+    RecordIdSet openIds = listOpenIds(found);
+    // An update fails only if its entry is already present.
+    ClosedIds.encodeEntries(openIds)
+        .forEach(
+            (key, value) -> {
+              if (registry.readValue(key).isEmpty()) {
+                registry.compareAndSet(key, ByteString.EMPTY, value);
+              }
+            });
+    closedIds.addAll(openIds);
+    return !openIds.isEmpty();
+  }
+
+  /** Adds to {@code update} the entries that the first {@link #closeIds} would store. */
+  void addClosure(BilledIds found, SourceUpdate.Builder update) {
+    Map<String, ByteString> valuesByKey =
+        ClosedIds.encodeEntries(listOpenIds(found));
+    for (Map.Entry<String, ByteString> entry : valuesByKey.entrySet()) {
+      // The remaining entries follow in updates of their own.
+      if (update.build().getSerializedSize() < SourceCommands.MAX_UPDATE_BYTES / 2) {
+        update.addChanges(
+            SourceCommands.createChange(
+                entry.getKey(), registry.readValue(entry.getKey()), entry.getValue()));
+      }
+    }
+  }
+
+  /** Returns how many accepted ids may be billed in the batches that {@code found} lacks. */
+  long countUnknownIds(BilledIds found) {
+    return found.getMissingBatches().isEmpty()
+        ? 0
+        : acceptedIds.countIds(listIds().subtractIds(found.getAcceptedIds()));
+  }
+
+  /**
+   * A billed id has no correction, so closing the corrections of a whole run changes nothing for
+   * it, and keeps the set small.
+   */
+  private RecordIdSet listOpenIds(BilledIds found) {
+    RecordIdSet archivedIds = found.getAcceptedIds();
+    RecordIdSet unbilledIds = found.listUnbilledIds();
+    RecordIdSet correctableIds = new RecordIdSet();
+    archivedIds.listRanges().stream()
+        .filter(
+            range ->
+                !unbilledIds
+                    .listOffsets(
+                        range.stream().siteId(), range.stream().streamId(), range.firstSequence(), range.count())
+                    .isEmpty())
+        .forEach(correctableIds::addIds);
+    RecordIdSet openIds = new RecordIdSet();
+    if (!assignedIds.subtractIds(archivedIds).isEmpty()) {
+      openIds.addAll(assignedIds);
+    }
+    CorrectionIds.listPossibleIds(correctableIds).forEach(openIds::addAll);
+    return openIds.subtractIds(closedIds);
+  }
+}
