@@ -53,6 +53,7 @@ public final class Members {
     Membership.Builder initial =
         Membership.newBuilder()
             .setVersion(previous.getVersion() + 1)
+            .setFeatureLevel(previous.getFeatureLevel())
             .addAllWorkers(mergeWorkers(cluster, previous).values())
             .putAllDefinition(ClusterDefinition.fromSpec(cluster).values())
             .setSingleCopy(cluster.singleCopy());

@@ -73,6 +73,14 @@ class ConfigurationPolicyTest {
   }
 
   @Test
+  void keepsTheFeatureLevelOfARestoredCluster() {
+    Membership restored = Membership.newBuilder().setFeatureLevel(5).build();
+
+    assertThat(createPolicy(FIRST).planLeaderChange(restored).map(Members::getFeatureLevel))
+        .contains(5);
+  }
+
+  @Test
   void relocationClearsAddressOfUnlistedMember() {
     NodeSpec moved = new NodeSpec("first", Role.WORKER, "a", "new-host", 1, 2, 3);
 
