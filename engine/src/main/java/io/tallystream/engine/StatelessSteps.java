@@ -8,9 +8,9 @@ import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
 
 /**
- * Runs a job's steps up to its keyed stage outside a cluster, to estimate the size of its state
- * or to predict its rejects. Every window is open, and joins return the made-up values of a {@link SampleTask}. Not
- * thread-safe.
+ * Runs a job's steps up to its keyed stage outside a cluster, to estimate the size of its state or
+ * to predict its rejects. Every window is open, and joins return the made-up values of a {@link
+ * SampleTask}. Not thread-safe.
  */
 public final class StatelessSteps {
   private final SampleTask task;

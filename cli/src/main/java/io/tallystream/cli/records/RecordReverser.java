@@ -135,7 +135,8 @@ public final class RecordReverser {
       RecordIdSet.Range range = multiRowIds.get(0);
       throw new MalformedDataException(
           "an earlier job version billed the record with site_id=%d, stream_id=%d, sequence=%d as several rows (nothing was reversed)"
-              .formatted(range.stream().siteId(), range.stream().streamId(), range.firstSequence()));
+              .formatted(
+                  range.stream().siteId(), range.stream().streamId(), range.firstSequence()));
     }
     return found;
   }

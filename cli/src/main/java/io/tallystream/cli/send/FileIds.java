@@ -67,8 +67,7 @@ class FileIds implements RecordReverser.Selection {
 
   /** Adds to {@code update} the entries that the first {@link #closeIds} would store. */
   void addClosure(BilledIds found, SourceUpdate.Builder update) {
-    Map<String, ByteString> valuesByKey =
-        ClosedIds.encodeEntries(listOpenIds(found));
+    Map<String, ByteString> valuesByKey = ClosedIds.encodeEntries(listOpenIds(found));
     for (Map.Entry<String, ByteString> entry : valuesByKey.entrySet()) {
       // The remaining entries follow in updates of their own.
       if (update.build().getSerializedSize() < SourceCommands.MAX_UPDATE_BYTES / 2) {
@@ -99,7 +98,10 @@ class FileIds implements RecordReverser.Selection {
             range ->
                 !unbilledIds
                     .listOffsets(
-                        range.stream().siteId(), range.stream().streamId(), range.firstSequence(), range.count())
+                        range.stream().siteId(),
+                        range.stream().streamId(),
+                        range.firstSequence(),
+                        range.count())
                     .isEmpty())
         .forEach(correctableIds::addIds);
     RecordIdSet openIds = new RecordIdSet();

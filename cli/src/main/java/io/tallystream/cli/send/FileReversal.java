@@ -29,9 +29,7 @@ public record FileReversal(
     ArchivedJob.describeMissingBatches(before.getMissingBatches()).ifPresent(notes);
     RecordIdSet skippedIds = file.getSkippedIds();
     long unknownCount =
-        ids.countUnknownIds(before)
-            + skippedIds.countIds()
-            - acceptedIds.countIds(skippedIds);
+        ids.countUnknownIds(before) + skippedIds.countIds() - acceptedIds.countIds(skippedIds);
     return RecordReverser.Result.compareLookups(
         before, reverser.reverseRecords(ids, before), file.getIds().countIds(), unknownCount);
   }

@@ -136,7 +136,10 @@ public final class CorrectionIds {
         for (int index = 0; index < firstIds.size(); index++) {
           CorrectionId first = firstIds.get(index);
           sets.get(index)
-              .addIds(new StreamKey(range.stream().siteId(), first.streamId()), first.sequence(), count);
+              .addIds(
+                  new StreamKey(range.stream().siteId(), first.streamId()),
+                  first.sequence(),
+                  count);
         }
         offset += count;
       }

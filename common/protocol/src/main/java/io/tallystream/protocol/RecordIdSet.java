@@ -96,10 +96,7 @@ public final class RecordIdSet {
     intervalsByStream.forEach(
         (stream, intervals) -> {
           for (IntervalSet.Interval interval : intervals.listIntervals()) {
-            ranges.add(
-                new Range(stream,
-                    interval.start() + 1,
-                    interval.end() - interval.start()));
+            ranges.add(new Range(stream, interval.start() + 1, interval.end() - interval.start()));
           }
         });
     return ranges;

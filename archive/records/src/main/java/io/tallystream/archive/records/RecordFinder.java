@@ -14,7 +14,6 @@ import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.ArchiveManifest;
-import io.tallystream.protocol.proto.RecordFile;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,8 +21,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** Finds billed records in the Parquet files, and by a replay of the batches after them. */
 public final class RecordFinder {
