@@ -5,12 +5,12 @@ import io.tallystream.cluster.config.ClusterConfig;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -109,11 +109,23 @@ final class NodeProcesses {
       builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
       Process child = builder.start();
       childrenByName.put(nodeName, child);
-      Path temporaryFile = getPidFile(nodeName).resolveSibling(nodeName + ".tmp");
-      Files.writeString(temporaryFile, child.pid() + "\n");
-      Files.move(temporaryFile, getPidFile(nodeName), StandardCopyOption.ATOMIC_MOVE);
+      writePidFile(nodeName, child);
     } catch (IOException failure) {
       throw new ClusterException("cannot start %s: %s".formatted(nodeName, failure), failure);
+    }
+  }
+
+  /**
+   * Overwrites the file in place, which needs no free space. Kills a child that it cannot record.
+   */
+  private void writePidFile(String nodeName, Process child) throws IOException {
+    byte[] content = (child.pid() + "\n").getBytes(StandardCharsets.US_ASCII);
+    try (RandomAccessFile file = new RandomAccessFile(getPidFile(nodeName).toFile(), "rw")) {
+      file.write(content);
+      file.setLength(content.length);
+    } catch (IOException failure) {
+      child.destroyForcibly().onExit().join();
+      throw failure;
     }
   }
 
