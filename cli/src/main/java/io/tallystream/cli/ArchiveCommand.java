@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import io.tallystream.archive.restore.ArchiveRestorer;
 import io.tallystream.archive.store.ObjectStores;
 import io.tallystream.cli.common.DirectoryOption;
 import io.tallystream.cli.common.ExitCode;
@@ -7,6 +8,7 @@ import io.tallystream.cluster.admin.archive.ArchiveClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.process.Json;
+import io.tallystream.cluster.security.RevocationArchiver;
 import io.tallystream.coordinator.status.ArchiveStatus;
 import io.tallystream.protocol.archive.ArchiveReader;
 import io.tallystream.protocol.archive.ArchiveVerifier;
@@ -146,7 +148,7 @@ final class ArchiveCommand {
   @Command(
       name = "verify",
       description =
-          "Read every archived batch and the latest backup, and check the hash chain and the checksums.",
+          "Read every object that a restore or a dispute needs, and check the hash chain and the checksums.",
       footer = {
         "  tally archive verify --directory my-cluster",
         "  tally archive verify --archive /mnt/archive"
@@ -197,7 +199,11 @@ final class ArchiveCommand {
                 store,
                 Math.max(
                     backupIndex.orElse(0L), status.map(ArchiveStatus::manifestIndex).orElse(0L)));
-        if (backupIndex.isEmpty()) {
+        new BackupCatalog(store).verifyPreviousBackup();
+        RevocationArchiver.verifyLists(store);
+        if (backupIndex.isPresent()) {
+          ArchiveRestorer.checkRestorable(store, storeUrl);
+        } else {
           command
               .commandLine()
               .getErr()

@@ -9,6 +9,7 @@ import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.recovery.ClusterRestorer;
 import io.tallystream.cluster.recovery.RestoreStaging;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -49,6 +50,18 @@ final class RestoreCommand implements Callable<Integer> {
           "A copy of the former cluster's credentials directory, whose authority is kept. Default: a new authority, if the former cluster used TLS or --hosts is given.")
   private @Nullable Path savedCredentials;
 
+  @Option(
+      names = "--ignore-move",
+      description =
+          "Restore from a store that the cluster has left with 'archive enable'. The batches after that move are lost, and the former cluster is not fenced.")
+  private boolean ignoresMove;
+
+  @Option(
+      names = "--fence-first",
+      description =
+          "Fence the former cluster before the copy. It then stays fenced if the restore fails.")
+  private boolean fencesFirst;
+
   @Override
   public Integer call() throws IOException {
     ParseResult given = command.commandLine().getParseResult();
@@ -60,13 +73,17 @@ final class RestoreCommand implements Callable<Integer> {
     try (ObjectStore store = ObjectStores.openStore(url);
         RestoreStaging staging = new RestoreStaging(directoryOption.directory)) {
       ClusterRestorer restorer = new ClusterRestorer(store, url, staging);
+      if (!ignoresMove) {
+        restorer.checkCurrentStore();
+      }
       ClusterTemplate template = createTemplate(restorer, given);
       ClusterConfig planned = restorer.createConfig(template);
       checkOptions(planned, given);
       if (savedCredentials != null) {
         restorer.adoptAuthority(planned, savedCredentials);
       }
-      ArchiveRestorer.Summary summary = restorer.restoreCluster(planned, template.formatConfig());
+      ArchiveRestorer.Summary summary =
+          restorer.restoreCluster(planned, template.formatConfig(), fencesFirst);
       ClusterConfig config = staging.commitFiles();
       out.printf(
           "Restored cluster %s through batch %d as timeline %d. Its first start replays %d batches.%n",
@@ -75,6 +92,12 @@ final class RestoreCommand implements Callable<Integer> {
           summary.timeline(),
           summary.lastBatch() - summary.checkpointBatch());
       hostOptions.printNextSteps(config, directoryOption.directory, out);
+      int ledgerNodeCount = config.spec().getNodes(Role.LEDGER).size();
+      if (ledgerNodeCount < restorer.getLedgerNodeCount()) {
+        out.printf(
+            "The former cluster had %d ledger nodes, and this one has %d. Once it runs, add each missing one with: tally cluster add-ledger --directory %s%n",
+            restorer.getLedgerNodeCount(), ledgerNodeCount, directoryOption.directory);
+      }
       if (savedCredentials == null && config.credentialsDirectory() != null) {
         out.println("The authority is new, so every sender and reader needs a new credential.");
       }

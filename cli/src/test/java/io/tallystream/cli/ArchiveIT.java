@@ -89,8 +89,12 @@ class ArchiveIT {
                                 "worker-0", "text/csv", ClusterFixture.CSV_HEADER + formatRow(5))
                             .body())
                     .contains("taken over"));
-    assertThat(runCommand("archive", "status").requireSuccess()).contains("fenced", "claim");
-    cluster.waitForTotals("7", 40, 80, 4);
+    assertThat(runCommand("archive", "status").requireSuccess())
+        .contains("fenced", "claim")
+        .containsPattern("Archived batch: +(\\d+)\nPublished batch: \\1\n");
+    assertThat(runCommand("archive", "verify").requireSuccess()).contains("with 3 records");
+    ClusterFixture.waitUpToTimeout()
+        .until(() -> cluster.getPath("ledger-0", "/v1/totals").statusCode() == 503);
   }
 
   private void claimArchive() throws IOException {

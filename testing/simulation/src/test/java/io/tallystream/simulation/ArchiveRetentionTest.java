@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.protocol.archive.ArchiveLayout;
 import io.tallystream.protocol.archive.ArchiveObjects;
+import io.tallystream.protocol.archive.ArchiveReader;
 import io.tallystream.protocol.archive.ArchiveRetention;
 import io.tallystream.protocol.archive.ArchiveVerifier;
 import io.tallystream.protocol.archive.ManifestChain;
@@ -66,6 +67,21 @@ class ArchiveRetentionTest {
     assertThat(store.listObjects(ArchiveLayout.getBlockGroupKey(0))).isEmpty();
     assertThat(store.listObjects(ArchiveLayout.getManifestGroupKey(0)))
         .containsExactly(ArchiveLayout.getManifestKey(0));
+  }
+
+  @Test
+  void takesNoAgeFromAClockThatWasBehind() throws IOException {
+    ArchiveManifest last = new ArchiveReader(store).readManifest(LAST_BATCH);
+    ManifestChain.createManifest(
+        store,
+        ManifestChain.startManifest(ManifestChain.getPosition(last), "", 0)
+            .setTimeline(1)
+            .setClaim(ArchiveClaim.getDefaultInstance())
+            .build());
+    addBackup(LAST_BATCH + 1);
+    new ArchiveRetention(store).deleteExpired(LAST_BATCH - 1, LAST_BATCH + 1);
+
+    assertFirstBatch(1);
   }
 
   @Test

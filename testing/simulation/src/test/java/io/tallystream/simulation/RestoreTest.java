@@ -21,9 +21,11 @@ import io.tallystream.simulation.model.PeriodTotalsModel;
 import io.tallystream.simulation.model.SessionTotalsModel;
 import io.tallystream.simulation.model.SharedChargesModel;
 import io.tallystream.simulation.model.WindowedUsageModel;
+import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.workload.TrafficProfile;
 import io.tallystream.simulation.workload.Workload;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -98,8 +100,27 @@ class RestoreTest extends ScenarioTestBase {
     copyArchive(cluster).checkRestore(run);
   }
 
+  @SeededTest
+  void keepsUnexpiredBatchesWhenTheLeadersClockJumps(long seed) throws IOException {
+    shape.putSetting(ArchiveConfig.RETENTION_MILLIS, 40_000);
+    traffic = new TrafficProfile(1, 10, 8, 500, 0, 0, 0, 0, false);
+    startWithBackup(seed);
+    getLeader().getHost().shiftWallClock(Duration.ofDays(40).toMillis());
+    ArchiveReader reader = new ArchiveReader(cluster.getArchive().getStore());
+    while (reader.findFirstIndex() < 2) {
+      assertThat(simulator.getNowMillis()).as("the time of the first deletion").isLessThan(130_000);
+      simulator.runFor(500);
+    }
+
+    long nowMillis = SimulatedHost.START_WALL_CLOCK_MILLIS + simulator.getNowMillis();
+    long lastDeletedBatch = reader.readManifest(reader.findFirstIndex()).getBatch() - 1;
+    assertThat(
+            run.getHistory().getPlan(lastDeletedBatch).getManifest().getHeader().getCutTimeMillis())
+        .isLessThan(nowMillis - 40_000);
+  }
+
   @Test
-  void namesEachDamagedObject() throws IOException {
+  void namesEachDamagedObjectWithoutAClaim() throws IOException {
     startWithBackup(1);
     run.waitUntil("three backups", () -> getCount("backups_total") >= 3);
     ObjectStore original = cluster.getArchive().getStore();
@@ -129,6 +150,7 @@ class RestoreTest extends ScenarioTestBase {
       assertThatThrownBy(restored::restoreDisks)
           .isInstanceOf(InvalidArchiveException.class)
           .hasMessageContaining(key.path());
+      assertThat(new ArchiveReader(copy).findLastIndex()).isEqualTo(last.getIndex());
     }
   }
 
@@ -191,12 +213,21 @@ class RestoreTest extends ScenarioTestBase {
     assertThat(first.getCluster().findLeader().orElseThrow().status().alarms())
         .anyMatch(alarm -> alarm.contains("restored from its archive"));
     assertThat(firstStore.listObjects(ArchiveLayout.BACKUPS)).isEqualTo(backupKeys);
+    assertThat(getContinuousBatch(first.getCluster())).isEqualTo(getContinuousBatch(cluster));
 
     RestoredCluster second = copyArchive(first.getCluster());
     second.restoreDisks();
     second.getCluster().startNodes();
 
     assertThat(countBilledRecords(second)).isEqualTo(billedCount);
+  }
+
+  private static long getContinuousBatch(SimulatedCluster cluster) {
+    return cluster
+        .findLeader()
+        .orElseThrow()
+        .node()
+        .callCoordinator(role -> role.findArchive().orElseThrow().getStatus().firstBatch());
   }
 
   private static long countBilledRecords(RestoredCluster restored) {

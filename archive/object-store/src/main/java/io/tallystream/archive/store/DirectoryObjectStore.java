@@ -8,19 +8,24 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileOwnerAttributeView;
+import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Stores each object as a file that only its owner can read. The file system must support hard
- * links: unlike a rename, a link fails atomically if its name exists.
+ * Stores each object as a file that only the store's owner can read, whoever writes it. The file
+ * system must support hard links: unlike a rename, a link fails atomically if its name exists.
  */
 final class DirectoryObjectStore implements ObjectStore {
   /** Deleting a younger temporary file could fail another process's write. */
@@ -28,19 +33,26 @@ final class DirectoryObjectStore implements ObjectStore {
 
   private final Path root;
 
-  /**
-   * Also tells the store from the empty mount point that remains when its file system is unmounted.
-   */
   private final Path temporaryDirectory;
+
+  /**
+   * One of these tells the store from the empty mount point of an unmounted file system, and has
+   * the store's owner. A copy of an archive may lack the empty {@link #temporaryDirectory}.
+   */
+  private final List<Path> markerDirectories;
 
   DirectoryObjectStore(Path root) {
     this.root = root.toAbsolutePath();
     this.temporaryDirectory = this.root.resolve(".temporary");
+    this.markerDirectories = List.of(this.root.resolve("manifests"), temporaryDirectory);
   }
 
   /** Creates the store if it does not exist, and deletes the files that crashed writers left. */
   void prepareDirectory() throws IOException {
-    Files.createDirectories(temporaryDirectory);
+    if (markerDirectories.stream().noneMatch(Files::isDirectory)) {
+      Files.createDirectories(temporaryDirectory);
+    }
+    createDirectories(temporaryDirectory, Files.getOwner(getMarkerDirectory()));
     for (Path directory = root;
         directory != null && Files.isWritable(directory);
         directory = directory.getParent()) {
@@ -60,12 +72,15 @@ final class DirectoryObjectStore implements ObjectStore {
 
   @Override
   public boolean createObject(ObjectKey key, byte[] content) throws IOException {
-    checkStoreExists();
+    UserPrincipal owner = Files.getOwner(getMarkerDirectory());
+    createDirectories(temporaryDirectory, owner);
     Path file = root.resolve(key.path());
     Path temporaryFile = Files.createTempFile(temporaryDirectory, "", "");
     try {
-      syncPath(Files.write(temporaryFile, content));
-      Files.createDirectories(file.getParent());
+      Files.write(temporaryFile, content);
+      setOwner(temporaryFile, owner);
+      syncPath(temporaryFile);
+      createDirectories(Objects.requireNonNull(file.getParent()), owner);
       Files.createLink(file, temporaryFile);
     } catch (FileAlreadyExistsException e) {
       if (!Arrays.equals(Files.readAllBytes(file), content)) {
@@ -130,10 +145,56 @@ final class DirectoryObjectStore implements ObjectStore {
   }
 
   private void checkStoreExists() throws IOException {
-    if (!Files.isDirectory(temporaryDirectory)) {
+    getMarkerDirectory();
+  }
+
+  private Path getMarkerDirectory() throws IOException {
+    return markerDirectories.stream()
+        .filter(Files::isDirectory)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "directory=%s is not an object store: it has neither manifests nor %s. Check the path, and that its file system is mounted"
+                        .formatted(root, temporaryDirectory.getFileName())));
+  }
+
+  /** Creates {@code directory} and its missing parents below the root. */
+  private void createDirectories(Path directory, UserPrincipal owner) throws IOException {
+    if (directory.equals(root) || Files.isDirectory(directory)) {
+      return;
+    }
+    createDirectories(Objects.requireNonNull(directory.getParent()), owner);
+    try {
+      Files.createDirectory(directory);
+    } catch (FileAlreadyExistsException concurrent) {
+      if (!Files.isDirectory(directory)) {
+        throw concurrent;
+      }
+      return;
+    }
+    try {
+      setOwner(directory, owner);
+    } catch (IOException refused) {
+      Files.delete(directory);
+      throw refused;
+    }
+  }
+
+  /** The nodes could not use what another user has written. Root can, so it needs no change. */
+  private void setOwner(Path path, UserPrincipal owner) throws IOException {
+    FileOwnerAttributeView view =
+        Files.getFileAttributeView(path, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+    if (owner.getName().equals("root") || view.getOwner().equals(owner)) {
+      return;
+    }
+    try {
+      view.setOwner(owner);
+    } catch (FileSystemException refused) {
       throw new IOException(
-          "directory=%s is not an object store: %s is missing. Check the path, and that its file system is mounted"
-              .formatted(root, temporaryDirectory.getFileName()));
+          "directory=%s belongs to user=%s, who could not read an object of user=%s. Run this as %s"
+              .formatted(root, owner.getName(), view.getOwner().getName(), owner.getName()),
+          refused);
     }
   }
 

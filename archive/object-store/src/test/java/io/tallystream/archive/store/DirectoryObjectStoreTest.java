@@ -2,6 +2,7 @@ package io.tallystream.archive.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.runtime.store.ObjectKey;
 import java.io.IOException;
@@ -9,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +37,28 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
     assertThat(Files.getPosixFilePermissions(directory.resolve("store").resolve(KEY.path())))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     assertThat(directory.resolve("store/.temporary")).isEmptyDirectory();
+  }
+
+  @Test
+  void usesCopyWithoutEmptyDirectories() throws IOException {
+    store.createObject(KEY, new byte[] {1});
+    Files.delete(directory.resolve("store/.temporary"));
+
+    assertThat(store.findObject(PARENT.resolveChild("0002"))).isEmpty();
+    assertThat(store.createObject(PARENT.resolveChild("0002"), new byte[] {2})).isTrue();
+  }
+
+  @Test
+  void givesNewObjectsAndDirectoriesToTheOwnerOfTheStore() throws IOException {
+    assumeTrue(System.getProperty("user.name").equals("root"), "only root can change an owner");
+    UserPrincipal owner =
+        directory.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody");
+    Files.setOwner(directory.resolve("store/.temporary"), owner);
+    store.createObject(new ObjectKey("a/b/c"), new byte[] {1});
+
+    for (String path : List.of("store/a", "store/a/b", "store/a/b/c")) {
+      assertThat(Files.getOwner(directory.resolve(path))).isEqualTo(owner);
+    }
   }
 
   @Test

@@ -3,13 +3,17 @@ package io.tallystream.archive.restore;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.log.StoredMetadata;
 import io.tallystream.coordinator.logcopy.ReplicatedMetadata;
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.config.LedgerSettings;
 import io.tallystream.ledger.store.Resources;
 import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.archive.ArchiveLayout;
+import io.tallystream.protocol.archive.ArchiveMoves;
 import io.tallystream.protocol.archive.ArchiveReader;
+import io.tallystream.protocol.archive.ArchiveVerifier;
 import io.tallystream.protocol.archive.BackupCatalog;
 import io.tallystream.protocol.archive.InvalidArchiveException;
 import io.tallystream.protocol.archive.ManifestChain;
@@ -18,12 +22,14 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ArchiveClaim;
 import io.tallystream.protocol.proto.ArchiveManifest;
+import io.tallystream.protocol.proto.ArchiveMove;
 import io.tallystream.protocol.proto.ArchivedFile;
 import io.tallystream.protocol.proto.AuditBackup;
 import io.tallystream.protocol.proto.AuditPage;
 import io.tallystream.protocol.proto.BackupDescriptor;
 import io.tallystream.protocol.proto.CheckpointPage;
 import io.tallystream.protocol.proto.LogPage;
+import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.store.ObjectKey;
@@ -34,7 +40,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -61,12 +69,17 @@ public final class ArchiveRestorer {
   private final RandomGenerator random;
   private final ArchiveManifest firstClaim;
   private final BackupDescriptor backup;
+  private final ObjectKey backupKey;
   private final MetadataReplay replay;
+  private final int ledgerNodeCount;
   private final Map<Integer, Long> lastBatchesByTimeline = new HashMap<>();
   private ArchiveManifest lastManifest;
   private int maxTimeline;
+  private boolean claimed;
 
-  /** Selects the latest backup, and checks the manifests after it. It changes nothing. */
+  /**
+   * Selects the latest backup, and replays the metadata of the later manifests. It changes nothing.
+   */
   public ArchiveRestorer(ObjectStore store, String url, RandomGenerator random) throws IOException {
     this.store = store;
     this.random = random;
@@ -80,6 +93,7 @@ public final class ArchiveRestorer {
                 () ->
                     new InvalidArchiveException(
                         store, ArchiveLayout.BACKUPS, "lists no valid backup"));
+    backupKey = key;
     backup = catalog.readDescriptor(key);
     if (!backup.getClusterId().equals(firstClaim.getClusterId())) {
       throw new InvalidArchiveException(
@@ -112,6 +126,56 @@ public final class ArchiveRestorer {
           "is missing: the manifests end at batch %d, but %s needs batch %d"
               .formatted(lastManifest.getBatch(), key.path(), requiredBatch));
     }
+    // The outcome depends on the last batch, which is final only after the claim.
+    Metadata trial = ReplicatedMetadata.replayPages(pages).getMetadata();
+    replayManifests(new MetadataReplay(store, url, trial));
+    ledgerNodeCount =
+        (int)
+            trial.getMembership().getOtherNodesList().stream()
+                .filter(member -> member.getState() != WorkerMember.State.REMOVED)
+                .filter(
+                    member ->
+                        LedgerViews.getProcess(trial.getLedgerView(), member.getName())
+                                .getStartNumber()
+                            > 0)
+                .count();
+  }
+
+  /**
+   * Makes the checks of a restore that {@link BackupCatalog} and {@link ArchiveVerifier} lack. It
+   * changes nothing, and can run while a cluster writes the archive.
+   */
+  public static void checkRestorable(ObjectStore store, String url) throws IOException {
+    BackupCatalog catalog = new BackupCatalog(store);
+    while (true) {
+      Optional<ObjectKey> key = catalog.findLatestKey();
+      try {
+        new ArchiveRestorer(store, url, new SplittableRandom(0)).checkCurrentStore();
+        return;
+      } catch (InvalidArchiveException invalid) {
+        // Otherwise the leader may have deleted this backup meanwhile.
+        if (catalog.findLatestKey().equals(key)) {
+          throw invalid;
+        }
+      }
+    }
+  }
+
+  /** Refuses a store that the cluster has left, which lacks the batches after the move. */
+  public void checkCurrentStore() throws IOException {
+    Optional<ArchiveMove> move = new ArchiveMoves(store).findMove(lastManifest.getTimeline());
+    if (move.isPresent()) {
+      throw new InvalidArchiveException(
+          store,
+          ArchiveLayout.MOVES,
+          "shows that the cluster has moved to the archive %s. Use that one. If it is lost, 'tally restore --ignore-move' restores this one without the batches after batch %d"
+              .formatted(move.get().getNextUrl(), lastManifest.getBatch()));
+    }
+  }
+
+  /** Returns the number of the former cluster's ledger nodes. */
+  public int getLedgerNodeCount() {
+    return ledgerNodeCount;
   }
 
   /** Returns the claim with the cluster's definition and its configured JAR files. */
@@ -124,8 +188,9 @@ public final class ArchiveRestorer {
   }
 
   /**
-   * Fences the former cluster, and then fills and syncs the empty disks of the coordinators and the
-   * workers. Call it once. After a failure, the disks must be emptied.
+   * Fills and syncs the empty disks of the coordinators and the workers. It fences the former
+   * cluster only once it has copied all but the latest batches, so that a damaged object or a full
+   * disk leaves that cluster running. Call it once. After a failure, the disks must be emptied.
    *
    * @param cluster has the partition count and the shard count of the backup
    * @param executor runs the copies
@@ -133,16 +198,6 @@ public final class ArchiveRestorer {
   public Summary restoreDisks(
       ClusterSpec cluster, Function<String, Disk> disksByName, Executor executor, long timeMillis)
       throws IOException {
-    claimNextManifest(timeMillis);
-    reader.readChain(
-        getFirstIndex() + 1,
-        lastManifest.getIndex(),
-        manifest ->
-            replay.applyManifest(
-                manifest,
-                Objects.requireNonNull(lastBatchesByTimeline.get(manifest.getTimeline()))));
-    replay.applyRelease(backup.getCheckpointBatchesList());
-    List<ByteSlice> snapshot = replay.encodeSnapshot();
     List<Disk> coordinatorDisks =
         cluster.getNodes(Role.COORDINATOR).stream().map(NodeSpec::name).map(disksByName).toList();
     try (Resources resources = new Resources()) {
@@ -166,11 +221,21 @@ public final class ArchiveRestorer {
       backup
           .getCheckpointFilesList()
           .forEach(file -> tasks.add(() -> copyCheckpoints(file, workers)));
-      LongStream.range(getFirstIndex(), lastManifest.getIndex())
-          .forEach(index -> tasks.add(() -> copyBlocks(index, workers)));
-      runTasks(tasks, executor);
+      copyBackup(tasks, executor);
+      long copiedIndex = lastManifest.getIndex();
+      copyBlocks(getFirstIndex(), workers, executor);
+      // A cluster that still runs has added batches meanwhile.
+      reader.readChain(copiedIndex, reader.findLastIndex(copiedIndex), this::recordManifest);
+      copyBlocks(copiedIndex + 1, workers, executor);
+      copiedIndex = lastManifest.getIndex();
+      workers.syncLogs();
+      claimArchive(timeMillis);
+      copyBlocks(copiedIndex + 1, workers, executor);
       workers.syncLogs();
     }
+    replayManifests(replay);
+    replay.applyRelease(backup.getCheckpointBatchesList());
+    List<ByteSlice> snapshot = replay.encodeSnapshot();
     for (Disk disk : coordinatorDisks) {
       StoredMetadata.writeInitialSnapshot(disk, snapshot, random.nextLong());
     }
@@ -185,10 +250,41 @@ public final class ArchiveRestorer {
     return backup.getFirstManifest().getIndex();
   }
 
+  private void replayManifests(MetadataReplay target) throws IOException {
+    reader.readChain(
+        getFirstIndex(),
+        lastManifest.getIndex(),
+        manifest -> {
+          if (manifest.getIndex() > getFirstIndex()) {
+            target.applyManifest(
+                manifest,
+                Objects.requireNonNull(lastBatchesByTimeline.get(manifest.getTimeline())));
+          }
+        });
+  }
+
+  private void copyBackup(List<CopyTask> tasks, Executor executor) throws IOException {
+    try {
+      runTasks(tasks, executor);
+    } catch (InvalidArchiveException invalid) {
+      if (store.findObject(backupKey).isPresent()) {
+        throw invalid;
+      }
+      throw new InvalidArchiveException(
+          store,
+          backupKey,
+          "was replaced by later backups during the restore, so its cluster is still running. Stop that cluster, or fence it before the copy with --fence-first");
+    }
+  }
+
   /**
-   * A cluster that still runs may take the next index first, and its batch is then restored too.
+   * Fences the former cluster, unless this restore has done so. A cluster that still runs may take
+   * the next index first, and its batch is then restored too.
    */
-  private void claimNextManifest(long timeMillis) throws IOException {
+  public void claimArchive(long timeMillis) throws IOException {
+    if (claimed) {
+      return;
+    }
     ArchiveClaim claim = getFirstClaim().toBuilder().setClaimantId(random.nextLong()).build();
     while (!lastManifest.getClaim().equals(claim)) {
       ArchiveManifest next =
@@ -202,6 +298,7 @@ public final class ArchiveRestorer {
       reader.checkLink(lastManifest, next);
       recordManifest(next);
     }
+    claimed = true;
   }
 
   private void recordManifest(ArchiveManifest manifest) {
@@ -239,7 +336,17 @@ public final class ArchiveRestorer {
     }
   }
 
-  private void copyBlocks(long manifestIndex, WorkerDiskWriter workers) throws IOException {
+  /** Copies the blocks of the known manifests from {@code firstIndex} on. */
+  private void copyBlocks(long firstIndex, WorkerDiskWriter workers, Executor executor)
+      throws IOException {
+    runTasks(
+        LongStream.rangeClosed(firstIndex, lastManifest.getIndex())
+            .<CopyTask>mapToObj(index -> () -> copyManifestBlocks(index, workers))
+            .toList(),
+        executor);
+  }
+
+  private void copyManifestBlocks(long manifestIndex, WorkerDiskWriter workers) throws IOException {
     ArchiveManifest manifest = reader.readManifest(manifestIndex);
     workers.writeBlocks(manifest.getArchivedBatch().getPlan(), reader.readRangeBlocks(manifest));
   }

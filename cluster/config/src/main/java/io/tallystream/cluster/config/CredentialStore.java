@@ -205,6 +205,18 @@ public record CredentialStore(Path directory) {
     return Files.exists(getFile(principal));
   }
 
+  /** Returns whether {@code principal} has a file, or has had a credential that was revoked. */
+  public boolean wasIssued(Principal principal) {
+    try {
+      return hasFile(principal)
+          || (exists()
+              && readRevocations(readAuthority().credential())
+                  .isRevoked(new Identity(principal, 0)));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
   /** Reads the credential of {@code principal}, and refuses one that names another holder. */
   public Credential readCredential(Principal principal) throws IOException {
     Path file = getFile(principal);

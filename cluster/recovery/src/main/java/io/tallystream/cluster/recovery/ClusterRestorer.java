@@ -58,6 +58,16 @@ public final class ClusterRestorer {
     return restorer.getBackup();
   }
 
+  /** See {@link ArchiveRestorer#checkCurrentStore}. */
+  public void checkCurrentStore() throws IOException {
+    restorer.checkCurrentStore();
+  }
+
+  /** Returns the number of the former cluster's ledger nodes. */
+  public int getLedgerNodeCount() {
+    return restorer.getLedgerNodeCount();
+  }
+
   public boolean hasUsedTls() throws IOException {
     return RevocationArchiver.hasLists(store);
   }
@@ -129,9 +139,14 @@ public final class ClusterRestorer {
         CredentialStore.DEFAULT_VALIDITY);
   }
 
-  /** Fences the former cluster, and stages every file of {@code config}. */
-  public ArchiveRestorer.Summary restoreCluster(ClusterConfig config, String configText)
-      throws IOException {
+  /**
+   * Stages every file of {@code config}, and fences the former cluster.
+   *
+   * @param fencesFirst whether to fence before the copy, so that no later backup replaces its
+   *     source
+   */
+  public ArchiveRestorer.Summary restoreCluster(
+      ClusterConfig config, String configText, boolean fencesFirst) throws IOException {
     if (config.ledgerDatabase() != null) {
       config.ledgerDatabase().checkUnused();
     }
@@ -139,6 +154,9 @@ public final class ClusterRestorer {
       SecureClusterSetup.createMissingCredentials(config);
     }
     ObjectStores.prepareStore(url);
+    if (fencesFirst) {
+      restorer.claimArchive(System.currentTimeMillis());
+    }
     ArchiveRestorer.Summary summary = restoreDisks(config);
     OwnerOnlyFiles.writeText(config.file(), configText);
     if (SecureClusterSetup.hasSeveralHosts(config)) {

@@ -14,8 +14,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,9 @@ public final class RevocationArchiver {
   private final TlsContext tls;
   private final Supplier<String> url;
   private Copy stored = new Copy("", "", "");
-  private boolean writing;
+
+  /** A write to a former archive may never end. */
+  private final Set<String> writingUrls = new HashSet<>();
 
   private RevocationArchiver(NodeEnvironment environment, TlsContext tls, Supplier<String> url) {
     this.environment = environment;
@@ -61,6 +65,13 @@ public final class RevocationArchiver {
     return !store.listObjects(LISTS).isEmpty();
   }
 
+  /** Reads every archived list, and throws {@link InvalidArchiveException} for a damaged one. */
+  public static void verifyLists(ObjectStore store) throws IOException {
+    for (ObjectKey key : store.listObjects(LISTS)) {
+      ArchiveObjects.findMessage(store, key, Revocations.parser());
+    }
+  }
+
   /** Returns the text of each archived list of {@code authorities}. */
   public static List<String> readLists(ObjectStore store, List<X509Certificate> authorities)
       throws IOException {
@@ -83,10 +94,9 @@ public final class RevocationArchiver {
 
   private void writeIfChanged() {
     Copy copy = getCurrentCopy();
-    if (writing || copy.url().isEmpty() || copy.equals(stored)) {
+    if (copy.url().isEmpty() || copy.equals(stored) || !writingUrls.add(copy.url())) {
       return;
     }
-    writing = true;
     ObjectKey key =
         new ObjectKey(copy.keyPrefix() + formatHash(copy.text().getBytes(StandardCharsets.UTF_8)));
     environment
@@ -101,12 +111,14 @@ public final class RevocationArchiver {
               return copy;
             },
             written -> {
-              writing = false;
+              writingUrls.remove(copy.url());
               stored = written;
             },
             failure -> {
               LOGGER.warn("The revocation list is not archived: {}", failure.toString());
-              environment.getEventLoop().schedule(Timeouts.RESTART_MILLIS, () -> writing = false);
+              environment
+                  .getEventLoop()
+                  .schedule(Timeouts.RESTART_MILLIS, () -> writingUrls.remove(copy.url()));
             });
   }
 

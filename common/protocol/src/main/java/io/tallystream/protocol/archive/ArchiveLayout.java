@@ -16,6 +16,9 @@ public final class ArchiveLayout {
   /** The states from which the export of records continues, by manifest index. */
   public static final ObjectKey RECORD_CHECKPOINTS = new ObjectKey("record-checkpoints");
 
+  /** Markers that the cluster has continued in another store, by the last manifest index. */
+  public static final ObjectKey MOVES = new ObjectKey("moves");
+
   /** Bounds the objects of a directory. */
   public static final long GROUP_SIZE = 1_000;
 

@@ -176,12 +176,22 @@ public record ArchiveReader(ObjectStore store) {
     }
   }
 
-  /** Checks that the store holds no archive, other than the first claim of {@code clusterId}. */
+  /**
+   * Checks that the store holds no archive, other than the first claim of {@code clusterId} without
+   * a backup.
+   */
   public void checkUnused(String clusterId) throws IOException {
     checkOwner(clusterId);
     long lastIndex = findLastIndex();
     if (lastIndex > 0) {
       throw createFailure(lastIndex, "exists already. Choose an empty directory or prefix");
+    }
+    Optional<ObjectKey> backupKey = new BackupCatalog(store).findLatestKey();
+    if (backupKey.isPresent()) {
+      throw new InvalidArchiveException(
+          store,
+          backupKey.get(),
+          "is a cluster's backup. Restore it, or choose an empty directory or prefix");
     }
   }
 

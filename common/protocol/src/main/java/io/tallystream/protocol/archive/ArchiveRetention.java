@@ -27,7 +27,7 @@ public record ArchiveRetention(ObjectStore store) {
     for (long index : reader.listNumbers(ArchiveLayout.BACKUPS)) {
       if (index > firstIndex) {
         if (index > Math.min(maxIndex, exportedIndex)
-            || reader.readManifest(index).getTimeMillis() > expiryTimeMillis) {
+            || readTimeMillis(reader, index, firstIndex) > expiryTimeMillis) {
           break;
         }
         nextFirstIndex = index;
@@ -41,6 +41,20 @@ public record ArchiveRetention(ObjectStore store) {
     for (int markerIndex = 1; markerIndex < markers.size(); markerIndex++) {
       deleteManifests(reader, markers.get(markerIndex - 1), markers.get(markerIndex));
     }
+  }
+
+  /** A restore or an earlier release may have stamped a manifest with a clock that was behind. */
+  private static long readTimeMillis(ArchiveReader reader, long index, long firstIndex)
+      throws IOException {
+    long timeMillis = Long.MIN_VALUE;
+    ArchiveManifest manifest;
+    do {
+      manifest = reader.readManifest(index--);
+      timeMillis = Math.max(timeMillis, manifest.getTimeMillis());
+    } while (manifest.hasClaim() && index >= firstIndex);
+    return Math.max(
+        timeMillis,
+        manifest.getArchivedBatch().getPlan().getManifest().getHeader().getCutTimeMillis());
   }
 
   private void deleteManifests(ArchiveReader reader, long startIndex, long endIndex)

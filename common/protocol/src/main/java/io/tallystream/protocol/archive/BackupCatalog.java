@@ -136,9 +136,7 @@ public record BackupCatalog(ObjectStore store) {
     for (Optional<ObjectKey> key = findLatestKey(); key.isPresent(); key = findLatestKey()) {
       try {
         BackupDescriptor descriptor = readDescriptor(key.get());
-        for (ArchivedFile file : listFiles(descriptor)) {
-          readFile(file);
-        }
+        readAllFiles(descriptor);
         return Optional.of(descriptor);
       } catch (InvalidArchiveException invalid) {
         // Otherwise the leader may have deleted this backup meanwhile.
@@ -148,6 +146,29 @@ public record BackupCatalog(ObjectStore store) {
       }
     }
     return Optional.empty();
+  }
+
+  /** Reads every file of the backup that a restore falls back to, if there is one. */
+  public void verifyPreviousBackup() throws IOException {
+    List<ObjectKey> keys = listDescriptorKeys();
+    if (keys.size() < RETAINED_BACKUP_COUNT) {
+      return;
+    }
+    ObjectKey key = keys.get(keys.size() - RETAINED_BACKUP_COUNT);
+    try {
+      readAllFiles(readDescriptor(key));
+    } catch (InvalidArchiveException invalid) {
+      // Otherwise the leader has deleted this backup meanwhile.
+      if (listDescriptorKeys().contains(key)) {
+        throw invalid;
+      }
+    }
+  }
+
+  private void readAllFiles(BackupDescriptor descriptor) throws IOException {
+    for (ArchivedFile file : listFiles(descriptor)) {
+      readFile(file);
+    }
   }
 
   public static List<ArchivedFile> listFiles(BackupDescriptor descriptor) {

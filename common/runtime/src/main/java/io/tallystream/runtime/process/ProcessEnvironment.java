@@ -216,7 +216,7 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
     if (objectStores == null) {
       objectStores =
           new AsyncObjectStores(
-              createExecutor("object-store", OBJECT_STORE_THREAD_COUNT),
+              () -> createExecutor("object-store", OBJECT_STORE_THREAD_COUNT),
               () -> ServiceLoader.load(ObjectStoreProvider.class).findFirst().orElseThrow());
     }
     return objectStores;

@@ -226,6 +226,9 @@ record StatusReporter(
     if (forks.isForked()) {
       return "Batch %d is waiting for the resolution of a fork.".formatted(batch);
     }
+    if (context.metadata.getArchive().isFenced()) {
+      return "Batch %d is waiting for the archive.".formatted(batch);
+    }
     for (ShardView shard : state.shards.getShards()) {
       if (!shard.isReachable(context.getMonotonicMillis())) {
         return "%s is waiting for %s, which is unreachable or not fenced."

@@ -114,7 +114,8 @@ public final class TimelineService {
     TimelineMark recovered = context.log().getRecoveredAllocationMark();
     StoredMarks.Builder marks =
         StoredMarks.newBuilder()
-            .setLogMark(applied.getBatch() >= recovered.getBatch() ? applied : recovered);
+            .setLogMark(applied.getBatch() >= recovered.getBatch() ? applied : recovered)
+            .setArchiveFenced(context.getMetadata().getArchive().isFenced());
     context
         .messenger()
         .sendMessage(

@@ -23,7 +23,9 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Fetches blocks from the workers and stores them in the archive, at the leader's request. Workers
@@ -45,7 +47,8 @@ public final class BlockUploader {
   /** Oldest first. */
   private final List<Upload> uploads = new ArrayList<>();
 
-  private int totalWriteCount;
+  /** The writes to a former archive may never end, and must not delay those to the next. */
+  private final Map<String, Integer> writeCountsByUrl = new HashMap<>();
 
   private BlockUploader(NodeEnvironment environment, Requests requests) {
     this.environment = environment;
@@ -76,6 +79,11 @@ public final class BlockUploader {
         return;
       }
     }
+    for (Upload former : List.copyOf(uploads)) {
+      if (!former.request.getUrl().equals(request.getUrl())) {
+        former.cancelUpload();
+      }
+    }
     Upload upload = new Upload(request, responder);
     if (uploads.size() >= MAX_UPLOAD_COUNT) {
       upload.result.setError("%d earlier uploads have not finished".formatted(uploads.size()));
@@ -100,7 +108,17 @@ public final class BlockUploader {
       remainingRanges = new ArrayDeque<>(request.getRangesList());
     }
 
+    void cancelUpload() {
+      uploads.remove(this);
+      remainingRanges.clear();
+      parts.clear();
+      responder.sendFailure();
+    }
+
     void advanceUpload() {
+      if (!uploads.contains(this)) {
+        return;
+      }
       if (!result.getError().isEmpty()) {
         remainingRanges.clear();
         parts.clear();
@@ -108,7 +126,7 @@ public final class BlockUploader {
       boolean fetchedAll = remainingRanges.isEmpty() && fetchCount == 0;
       if (!parts.isEmpty()
           && (fetchedAll || bufferedBytes >= FILE_BYTES)
-          && totalWriteCount < maxWriteCount) {
+          && writeCountsByUrl.getOrDefault(request.getUrl(), 0) < maxWriteCount) {
         writeFile();
       }
       while (!remainingRanges.isEmpty()
@@ -166,7 +184,7 @@ public final class BlockUploader {
       parts.clear();
       bufferedBytes = 0;
       writeCount++;
-      totalWriteCount++;
+      writeCountsByUrl.merge(request.getUrl(), 1, Integer::sum);
       environment
           .getObjectStores()
           .submitTask(
@@ -190,7 +208,8 @@ public final class BlockUploader {
 
     private void finishWrite() {
       writeCount--;
-      totalWriteCount--;
+      writeCountsByUrl.computeIfPresent(
+          request.getUrl(), (url, count) -> count > 1 ? count - 1 : null);
       List.copyOf(uploads).forEach(Upload::advanceUpload);
     }
   }

@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The leader's latest commands on the archive and the id index, and the sites that they limit. */
+/** The leader's latest commands on the id index, and the sites that they limit. */
 public final class AdmissionState {
   private static final AlarmType SITE_LIMITED =
       new AlarmType(
@@ -23,17 +23,10 @@ public final class AdmissionState {
   private record LimitedSite(String reason, long deferralMillis) {}
 
   private final Map<Long, LimitedSite> limitedSites = new LinkedHashMap<>();
-  private boolean archiveFenced;
   private long newIntervalsPerHour;
 
   public void handlePoll(WorkerPoll poll) {
     newIntervalsPerHour = poll.getNewIntervalsPerHour();
-    archiveFenced = poll.getArchiveFenced();
-  }
-
-  /** Returns whether another timeline has taken the archive over. */
-  public boolean isArchiveFenced() {
-    return archiveFenced;
   }
 
   /** Returns the streams and gaps per hour that all sites may open here, or 0 for no limit. */

@@ -157,6 +157,17 @@ public final class TimelineStore {
     return current.getForked();
   }
 
+  /** Returns whether another timeline has taken the archive over, as the latest poll said. */
+  public boolean isArchiveFenced() {
+    return current.getArchiveFenced();
+  }
+
+  public void setArchiveFenced(boolean fenced) {
+    if (fenced != isArchiveFenced()) {
+      setState(current.toBuilder().setArchiveFenced(fenced));
+    }
+  }
+
   /** Returns whether a partial restore has been ruled out since this worker started. */
   public boolean isVerified() {
     return verified;
@@ -224,6 +235,7 @@ public final class TimelineStore {
       setState(
           TimelineUpdate.newBuilder()
               .setMark(next)
+              .setArchiveFenced(isArchiveFenced())
               .setReleasedBatch(update.getReleasedBatch())
               .setPublishedMark(
                   update.getPublishedMark().getBatch() > current.getPublishedMark().getBatch()

@@ -17,6 +17,7 @@ public final class IngestHandler {
   public void handlePoll(WorkerPoll poll) {
     worker.inputReporter().handlePoll(poll);
     worker.admission().handlePoll(poll);
+    worker.timeline().setArchiveFenced(poll.getArchiveFenced());
     worker.inputLatency().handlePoll(poll, worker.getMonotonicMillis());
     worker.inputLimiter().renewLimit(poll.getInputRateLimit());
     if (poll.hasRefusedSites()) {

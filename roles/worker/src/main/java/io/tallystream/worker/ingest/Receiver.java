@@ -124,7 +124,7 @@ public final class Receiver {
     if (context.timeline().isForked()) {
       return Deferral.FORKED;
     }
-    if (context.admission().isArchiveFenced()) {
+    if (context.timeline().isArchiveFenced()) {
       return Deferral.ARCHIVE_FENCED;
     }
     if (!context.timeline().allowsInput()) {

@@ -61,7 +61,8 @@ final class LeaderlessVerification {
   }
 
   void handleMarks(String sender, StoredMarks marks) {
-    if (timeline.isBehind(marks.getWorkerMark())
+    if (marks.getArchiveFenced()
+        || timeline.isBehind(marks.getWorkerMark())
         || isBehindLog(marks.getLogMark())
         || marks.getMarksByShardMap().values().stream().anyMatch(timeline::isBehind)) {
       timeline.markOutdated();

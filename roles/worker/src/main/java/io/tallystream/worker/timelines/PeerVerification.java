@@ -63,10 +63,14 @@ public final class PeerVerification {
       sendMessage(
           sender,
           message.toBuilder()
-              .setStoredMarks(StoredMarks.newBuilder().setWorkerMark(timeline.getMark())));
+              .setStoredMarks(
+                  StoredMarks.newBuilder()
+                      .setWorkerMark(timeline.getMark())
+                      .setArchiveFenced(timeline.isArchiveFenced())));
     } else if (message.hasRequestMark()
         && timeline.isVerified()
         && !timeline.isForked()
+        && !timeline.isArchiveFenced()
         && message.getRequestMark().getHistoryNumber() == timeline.getMark().getHistoryNumber()
         && message.getRequestMark().getBatch() >= timeline.getSettledBatch()) {
       sendMessage(sender, message.toBuilder().setVerified(true));

@@ -52,7 +52,13 @@ final class SimulatedExecutor implements TaskExecutor {
     if (idleThreads.isEmpty() || queuedTasks.isEmpty()) {
       return;
     }
-    SimulatedThread thread = idleThreads.remove();
+    // A task runs at one instant, so its thread is listed as idle during its blocking calls.
+    SimulatedThread thread =
+        idleThreads.stream()
+            .filter(candidate -> !candidate.isBlocked())
+            .findFirst()
+            .orElse(idleThreads.element());
+    idleThreads.remove(thread);
     Runnable task = queuedTasks.remove();
     simulator.scheduleAt(
         simulator.getActionMicros() + durationMicros.getAsLong(),

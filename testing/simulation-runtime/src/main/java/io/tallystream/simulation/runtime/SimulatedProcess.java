@@ -48,15 +48,14 @@ final class SimulatedProcess extends AbstractNodeEnvironment {
         new SimulatedExecutor(simulator, mainThread, computeThreads, this::drawComputeMicros);
     this.sockets = new SocketTable(simulator, this);
     this.disk = new MountedDisk(host.getDisk(), this);
-    List<SimulatedThread> storeThreads =
-        Stream.generate(() -> createEventLoop("object-store")).limit(8).toList();
     this.objectStores =
         new AsyncObjectStores(
-            new SimulatedExecutor(
-                simulator,
-                mainThread,
-                storeThreads,
-                simulator.getObjectStores()::drawLatencyMicros),
+            () ->
+                new SimulatedExecutor(
+                    simulator,
+                    mainThread,
+                    Stream.generate(() -> createEventLoop("object-store")).limit(8).toList(),
+                    simulator.getObjectStores()::drawLatencyMicros),
             simulator::getObjectStores);
   }
 

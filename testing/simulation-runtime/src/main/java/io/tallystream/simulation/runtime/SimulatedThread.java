@@ -10,6 +10,7 @@ import java.util.function.Supplier;
  */
 final class SimulatedThread implements EventLoop {
   private static final double PREEMPTION_PROBABILITY = 0.002;
+  private static final long MAX_PREEMPTION_MICROS = 20_000;
 
   private final Simulator simulator;
   private final SimulatedProcess process;
@@ -65,6 +66,11 @@ final class SimulatedThread implements EventLoop {
     return busyUntilMicros;
   }
 
+  /** Returns whether this thread's last action is still within a blocking call. */
+  boolean isBlocked() {
+    return busyUntilMicros > simulator.getNowMicros() + MAX_PREEMPTION_MICROS;
+  }
+
   /** Runs {@code action} now, or queues it while the thread is blocked or the process paused. */
   void dispatchAction(Runnable action) {
     if (!process.isRunning()) {
@@ -118,7 +124,7 @@ final class SimulatedThread implements EventLoop {
             process.haltNode(e);
           }
           if (simulator.drawChance(PREEMPTION_PROBABILITY)) {
-            simulator.blockedMicros += simulator.drawLogUniform(100, 20_000);
+            simulator.blockedMicros += simulator.drawLogUniform(100, MAX_PREEMPTION_MICROS);
           }
           return action;
         });

@@ -146,7 +146,7 @@ public final class ClusterResizer {
         || Files.exists(config.getDataDirectory(node.name()))
         || Files.exists(cluster.getLogFile(node.name()))
         || (config.credentialsDirectory() != null
-            && config.getCredentialStore().hasFile(CredentialStore.getPrincipal(node)));
+            && config.getCredentialStore().wasIssued(CredentialStore.getPrincipal(node)));
   }
 
   /**

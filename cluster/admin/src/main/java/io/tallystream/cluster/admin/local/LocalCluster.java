@@ -373,7 +373,9 @@ public final class LocalCluster {
     }
   }
 
-  /** A forked cluster never becomes ready. Its nodes stay up, for `tally cluster resolve-fork`. */
+  /**
+   * A forked or fenced cluster never becomes ready. Its nodes stay up for the alarm's next step.
+   */
   private void checkNotForked() {
     for (var query :
         httpClient.startQueries(config.spec().getNodes(Role.COORDINATOR), "/v1/status")) {
@@ -382,7 +384,7 @@ public final class LocalCluster {
               .join()
               .map(status -> status.at("/leader_status/alarm_details"))
               .orElse(MissingNode.getInstance())) {
-        if (alarm.path("code").asText().equals("history_forked")) {
+        if (List.of("history_forked", "archive_fenced").contains(alarm.path("code").asText())) {
           throw new ClusterException(
               alarm.path("cause").asText() + " " + alarm.path("next_step").asText());
         }

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader.archive;
 
 import io.tallystream.coordinator.config.ArchiveConfig;
+import io.tallystream.coordinator.metadata.TimelineView;
 import io.tallystream.protocol.archive.ArchiveLayout;
 import io.tallystream.protocol.archive.ArchiveObjects;
 import io.tallystream.protocol.archive.ArchiveReader;
@@ -10,6 +11,7 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.ArchiveClaim;
 import io.tallystream.protocol.proto.ArchiveManifest;
 import io.tallystream.protocol.proto.ArchivePosition;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -18,21 +20,46 @@ import java.util.function.Consumer;
 record ArchiveClaimer(ArchiveContext context, ArchiveConfig config) {
   void claimArchive(String url, Consumer<ArchivePosition> onSuccess, Consumer<String> onFailure) {
     ClusterSpec cluster = context.state().cluster;
-    long timeMillis = context.environment().getWallClockMillis();
+    long timeMillis = context.getPlanTimeMillis();
+    TimelineMark mark = new TimelineView(context.metadata()).getMark();
+    TimelineMark logMark =
+        TimelineMark.newBuilder()
+            .setBranchId(mark.getBranchId())
+            .setEntryCount(mark.getEntryCount())
+            .build();
+    Consumer<ArchiveManifest> onClaim =
+        first -> {
+          if (isOwnClaim(first.getClaim())) {
+            onSuccess.accept(ManifestChain.getPosition(first));
+          } else {
+            onFailure.accept(
+                "url=%s is claimed by another cluster with cluster_id=%s. Choose an empty directory or prefix"
+                    .formatted(url, cluster.clusterId()));
+          }
+        };
     context.prepareStore(
         url,
         () ->
             context.submitTask(
-                url, store -> createClaim(store, cluster, timeMillis), onSuccess, onFailure),
+                url, store -> createClaim(store, cluster, timeMillis, logMark), onClaim, onFailure),
         onFailure);
   }
 
-  private ArchivePosition createClaim(ObjectStore store, ClusterSpec cluster, long timeMillis)
+  private boolean isOwnClaim(ArchiveClaim claim) {
+    return !claim.hasLogMark()
+        || new TimelineView(context.metadata()).containsEntry(claim.getLogMark());
+  }
+
+  private ArchiveManifest createClaim(
+      ObjectStore store, ClusterSpec cluster, long timeMillis, TimelineMark logMark)
       throws IOException {
     ArchiveReader reader = new ArchiveReader(store);
     reader.checkUnused(cluster.clusterId());
     ArchiveClaim.Builder claim =
         ArchiveClaim.newBuilder().putAllDefinition(ClusterDefinition.fromSpec(cluster).values());
+    if (logMark.getEntryCount() > 0) {
+      claim.setLogMark(logMark);
+    }
     for (byte[] content : config.jobFiles().readJobFiles()) {
       claim.addJobFiles(ArchiveObjects.writeFile(store, ArchiveLayout.getJobFilePrefix(), content));
     }
@@ -46,6 +73,6 @@ record ArchiveClaimer(ArchiveContext context, ArchiveConfig config) {
                 .build());
     // Another cluster may have created its claim first.
     reader.checkUnused(cluster.clusterId());
-    return ManifestChain.getPosition(first);
+    return first;
   }
 }

@@ -4,6 +4,7 @@ import io.tallystream.coordinator.leader.context.Alarms;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.archive.ArchiveState;
+import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.AsyncObjectStores;
@@ -11,12 +12,14 @@ import io.tallystream.runtime.NodeEnvironment;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * What the archive's classes need of one epoch's leader.
  *
  * @param appender appends a metadata entry, and calls back once it is applied or has failed
  * @param leading false once the epoch has ended
+ * @param time supplies the cluster's time, which one wrong clock does not change
  * @param onProgress lets the leader act on a finished request
  */
 public record ArchiveContext(
@@ -27,6 +30,7 @@ public record ArchiveContext(
     Alarms alarms,
     BiConsumer<MetadataEntry.Builder, Runnable> appender,
     BooleanSupplier leading,
+    Supplier<TimeStatus> time,
     Runnable onProgress) {
 
   ArchiveState getArchive() {
@@ -35,6 +39,10 @@ public record ArchiveContext(
 
   long getMonotonicMillis() {
     return environment.getEventLoop().getMonotonicMillis();
+  }
+
+  long getPlanTimeMillis() {
+    return time.get().planTimeMillis();
   }
 
   /** Runs {@code task} on a store. {@code onFailure} receives the error's message. */

@@ -46,6 +46,8 @@ public final class ArchiveController {
     private static final Result DONE = new Result(true, "");
   }
 
+  private record Claim(String url, long startMillis) {}
+
   private final ArchiveContext context;
   private final ArchiveConfig config;
   private final ArchiveState archive;
@@ -53,14 +55,19 @@ public final class ArchiveController {
   private final BooleanSupplier haltCondition;
   private final LongPredicate copiedIntentCondition;
   private final BackupController backups;
-  private final RetentionScheduler retention;
+  private final MoveMarkerWriter moveMarkers;
   private String writerUrl;
   private ManifestWriter writer;
   private BlockUploads uploads;
+  private ClaimScanner claimScanner;
+  private RetentionScheduler retention;
   private boolean logging;
 
   /** Set from the check of a new archive until its start is logged or has failed. */
   private boolean starting;
+
+  /** The check of a new archive that awaits its store. The result of any other is ignored. */
+  private @Nullable Claim pendingClaim;
 
   /** The last batch that may get an intent before the pending change is logged. */
   private long barrierBatch = Long.MAX_VALUE;
@@ -90,7 +97,9 @@ public final class ArchiveController {
     this.copiedIntentCondition = copiedIntentCondition;
     archive = context.getArchive();
     state = context.state();
+    moveMarkers = new MoveMarkerWriter(context);
     retention = new RetentionScheduler(context);
+    claimScanner = new ClaimScanner(context);
     writerUrl = archive.getUrl();
     writer = new ManifestWriter(context);
     uploads = new BlockUploads(context, writerUrl);
@@ -104,6 +113,8 @@ public final class ArchiveController {
       writerUrl = archive.getUrl();
       writer = new ManifestWriter(context);
       uploads = new BlockUploads(context, writerUrl);
+      claimScanner = new ClaimScanner(context);
+      retention = new RetentionScheduler(context);
     }
     Runnable append = deferredAppend;
     if (append != null && state.publication.getPublishedBatch() >= barrierBatch) {
@@ -138,6 +149,13 @@ public final class ArchiveController {
       writer.probeIfDue();
       logProgress(batch);
       retention.deleteExpiredIfDue();
+    } else if (isActive() && !haltCondition.getAsBoolean()) {
+      claimScanner
+          .findFenceReason()
+          .ifPresent(reason -> logChange(ArchiveChange.newBuilder().setFenceReason(reason)));
+    }
+    if (isLogConfirmed()) {
+      moveMarkers.writeDueMarkers();
     }
     updateAlarms();
   }
@@ -150,7 +168,7 @@ public final class ArchiveController {
   }
 
   public void addToPoll(WorkerPoll.Builder poll) {
-    poll.setArchiveFenced(getState() == ArchiveStatus.State.FENCED);
+    poll.setArchiveFenced(archive.isFenced());
   }
 
   /** Returns the end of the chain, which may be ahead of the logged one. */
@@ -196,6 +214,11 @@ public final class ArchiveController {
       startError = "";
       return refusal;
     }
+    if (pendingClaim != null
+        && !pendingClaim.url().equals(url)
+        && context.getMonotonicMillis() - pendingClaim.startMillis() > Timeouts.MAX_PAUSE_MILLIS) {
+      cancelClaim();
+    }
     startArchive(url);
     return Result.PENDING;
   }
@@ -207,6 +230,7 @@ public final class ArchiveController {
     if (archive.isPaused() == paused && !logging) {
       return Result.DONE;
     }
+    cancelClaim();
     logChange(ArchiveChange.newBuilder().setPaused(paused));
     return Result.PENDING;
   }
@@ -220,11 +244,12 @@ public final class ArchiveController {
     return state.publication.hasFencedAll() && !haltCondition.getAsBoolean();
   }
 
+  private boolean isActive() {
+    return archive.isEnabled() && !archive.isPaused() && archive.getFenceReason().isEmpty();
+  }
+
   private boolean isWriting() {
-    return archive.isEnabled()
-        && !archive.isPaused()
-        && archive.getFenceReason().isEmpty()
-        && isLogConfirmed();
+    return isActive() && isLogConfirmed();
   }
 
   private long getNextBatch() {
@@ -307,10 +332,15 @@ public final class ArchiveController {
       return;
     }
     starting = true;
+    Claim attempt = new Claim(url, context.getMonotonicMillis());
+    pendingClaim = attempt;
     new ArchiveClaimer(context, config)
         .claimArchive(
             url,
             claim -> {
+              if (!finishClaim(attempt)) {
+                return;
+              }
               startError = "";
               appendChange(
                   ArchiveChange.newBuilder()
@@ -318,11 +348,31 @@ public final class ArchiveController {
                   () -> starting = false);
             },
             message -> {
+              if (!finishClaim(attempt)) {
+                return;
+              }
               starting = false;
               startUrl = url;
               startError = message;
               startFailureMillis = context.getMonotonicMillis();
             });
+  }
+
+  /** Returns false if {@code attempt} was cancelled. */
+  private boolean finishClaim(Claim attempt) {
+    boolean isPending = attempt.equals(pendingClaim);
+    if (isPending) {
+      pendingClaim = null;
+    }
+    return isPending;
+  }
+
+  /** A store that hangs must not keep the operator from pausing or from choosing another. */
+  private void cancelClaim() {
+    if (pendingClaim != null) {
+      pendingClaim = null;
+      starting = false;
+    }
   }
 
   private ArchiveStatus.State getState() {
@@ -412,7 +462,9 @@ public final class ArchiveController {
     updateAlarm(
         FENCED,
         ArchiveStatus.State.FENCED,
-        () -> archive.getFenceReason() + ". This cluster publishes nothing and refuses input.");
+        () ->
+            archive.getFenceReason()
+                + ". This cluster publishes nothing and refuses input and reads.");
   }
 
   private void updateAlarm(AlarmType type, ArchiveStatus.State alarmState, Supplier<String> cause) {

@@ -53,7 +53,7 @@ final class BackupWriter {
     descriptor =
         BackupDescriptor.newBuilder()
             .setClusterId(cluster.clusterId())
-            .setTimeMillis(context.environment().getWallClockMillis())
+            .setTimeMillis(context.getPlanTimeMillis())
             .setPlannedBatch(context.metadata().getPlannedBatch())
             .setBatchIntervalMillis(cluster.batchIntervalMillis())
             .putAllSettings(new TreeMap<>(cluster.settings()));

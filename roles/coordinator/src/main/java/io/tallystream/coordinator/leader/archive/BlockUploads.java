@@ -12,6 +12,8 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
+import io.tallystream.runtime.store.ByteRange;
+import io.tallystream.runtime.store.ObjectKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -195,7 +197,7 @@ final class BlockUploads {
 
   private void sendRequest(long batch, BatchUpload upload, Request request) {
     Consumer<ArchiveUploadResult> onResult =
-        result -> context.runCallback(() -> finishRequest(upload, request, result));
+        result -> context.runCallback(() -> checkFiles(upload, request, result));
     upload.requests.add(request);
     request.call =
         context
@@ -209,8 +211,34 @@ final class BlockUploads {
                         ArchiveUploadResult.newBuilder().setError("the upload timed out").build()));
   }
 
+  /** On the ledger node's host, the URL may lead to another store, such as a copy of this one. */
+  private void checkFiles(BatchUpload upload, Request request, ArchiveUploadResult result) {
+    if (!result.getError().isEmpty() || result.getFilesCount() == 0) {
+      finishRequest(upload, request, result);
+      return;
+    }
+    ArchivedFile file = result.getFiles(result.getFilesCount() - 1);
+    context.submitTask(
+        url,
+        store ->
+            store.readRange(
+                new ObjectKey(file.getKey()), new ByteRange(file.getByteCount() - 1, 1)),
+        lastByte -> finishRequest(upload, request, result),
+        error ->
+            finishRequest(
+                upload,
+                request,
+                ArchiveUploadResult.newBuilder()
+                    .setError(
+                        "the leader cannot read its upload, so url=%s may lead to another store there: %s"
+                            .formatted(url, error))
+                    .build()));
+  }
+
   private void finishRequest(BatchUpload upload, Request request, ArchiveUploadResult result) {
-    upload.requests.remove(request);
+    if (!upload.requests.remove(request)) {
+      return; // It was cancelled during the check of its files.
+    }
     if (result.getError().isEmpty()) {
       upload.files.addAll(result.getFilesList());
     } else {

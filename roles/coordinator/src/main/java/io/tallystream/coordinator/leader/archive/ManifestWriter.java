@@ -65,9 +65,7 @@ final class ManifestWriter {
   void writeManifest(long batch, ArchivedBatch.Builder content) {
     ArchiveManifest manifest =
         ManifestChain.startManifest(
-                position,
-                context.state().cluster.clusterId(),
-                context.environment().getWallClockMillis())
+                position, context.state().cluster.clusterId(), context.getPlanTimeMillis())
             .setBatch(batch)
             .setArchivedBatch(content)
             .build();
@@ -125,7 +123,7 @@ final class ManifestWriter {
 
   private void adoptManifest(ArchiveManifest next) {
     if (next.hasClaim()) {
-      fence("is the claim of a restore, which started timeline " + next.getTimeline());
+      fenceReason = describeClaim(url, next);
     } else if (next.getPreviousHash().equals(position.getHash()) && hasLoggedIntent(next)) {
       position = ManifestChain.getPosition(next);
     } else {
@@ -151,9 +149,18 @@ final class ManifestWriter {
   }
 
   private void fence(String predicate) {
-    fenceReason =
-        "The object %s of archive %s %s"
-            .formatted(
-                ArchiveLayout.getManifestKey(position.getIndex() + 1).path(), url, predicate);
+    fenceReason = describeManifest(url, position.getIndex() + 1, predicate);
+  }
+
+  static String describeClaim(String url, ArchiveManifest claim) {
+    return describeManifest(
+        url,
+        claim.getIndex(),
+        "is the claim of a restore, which started timeline " + claim.getTimeline());
+  }
+
+  private static String describeManifest(String url, long index, String predicate) {
+    return "The object %s of archive %s %s"
+        .formatted(ArchiveLayout.getManifestKey(index).path(), url, predicate);
   }
 }

@@ -1,11 +1,12 @@
 package io.tallystream.coordinator.leader.archive;
 
 import io.tallystream.coordinator.config.ArchiveConfig;
+import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.archive.ArchiveRetention;
 import io.tallystream.protocol.config.Timeouts;
 
-/** Runs {@link ArchiveRetention} now and then, one round at a time. */
+/** Runs {@link ArchiveRetention} on one archive now and then, one round at a time. */
 final class RetentionScheduler {
   private static final AlarmType RETENTION_FAILED =
       new AlarmType(
@@ -15,12 +16,14 @@ final class RetentionScheduler {
 
   private final ArchiveContext context;
   private final long retentionMillis;
-  private long nextRoundMillis = Long.MIN_VALUE;
+  private long nextRoundMillis;
   private String error = "";
 
   RetentionScheduler(ArchiveContext context) {
     this.context = context;
     retentionMillis = context.state().cluster.getSetting(ArchiveConfig.RETENTION_MILLIS);
+    // A new leader first needs the clocks of the other coordinators and of the workers.
+    scheduleRound();
   }
 
   void deleteExpiredIfDue() {
@@ -33,8 +36,13 @@ final class RetentionScheduler {
     if (retentionMillis == 0 || context.getMonotonicMillis() < nextRoundMillis) {
       return;
     }
+    TimeStatus time = context.time().get();
+    if (time.clockMillis() == null) {
+      scheduleRound();
+      return;
+    }
     nextRoundMillis = Long.MAX_VALUE;
-    long expiryTimeMillis = context.environment().getWallClockMillis() - retentionMillis;
+    long expiryTimeMillis = time.computeReachedMillis() - retentionMillis;
     long loggedIndex = context.getArchive().getPosition().getIndex();
     context.submitTask(
         context.getArchive().getUrl(),
@@ -51,6 +59,10 @@ final class RetentionScheduler {
     if (message.isEmpty()) {
       context.alarms().clearAlarm(RETENTION_FAILED, "");
     }
+    scheduleRound();
+  }
+
+  private void scheduleRound() {
     nextRoundMillis =
         context.getMonotonicMillis()
             + Math.max(Timeouts.REPORT_MILLIS, Math.min(retentionMillis, MAX_INTERVAL_MILLIS));

@@ -89,8 +89,13 @@ public final class ShardRegistry {
     replacePrimaries();
   }
 
+  /** After a fork or a restore's claim, another timeline may have later totals. */
+  private boolean refusesReads() {
+    return forks.isForked() || context.metadata.getArchive().isFenced();
+  }
+
   private void replacePrimaries() {
-    if (!forks.isHalted()) {
+    if (!forks.isHalted() && !refusesReads()) {
       for (ShardReplicas replicas : replicaSets) {
         replicas
             .findSuccessor(context.metadata.getIntentBatch(), workers::isDomainUnreachable)
@@ -146,7 +151,7 @@ public final class ShardRegistry {
 
   private void reportMissingStandby(ShardReplicas replicas) {
     String subject = "shard-" + replicas.index;
-    if (replicas.getUnprotectedMillis() < Timeouts.LOSS_MILLIS || forks.isForked()) {
+    if (replicas.getUnprotectedMillis() < Timeouts.LOSS_MILLIS || refusesReads()) {
       context.alarms.clearAlarm(COPY_MISSING, subject);
     } else {
       context.alarms.raiseAlarm(
@@ -306,7 +311,7 @@ public final class ShardRegistry {
     shardAlarms.findConflict(shard.index).ifPresent(fence::setPublishedConflict);
     TimelineComparison comparison = forks.getComparison();
     // Without the nonce, a fence only asks for a status.
-    if (forks.isForked()) {
+    if (refusesReads()) {
       fence.setStartNonce(shard.getConfirmedNonce()).setForked(true);
     } else if (shard.getStatus().getStartNonce() == shard.getConfirmedNonce()
         && shard.getStatus().getProcessClaim().getProcess().equals(fence.getLoggedProcess())

@@ -5,12 +5,16 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.coordinator.metadata.plans.PlanState;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.ArchiveChange;
+import io.tallystream.protocol.proto.ArchiveMove;
 import io.tallystream.protocol.proto.ArchivePosition;
 import io.tallystream.protocol.proto.ArchiveSnapshot;
 import io.tallystream.protocol.proto.ArchivedBatch;
 import io.tallystream.protocol.proto.LogPage;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,7 +25,10 @@ import java.util.TreeMap;
  * leader can therefore write the next manifest, also after the log was compacted.
  */
 public final class ArchiveState {
+  private static final int MAX_MOVE_COUNT = 8;
+
   private final PlanState plans;
+  private final List<ArchiveMove> moves = new ArrayList<>();
   private final NavigableMap<Long, ArchivedBatch> pendingBatches = new TreeMap<>();
   private ArchivedBatch.Builder nextBatch = ArchivedBatch.newBuilder();
   private ArchivePosition position = ArchivePosition.getDefaultInstance();
@@ -58,6 +65,16 @@ public final class ArchiveState {
   /** Describes how another timeline has taken the archive over; empty if none has. */
   public String getFenceReason() {
     return fenceReason;
+  }
+
+  /** Returns whether the cluster must refuse input and reads. A pause overrides the fence. */
+  public boolean isFenced() {
+    return !fenceReason.isEmpty() && !paused;
+  }
+
+  /** Returns the latest moves to another store, oldest first. */
+  public List<ArchiveMove> getMoves() {
+    return Collections.unmodifiableList(moves);
   }
 
   /** Returns the first batch after the latest start or gap. */
@@ -127,7 +144,8 @@ public final class ArchiveState {
               .addAllPendingBatches(pendingBatches.values())
               .setNextBatch(nextBatch)
               .setFirstBatch(firstBatch)
-              .setContinuousBatch(continuousBatch));
+              .setContinuousBatch(continuousBatch)
+              .addAllMoves(moves));
     }
   }
 
@@ -143,12 +161,15 @@ public final class ArchiveState {
     nextBatch = snapshot.getNextBatch().toBuilder();
     firstBatch = snapshot.getFirstBatch();
     continuousBatch = snapshot.getContinuousBatch();
+    moves.addAll(snapshot.getMovesList());
   }
 
   private void applyStart(ArchiveChange.Start start) {
-    boolean continuesChain =
-        start.getPosition().getIndex() > 0
-            && start.getPosition().getBatch() == plans.getIntentBatch();
+    boolean isRestore = start.getPosition().getIndex() > 0;
+    if (isEnabled() && !isRestore) {
+      recordMove(start.getUrl());
+    }
+    boolean continuesChain = isRestore && start.getPosition().getBatch() == plans.getIntentBatch();
     continuousBatch = continuesChain ? getContinuousBatch() : 0;
     url = start.getUrl();
     position = start.getPosition();
@@ -157,6 +178,19 @@ public final class ArchiveState {
     pendingBatches.clear();
     firstBatch = plans.getIntentBatch() + 1;
     nextBatch = ArchivedBatch.newBuilder().setFollowsGap(firstBatch != position.getBatch() + 1);
+  }
+
+  private void recordMove(String nextUrl) {
+    moves.add(
+        ArchiveMove.newBuilder()
+            .setFormerUrl(url)
+            .setPosition(position)
+            .setNextUrl(nextUrl)
+            .build());
+    moves.removeIf(move -> move.getFormerUrl().equals(nextUrl));
+    if (moves.size() > MAX_MOVE_COUNT) {
+      moves.remove(0);
+    }
   }
 
   private void applyPosition(ArchivePosition next) {

@@ -1,0 +1,13 @@
+# A failed restore fenced the running cluster, and another user's restore fenced nothing
+
+An independent, model-run test of earlier leads found both.
+
+With one damaged block file, `restore` failed after its claim, so neither cluster worked. It now replays the metadata and copies the backup and the known batches
+first. Only the batches that arrive in the last moments are copied after the claim. A running cluster can now replace the backup during a copy that takes longer than
+`backup_interval_millis`; the restore then fails without a claim, and names `--fence-first`.
+
+A restore as root wrote a claim with mode 0600 that the nodes' user could not read. `DirectoryObjectStore` now gives new files and directories to the store's
+owner, and refuses to write if it cannot.
+
+`RestoreTest.namesEachDamagedObjectWithoutAClaim` and `DirectoryObjectStoreTest.givesNewObjectsAndDirectoriesToTheOwnerOfTheStore` show them. A restore now
+replays the metadata twice.

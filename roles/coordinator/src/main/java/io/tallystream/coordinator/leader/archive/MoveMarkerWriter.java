@@ -1,0 +1,45 @@
+package io.tallystream.coordinator.leader.archive;
+
+import io.tallystream.protocol.archive.ArchiveMoves;
+import io.tallystream.protocol.archive.InvalidArchiveException;
+import io.tallystream.protocol.proto.ArchiveMove;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Marks each former store once it answers, so that no restore takes it for the current one. */
+final class MoveMarkerWriter {
+  private static final long RETRY_MILLIS = Duration.ofSeconds(30).toMillis();
+
+  private final ArchiveContext context;
+  private final Map<ArchiveMove, Long> nextAttemptMillisByMove = new HashMap<>();
+
+  MoveMarkerWriter(ArchiveContext context) {
+    this.context = context;
+  }
+
+  void writeDueMarkers() {
+    for (ArchiveMove move : context.getArchive().getMoves()) {
+      if (context.getMonotonicMillis()
+          >= nextAttemptMillisByMove.getOrDefault(move, Long.MIN_VALUE)) {
+        nextAttemptMillisByMove.put(move, Long.MAX_VALUE);
+        writeMarker(move);
+      }
+    }
+  }
+
+  private void writeMarker(ArchiveMove move) {
+    context.submitTask(
+        move.getFormerUrl(),
+        store -> {
+          try {
+            new ArchiveMoves(store).createMarker(move);
+          } catch (InvalidArchiveException reused) {
+            // The store was emptied, or holds another archive now.
+          }
+          return move;
+        },
+        finished -> {},
+        error -> nextAttemptMillisByMove.put(move, context.getMonotonicMillis() + RETRY_MILLIS));
+  }
+}

@@ -1,0 +1,123 @@
+package io.tallystream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.tallystream.archive.restore.ArchiveRestorer;
+import io.tallystream.protocol.archive.ArchiveLayout;
+import io.tallystream.protocol.archive.ArchiveVerifier;
+import io.tallystream.protocol.archive.ManifestChain;
+import io.tallystream.protocol.proto.ArchiveClaim;
+import io.tallystream.protocol.proto.ArchiveManifest;
+import io.tallystream.protocol.proto.ArchivedFile;
+import io.tallystream.protocol.proto.TimelineMark;
+import io.tallystream.runtime.store.ObjectKey;
+import io.tallystream.runtime.store.ObjectStore;
+import io.tallystream.simulation.cluster.SimulatedArchive;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A cluster uses only its own store, and a restore only the cluster's current one. */
+class ArchiveIdentityTest extends ScenarioTestBase {
+  @SeededTest
+  void refusesClaimOfAnotherLogWithTheSameClusterId(long seed) throws IOException {
+    startCluster(seed);
+    createFirstClaim(
+        ArchiveClaim.newBuilder()
+            .setLogMark(TimelineMark.newBuilder().setBranchId(7).setEntryCount(1)));
+
+    assertThat(waitForRefusal()).contains("claimed by another cluster");
+  }
+
+  @SeededTest
+  void refusesStoreWithABackup(long seed) throws IOException {
+    startCluster(seed);
+    createFirstClaim(ArchiveClaim.newBuilder());
+    cluster.getArchive().getStore().createObject(ArchiveLayout.getBackupKey(0, 1), new byte[0]);
+
+    assertThat(waitForRefusal()).contains("is a cluster's backup");
+  }
+
+  @SeededTest
+  void publishesNoBatchWhoseBlocksWentToAnotherStore(long seed) throws IOException {
+    createCluster(seed);
+    cluster.getArchive().configureArchive();
+    run.waitForBatches(3);
+    AtomicBoolean misdirected = new AtomicBoolean(true);
+    simulator.countOccurrence("archive_fault");
+    cluster
+        .getMessageFaults()
+        .addSendListener(
+            message -> {
+              if (misdirected.get()) {
+                message
+                    .envelope()
+                    .getArchiveUploadResult()
+                    .getFilesList()
+                    .forEach(this::deleteFile);
+              }
+            });
+
+    assertThat(waitForAlarm("Publication waits for the archive")).contains("another store");
+    misdirected.set(false);
+    run.finishRun();
+    assertThat(ArchiveVerifier.verifyArchive(cluster.getArchive().getStore(), 0).batchRanges())
+        .containsExactly(new ArchiveVerifier.BatchRange(1, run.getPublishedBatch()));
+  }
+
+  @SeededTest
+  void refusesRestoreFromAStoreThatTheClusterHasLeft(long seed) throws IOException {
+    createCluster(seed);
+    cluster.getArchive().configureArchive();
+    run.waitForBatches(3);
+    run.finishRun();
+    ObjectStore former = cluster.getArchive().getStore();
+    ArchiveRestorer.checkRestorable(former, SimulatedArchive.URL);
+    ArchivePhase phase = new ArchivePhase(run);
+    phase.setPaused(true);
+    run.waitUntil(
+        "the move",
+        () -> phase.callLeader(archive -> archive.enableArchive("/next").done()).orElse(false));
+    simulator.runFor(1_000);
+
+    assertThatIOException()
+        .isThrownBy(() -> ArchiveRestorer.checkRestorable(former, SimulatedArchive.URL))
+        .withMessageContaining("moved to the archive /next");
+    // A restore that ignores the move makes the store current again.
+    new ArchiveRestorer(former, SimulatedArchive.URL, simulator.getRandom()).claimArchive(0);
+    ArchiveRestorer.checkRestorable(former, SimulatedArchive.URL);
+  }
+
+  private void createFirstClaim(ArchiveClaim.Builder claim) throws IOException {
+    ManifestChain.createManifest(
+        cluster.getArchive().getStore(),
+        ArchiveManifest.newBuilder()
+            .setClusterId(cluster.getSpec().clusterId())
+            .setClaim(claim)
+            .build());
+  }
+
+  private String waitForRefusal() {
+    List<String> refusals = new ArrayList<>();
+    run.waitUntil(
+        "the refusal",
+        () ->
+            new ArchivePhase(run)
+                .callLeader(archive -> archive.enableArchive(SimulatedArchive.URL).refusal())
+                .filter(refusal -> !refusal.isEmpty())
+                .map(refusals::add)
+                .isPresent());
+    return refusals.get(0);
+  }
+
+  private void deleteFile(ArchivedFile file) {
+    try {
+      cluster.getArchive().getStore().deleteObject(new ObjectKey(file.getKey()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}
