@@ -1,5 +1,6 @@
 package io.tallystream.ledger;
 
+import io.tallystream.runtime.EventLoop;
 import io.tallystream.ledger.audit.AuditScrubber;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.audit.DamagedItemException;
@@ -46,6 +47,8 @@ public final class AuditReplicaHost {
     }
   }
 
+  private record ScrubStep(List<AuditRepair> requests, long pauseMillis) {}
+
   private interface ScrubberCall<T> {
     T callScrubber(AuditScrubber scrubber) throws IOException;
   }
@@ -82,15 +85,15 @@ public final class AuditReplicaHost {
   }
 
   private void scrubAuditReplica(AuditReplica auditReplica) {
+    EventLoop eventLoop = environment.getEventLoop();
+    long nowMillis = eventLoop.getMonotonicMillis();
     submitScrubberCall(
         auditReplica,
-        AuditScrubber::verifyItems,
-        List.<AuditRepair>of(),
-        requests -> {
-          repairs.sendRequests(requests);
-          environment
-              .getEventLoop()
-              .schedule(AuditScrubber.STEP_MILLIS, () -> scrubAuditReplica(auditReplica));
+        scrubber -> new ScrubStep(scrubber.verifyItems(nowMillis), scrubber.getPauseMillis()),
+        new ScrubStep(List.of(), AuditScrubber.STEP_MILLIS),
+        step -> {
+          repairs.sendRequests(step.requests());
+          eventLoop.schedule(step.pauseMillis(), () -> scrubAuditReplica(auditReplica));
         });
   }
 
@@ -191,8 +194,11 @@ public final class AuditReplicaHost {
           return Optional.empty();
         }
       }
+      store.getScrubber().requestScrub(request.getScrubId());
       AuditReplicaResponse.Builder response =
           AuditReplicaResponse.newBuilder()
+              .setScrub(
+                  store.getScrubber().getProgress(environment.getEventLoop().getMonotonicMillis()))
               .setPosition(
                   request.hasPage() ? store.appendPage(request.getPage()) : store.getPosition())
               .setFirstBatch(store.getFirstBatch())

@@ -1,5 +1,6 @@
 package io.tallystream.ledger;
 
+import io.tallystream.protocol.proto.ScrubProgress;
 import io.tallystream.api.sink.Retention;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
@@ -195,6 +196,10 @@ final class ShardSession {
     if (fence.getStartNonce() == writes.getView().status().getStartNonce() && !fence.getForked()) {
       auditReplica.confirmHistory();
     }
+    auditReplica.requestScrub(fence.getScrubId());
+    if (sink instanceof FileSink files) {
+      files.requestScrub(fence.getScrubId());
+    }
     auditReplica.truncateCopies(envelope.getFence().getAuditTruncationsList());
   }
 
@@ -232,11 +237,12 @@ final class ShardSession {
   }
 
   private void scrubAuditStore() {
+    long nowMillis = eventLoop.getMonotonicMillis();
     auditTasks.submitTask(
-        scrubber::verifyItems,
+        () -> scrubber.verifyItems(nowMillis),
         requests -> {
           repairs.sendRequests(requests);
-          eventLoop.schedule(AuditScrubber.STEP_MILLIS, this::scrubAuditStore);
+          eventLoop.schedule(scrubber.getPauseMillis(), this::scrubAuditStore);
         });
   }
 
@@ -253,6 +259,9 @@ final class ShardSession {
         .setHasFinalRows(auditStore.hasFinalRows())
         .setFullyReplicatedAuditBatch(auditReplica.getFullyReplicatedAuditBatch());
     auditReplica.findLongestCopyBatch().ifPresent(status::setLongestAuditReplicaBatch);
+    ScrubProgress scrub = auditReplica.getScrubProgress();
+    boolean isSinkPending = sink instanceof FileSink files && !files.isScrubFinished();
+    status.setScrub(isSinkPending ? scrub.toBuilder().clearFinishedId().build() : scrub);
     rejects.addToStatus(status);
     long siteCount = auditTrail.getSiteCount();
     long siteBytes = siteCount * HEAP_BYTES_PER_SITE * context.node().getMaxStoredShardCount();

@@ -81,6 +81,7 @@ final class LedgerFixture {
   private final Map<String, ShardStatus> statuses = new TreeMap<>();
   private final List<CommitResult> results = new ArrayList<>();
   private long requestNumber;
+  private long scrubId;
 
   LedgerFixture(long seed, int shardCount, Map<String, Long> overrides) {
     this(seed, shardCount, PARTITION_COUNT, overrides);
@@ -131,6 +132,7 @@ final class LedgerFixture {
             .setStartNonce(startNonce)
             .setLoggedBatch(loggedBatch)
             .setRequestNumber(number)
+            .setScrubId(scrubId)
             .build();
     repeatUntil(
         () -> sendControl(shard, Envelope.newBuilder().setFence(fence)),
@@ -144,6 +146,12 @@ final class LedgerFixture {
       status = sendFence(shard, epoch, getLastStatus(shard).getStartNonce());
     } while (!status.getFenced() || status.getEpoch() != epoch);
     return status;
+  }
+
+  /** Returns once shard 0 has finished a new scrub. */
+  void scrubShard() {
+    scrubId++;
+    awaitStatus(0, status -> status.getScrub().getFinishedId() == scrubId);
   }
 
   void fenceShards() {

@@ -45,6 +45,27 @@ class ScrubTest {
     ledger.checkLedger(1, 60);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"final-rows", "rejects", "audit-0-index", "sink-commits"})
+  void requestedScrubEndsOnlyOnceEachHolderIsRepaired(String fileKind) {
+    LedgerFixture ledger = publishAndScrub();
+    for (String holder : fileKind.startsWith("sink") ? HOLDERS.subList(0, 1) : HOLDERS) {
+      for (int count = 0; count < 20; count++) {
+        ledger.getHost(holder).getDisk().flipRandomBit(name -> name.contains(fileKind));
+      }
+      ledger.scrubShard();
+    }
+    assertThat(ledger.getLastStatus(0).getScrub().getAgeMillis()).isBetween(1L, 10_000L);
+
+    HOLDERS.forEach(holder -> ledger.getHost(holder).killProcess());
+    HOLDERS.forEach(holder -> ledger.getHost(holder).restartProcess());
+    ledger.awaitStatus(0, status -> status.getFullyReplicatedAuditBatch() == 60);
+
+    assertThat(HOLDERS)
+        .allMatch(holder -> ledger.getMetric(holder, "ledger_audit_damage_total") == 0)
+        .allMatch(holder -> ledger.getMetric(holder, "ledger_sink_damage_total") == 0);
+  }
+
   /** The rebuild reads every audit replica before the next pass of its scrubber does. */
   @ParameterizedTest
   @ValueSource(strings = {"final-rows", "rejects"})

@@ -40,7 +40,7 @@ public final class RecordLog implements Closeable {
    * @param maxFileBytes the size after which the next record starts a new file
    * @param maxRecycledFiles how many deleted files to keep, since overwriting one is cheaper than
    *     growing a new one
-   * @param uncached whether new files bypass the page cache; see {@link Disk#openUncached}
+   * @param uncached whether the files bypass the page cache after the recovery; see {@link Disk#openUncached}
    */
   public record Options(String prefix, long maxFileBytes, int maxRecycledFiles, boolean uncached) {
     public Options(String prefix, long maxFileBytes, int maxRecycledFiles) {
@@ -411,6 +411,15 @@ public final class RecordLog implements Closeable {
       }
     }
     unsealedFiles.deleteUnusedMarkers();
+    if (options.uncached()) {
+      // The page cache would hide damage on the device from a scrub.
+      for (LogFile file : List.copyOf(filesById.values())) {
+        filesById.put(
+            file.id(),
+            new LogFile(file.name(), file.id(), file.salt(), disk.openUncached(file.name())));
+        file.handle().close();
+      }
+    }
     createFile();
     for (long fileId : emptyFileIds) {
       deleteFile(fileId);

@@ -1,5 +1,7 @@
 package io.tallystream.runtime.log;
 
+import java.lang.reflect.Proxy;
+import io.tallystream.runtime.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,6 +52,32 @@ class RecordLogTest implements RecordLog.Visitor {
     assertThat(payloads).containsExactly(new byte[0], large);
     assertThat(log.readRecord(location).toByteArray()).isEqualTo(large);
     assertThat(log.getActiveFileId()).isGreaterThan(location.fileId());
+  }
+
+  @Test
+  void readsRecoveredFilesWithoutThePageCacheIfItIsUncached() throws IOException {
+    RecordLog.Options options = new RecordLog.Options("direct", 1 << 20, 0, /* uncached= */ true);
+    RecordLocation location;
+    try (RecordLog written = RecordLog.openLog(disk, options, 1, this)) {
+      location = written.appendRecord(ByteSlice.wrap(new byte[100]));
+      written.sync();
+    }
+    // Only the page cache still has the record.
+    Disk damagedDevice =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (proxy, method, arguments) ->
+                    method.getName().equals("openUncached")
+                        ? disk.openFile("empty")
+                        : method.invoke(disk, arguments));
+
+    try (RecordLog recovered = RecordLog.openLog(damagedDevice, options, 2, this)) {
+      assertThat(payloads).hasSize(1);
+      assertThatThrownBy(() -> recovered.readRecord(location))
+          .isInstanceOf(CorruptDataException.class);
+    }
   }
 
   @Test

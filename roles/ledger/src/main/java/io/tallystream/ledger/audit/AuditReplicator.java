@@ -1,5 +1,6 @@
 package io.tallystream.ledger.audit;
 
+import io.tallystream.protocol.proto.ScrubProgress;
 import io.tallystream.ledger.store.StorageTasks;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
@@ -50,6 +51,10 @@ public final class AuditReplicator {
     AuditPosition position = AuditPosition.getDefaultInstance();
     long firstBatch;
     long rejectSpaceBytes = Long.MAX_VALUE;
+
+    /** Null if the host is of release 0.4.0. */
+    @Nullable ScrubProgress scrub = ScrubProgress.getDefaultInstance();
+
     boolean responsive;
     boolean waiting;
 
@@ -80,6 +85,11 @@ public final class AuditReplicator {
   private final Metrics.Metric missingBatch;
   private AuditPosition localPosition;
   private long publishedBatch;
+  private long scrubId;
+
+  /** A copy that ends before this batch, as an erased one does, has not finished the scrub. */
+  private long scrubBatch;
+
   private boolean recording;
   private boolean fenced;
   private boolean standby;
@@ -158,6 +168,36 @@ public final class AuditReplicator {
             Stream.of(createCopy(shardName, localPosition)),
             hosts.stream().map(host -> createCopy(host.node.name(), host.position)))
         .toList();
+  }
+
+  /** Has this copy, and on a primary every coordinator's, reread, once for each id but 0. */
+  public void requestScrub(long requestedId) {
+    if (requestedId != 0 && requestedId != scrubId) {
+      scrubId = requestedId;
+      scrubBatch = publishedBatch;
+      local.store().getScrubber().requestScrub(requestedId);
+    }
+  }
+
+  /** Returns the least progress among the copies that {@link #requestScrub} covers. */
+  public ScrubProgress getScrubProgress() {
+    long nowMillis = eventLoop.getMonotonicMillis();
+    ScrubProgress.Builder least = local.store().getScrubber().getProgress(nowMillis).toBuilder();
+    boolean isFinished = least.getFinishedId() == scrubId && localPosition.getBatch() >= scrubBatch;
+    for (Host host : standby ? List.<Host>of() : hosts) {
+      ScrubProgress scrub = host.scrub;
+      isFinished &=
+          host.responsive
+              && host.position.getBatch() >= scrubBatch
+              && (scrub == null || scrub.getFinishedId() == scrubId);
+      if (scrub != null && scrub.hasAgeMillis() && least.hasAgeMillis()) {
+        least.setAgeMillis(
+            Math.max(least.getAgeMillis(), scrub.getAgeMillis() + nowMillis - host.responseMillis));
+      } else {
+        least.clearAgeMillis();
+      }
+    }
+    return least.setFinishedId(isFinished ? scrubId : 0).build();
   }
 
   /** Notes that a leader has just compared the shard with its log. */
@@ -255,6 +295,7 @@ public final class AuditReplicator {
     host.position = response.getPosition();
     host.firstBatch = response.getFirstBatch();
     host.rejectSpaceBytes = response.getRejectSpaceBytes();
+    host.scrub = response.hasScrub() ? response.getScrub() : null;
     host.responsive = true;
     local
         .trail()
@@ -352,7 +393,7 @@ public final class AuditReplicator {
   private void sendRequest(Host host, long requestNumber, AuditReplicaRequest.Builder request) {
     LedgerMessage.Builder message =
         LedgerMessage.newBuilder()
-            .setAuditReplicaRequest(request.setShardIndex(local.shardIndex()));
+            .setAuditReplicaRequest(request.setShardIndex(local.shardIndex()).setScrubId(standby ? 0 : scrubId));
     messenger
         .getRequests()
         .sendRequest(

@@ -1,5 +1,7 @@
 package io.tallystream.ledger.audit;
 
+import io.tallystream.protocol.proto.ScrubProgress;
+import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.config.Timeouts;
@@ -27,13 +29,16 @@ import org.slf4j.LoggerFactory;
 public final class AuditScrubber {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditScrubber.class);
 
-  /** The holder calls {@link #verifyItems} at this interval. */
+  /** The usual pause between the calls of {@link #verifyItems}. */
   public static final long STEP_MILLIS = Timeouts.REPORT_MILLIS;
-
+  private static final long REQUESTED_STEP_MILLIS = 20;
   private static final long STEP_BYTES = 8 << 20;
-  private static final int MIN_STEPS_PER_PASS = 3600;
+  private static final long MIN_PASS_MILLIS = 3_600_000;
   private static final int MAX_DAMAGED_ITEM_COUNT = 64;
   private static final int MAX_REQUESTS_PER_STEP = 8;
+
+  /** What other threads may read. */
+  private record Progress(long finishedId, OptionalLong passStartMillis, boolean isFast) {}
 
   private final AuditStore store;
   private final int shardIndex;
@@ -47,16 +52,47 @@ public final class AuditScrubber {
 
   private long batch;
   private int itemIndex;
-  private int stepCount;
+  private long nextSegmentBatch;
+  private OptionalLong passStartMillis = OptionalLong.empty();
+  private long passScrubId;
+  private volatile long requestedScrubId;
+  private volatile Progress progress = new Progress(0, OptionalLong.empty(), false);
 
   AuditScrubber(AuditStore store, int shardIndex) {
     this.store = store;
     this.shardIndex = shardIndex;
   }
 
+  /** Has the next step start a fast pass, unless the id is 0 or repeated. Any thread may call. */
+  public void requestScrub(long scrubId) {
+    if (scrubId != 0) {
+      requestedScrubId = scrubId;
+    }
+  }
+
+  /** Any thread may call this. */
+  public ScrubProgress getProgress(long nowMillis) {
+    Progress current = progress;
+    ScrubProgress.Builder result = ScrubProgress.newBuilder().setFinishedId(current.finishedId());
+    current.passStartMillis().ifPresent(startMillis -> result.setAgeMillis(nowMillis - startMillis));
+    return result.build();
+  }
+
+  /** Returns the pause before the next {@link #verifyItems}. Any thread may call this. */
+  public long getPauseMillis() {
+    return progress.isFast() ? REQUESTED_STEP_MILLIS : STEP_MILLIS;
+  }
+
   /** Does one step of a pass, and returns the requests to send to the other holders. */
-  public List<AuditRepair> verifyItems() throws IOException {
-    stepCount++;
+  public List<AuditRepair> verifyItems(long nowMillis) throws IOException {
+    long scrubId = requestedScrubId;
+    if (scrubId != passScrubId) {
+      store.rewriteIndex();
+      passScrubId = scrubId;
+      startPass(nowMillis);
+    } else if (passStartMillis.isEmpty()) {
+      startPass(nowMillis);
+    }
     for (StoredAuditItem item : takeFailedReads()) {
       verifyOrErase(item);
       if (damagedItems.contains(item)
@@ -67,24 +103,20 @@ public final class AuditScrubber {
         itemIndex = 0;
       }
     }
-    for (long byteCount = 0; byteCount < STEP_BYTES; ) {
-      List<StoredAuditItem> items = store.listItems(batch);
-      if (itemIndex < items.size()) {
-        byteCount += items.get(itemIndex).getPayload().getLength();
-        verifyOrErase(items.get(itemIndex++));
-      } else if (store.findNextBatch(batch) > 0) {
-        batch = store.findNextBatch(batch);
-        itemIndex = 0;
-      } else {
-        if (stepCount >= MIN_STEPS_PER_PASS) {
-          stepCount = 0;
-          batch = 0;
-        }
-        break;
-      }
-    }
+    boolean isAtEnd = verifyNextItems();
     removeDeletedItems(damagedItems);
     lackingHoldersByItem.keySet().retainAll(damagedItems);
+    boolean isRequested = passScrubId != progress.finishedId();
+    if (isRequested) { // As a read does, the request waits for the repairs.
+      damagedItems.forEach(item -> lackingHoldersByItem.putIfAbsent(item, new HashSet<>()));
+    }
+    progress =
+        isAtEnd && damagedItems.isEmpty()
+            ? new Progress(passScrubId, passStartMillis, false)
+            : new Progress(progress.finishedId(), progress.passStartMillis(), isRequested && !isAtEnd);
+    if (isAtEnd && nowMillis - passStartMillis.orElseThrow() >= MIN_PASS_MILLIS) {
+      startPass(nowMillis);
+    }
     if (!damagedItems.isEmpty()) { // An item that no holder has must not hold up the others.
       damagedItems.add(damagedItems.remove(0));
     }
@@ -96,6 +128,43 @@ public final class AuditScrubber {
               .build());
     }
     return requests;
+  }
+
+  private void startPass(long nowMillis) {
+    passStartMillis = OptionalLong.of(nowMillis);
+    batch = 0;
+    itemIndex = 0;
+    nextSegmentBatch = 0;
+  }
+
+  /** Reads the next items from the device, and returns whether they are the last. */
+  private boolean verifyNextItems() throws IOException {
+    List<StoredAuditItem> selected = new ArrayList<>();
+    boolean isAtEnd = false;
+    for (long byteCount = 0; byteCount < STEP_BYTES && !isAtEnd; ) {
+      List<StoredAuditItem> items = store.listItems(batch);
+      if (itemIndex < items.size()) {
+        byteCount += items.get(itemIndex).getPayload().getLength();
+        selected.add(items.get(itemIndex++));
+      } else if (store.findNextBatch(batch) > 0) {
+        batch = store.findNextBatch(batch);
+        itemIndex = 0;
+      } else {
+        isAtEnd = true;
+      }
+    }
+    if (nextSegmentBatch <= batch) {
+      store.verifySegments(nextSegmentBatch, batch);
+      nextSegmentBatch = batch + 1;
+    }
+    try {
+      store.verifyPayloads(selected);
+    } catch (CorruptDataException damage) {
+      for (StoredAuditItem item : selected) {
+        verifyOrErase(item);
+      }
+    }
+    return isAtEnd;
   }
 
   /**
@@ -149,13 +218,18 @@ public final class AuditScrubber {
     try {
       store.readPayload(item);
     } catch (CorruptDataException damage) {
+      addDamagedItem(item, damage);
+    }
+  }
+
+  private void addDamagedItem(StoredAuditItem item, CorruptDataException damage)
+      throws CorruptDataException {
+    if (!damagedItems.contains(item)) {
       if (damagedItems.size() == MAX_DAMAGED_ITEM_COUNT) {
         throw damage;
       }
-      if (!damagedItems.contains(item)) {
-        damagedItems.add(item);
-        store.reportDamage(damage);
-      }
+      damagedItems.add(item);
+      store.reportDamage(damage);
     }
   }
 
@@ -186,9 +260,13 @@ public final class AuditScrubber {
 
   private void verifyOrErase(StoredAuditItem item) throws IOException {
     try {
-      verifyItem(item);
-    } catch (CorruptDataException extensiveDamage) {
-      throw store.eraseIndex(extensiveDamage);
+      store.verifyPayloads(List.of(item));
+    } catch (CorruptDataException damage) {
+      try {
+        addDamagedItem(item, damage);
+      } catch (CorruptDataException extensiveDamage) {
+        throw store.eraseIndex(extensiveDamage);
+      }
     }
   }
 

@@ -85,6 +85,7 @@ public final class FileSink implements StateSink {
   private final SinkIndex index;
   private final DataLog commitLog;
   private final Compactor compactor;
+  private final SinkScrubber scrubber;
   private final IntFunction<VersionReader> readers;
   private final LookupCache lookups;
   private final OmittedRowReader omittedRows;
@@ -115,6 +116,7 @@ public final class FileSink implements StateSink {
     omittedRows = new OmittedRowReader(spec, index, readers);
     minOmittedRowCount =
         (int) Math.max(1, options.compactionMinBytes() / MIN_COMPACTION_BYTES_PER_OMITTED_ROW);
+    scrubber = new SinkScrubber(spec, files);
     compactor = new Compactor(spec, context, options, files, readers);
   }
 
@@ -409,6 +411,19 @@ public final class FileSink implements StateSink {
     return compactor.storeImageChunk(chunk);
   }
 
+  /**
+   * Has {@link #compactStorage} reread the totals from the device, unless {@code scrubId} is 0 or
+   * repeated. It does not block.
+   */
+  public void requestScrub(long scrubId) {
+    scrubber.requestScrub(scrubId);
+  }
+
+  /** It does not block. */
+  public boolean isScrubFinished() {
+    return scrubber.isFinished();
+  }
+
   /** Returns whether the disk has no space for history that only a scan or a copy needs. */
   public boolean isDiskShort() throws IOException {
     return compactor.isDiskShort();
@@ -419,7 +434,8 @@ public final class FileSink implements StateSink {
     replicatedAuditBatch = retention.archivedBatch();
     lookups.dropIdleStates(retention.floorBatch());
     try {
-      return compactor.runStep(retention);
+      boolean isScrubbing = scrubber.verifyNextPartition();
+      return compactor.runStep(retention) || isScrubbing;
     } catch (CorruptDataException failure) {
       throw files.eraseIndex(failure);
     }

@@ -40,6 +40,10 @@ final class SinkFiles {
     void writeImage(Consumer<ByteSlice> onRecord) throws IOException;
   }
 
+  interface RecordVerifier {
+    void verifyRecords(DataLog log, List<RecordReference> references) throws IOException;
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkFiles.class);
   private static final int RECYCLED_FILE_COUNT = 8;
   private static final long VERIFIED_BYTES = 16 << 20;
@@ -192,26 +196,28 @@ final class SinkFiles {
       }
       version = index.getPartition(partition).getVersion(Long.MAX_VALUE);
     }
-    verifyVersion(version);
+    verifyVersion(version, SinkFiles::readRecords);
     return true;
   }
 
-  private void verifyVersion(PartitionIndex.Version version) throws IOException {
-    verifyLayers(version.keyed(), snapshotLog);
+  void verifyVersion(PartitionIndex.Version version, RecordVerifier verifier) throws IOException {
+    verifyLayers(version.keyed(), snapshotLog, verifier);
     for (SortedRun run : version.keyed().runs()) {
-      for (RecordReference block : RunReader.listBlocks(snapshotLog, run)) {
-        snapshotLog.readBytes(block);
-      }
+      verifier.verifyRecords(snapshotLog, RunReader.listBlocks(snapshotLog, run));
     }
-    verifyLayers(version.state(), stateLog);
+    verifyLayers(version.state(), stateLog, verifier);
   }
 
-  private void verifyLayers(LayerStack.Layers layers, DataLog chunkLog) throws IOException {
-    for (Layer chunk : layers.chunks()) {
-      chunkLog.readBytes(chunk.rows);
-    }
-    for (Layer delta : layers.deltas()) {
-      commitLog.readBytes(delta.rows);
+  private void verifyLayers(LayerStack.Layers layers, DataLog chunkLog, RecordVerifier verifier)
+      throws IOException {
+    verifier.verifyRecords(chunkLog, layers.chunks().stream().map(chunk -> chunk.rows).toList());
+    verifier.verifyRecords(commitLog, layers.deltas().stream().map(delta -> delta.rows).toList());
+  }
+
+  private static void readRecords(DataLog log, List<RecordReference> references)
+      throws IOException {
+    for (RecordReference reference : references) {
+      log.readBytes(reference);
     }
   }
 
@@ -260,7 +266,7 @@ final class SinkFiles {
           byteCount += stack.getSnapshotBytes() + stack.getDeltaBytes();
         }
         if (byteCount <= VERIFIED_BYTES) {
-          verifyVersion(version);
+          verifyVersion(version, SinkFiles::readRecords);
         } else {
           snapshotLog.checkFilesExist(partition.keyed.getSnapshot().getChunksList());
           for (SortedRun run : partition.keyed.getSnapshot().getRunsList()) {

@@ -1,5 +1,6 @@
 package io.tallystream.ledger.store;
 
+import java.util.Comparator;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.protocol.proto.RecordReference;
@@ -21,6 +22,11 @@ import java.util.List;
  * nothing. A record must be synced before its reference is stored. Thread-safe.
  */
 public final class DataLog implements Closeable {
+  /** Records that are at most this far apart are verified with one read. */
+  private static final int MAX_GAP_BYTES = 16 << 10;
+
+  private static final int MAX_VERIFIED_SPAN_BYTES = 256 << 10;
+
   private final Disk disk;
   private final RecordLog log;
 
@@ -84,13 +90,47 @@ public final class DataLog implements Closeable {
     if (reference.getLength() == 0) {
       return ByteSlice.EMPTY;
     }
-    RecordLocation location =
-        new RecordLocation(reference.getFileId(), reference.getOffset(), reference.getLength());
+    return runRead(() -> log.readRecord(toLocation(reference)));
+  }
+
+  /** Reads synced records from the device, not the page cache, and throws like {@link #readBytes}. */
+  public void verifyRecords(List<RecordReference> references) throws IOException {
+    List<RecordLocation> locations =
+        references.stream()
+            .filter(reference -> reference.getLength() > 0)
+            .map(DataLog::toLocation)
+            .sorted(
+                Comparator.comparingLong(RecordLocation::fileId)
+                    .thenComparingLong(RecordLocation::offset))
+            .toList();
+    int start = 0;
+    for (int end = 1; end <= locations.size(); end++) {
+      RecordLocation first = locations.get(start);
+      if (end == locations.size()
+          || locations.get(end).fileId() != first.fileId()
+          || locations.get(end).offset() - locations.get(end - 1).getEndOffset() > MAX_GAP_BYTES
+          || locations.get(end).getEndOffset() - first.offset() > MAX_VERIFIED_SPAN_BYTES) {
+        List<RecordLocation> span = locations.subList(start, end);
+        runRead(
+            () -> {
+              log.verifyRecords(span);
+              return span;
+            });
+        start = end;
+      }
+    }
+  }
+
+  private <T> T runRead(DiskReads.Read<T> read) throws IOException {
     try {
-      return DiskReads.readOrReportBadSector(disk, () -> log.readRecord(location));
+      return DiskReads.readOrReportBadSector(disk, read);
     } catch (DeletedRecordException exception) {
       throw new CorruptDataException("missing file: " + exception.getMessage());
     }
+  }
+
+  private static RecordLocation toLocation(RecordReference reference) {
+    return new RecordLocation(reference.getFileId(), reference.getOffset(), reference.getLength());
   }
 
   public PackedRows readRows(RecordReference reference) throws IOException {

@@ -127,7 +127,7 @@ class AuditSegmentsTest {
       }
     }
     try (AuditStore store = openStore(0, Long.MAX_VALUE)) {
-      List<AuditRepair> requests = store.getScrubber().verifyItems();
+      List<AuditRepair> requests = store.getScrubber().verifyItems(0);
       assertThat(requests).hasSize(1);
       store
           .getScrubber()
