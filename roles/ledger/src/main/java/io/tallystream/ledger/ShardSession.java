@@ -133,7 +133,7 @@ final class ShardSession {
             this::handlePublished);
     queries =
         new QueryExecutor(
-            eventLoop,
+            environment,
             context.spec(),
             new QueryExecutor.Sources(
                 sink,

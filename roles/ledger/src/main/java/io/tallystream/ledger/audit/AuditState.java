@@ -1,5 +1,6 @@
 package io.tallystream.ledger.audit;
 
+import java.util.Optional;
 import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
 
 import com.google.protobuf.ByteString;
@@ -59,7 +60,7 @@ final class AuditState {
   /** Summaries of this share of the packed streams' size separate two checkpoints. */
   private static final int CHECKPOINT_SIZE_DIVISOR = 4;
 
-  /** Counting gaps visits every stream, so it is done once in this many batches. */
+  /** Before plan version 5, only one in this many batches packs intervals. */
   private static final int GAP_COUNT_INTERVAL = 64;
 
   private final List<StreamCoverage> streams = new ArrayList<>();
@@ -81,6 +82,9 @@ final class AuditState {
   private long unverifiedCount;
   private long lastResolutionBatch;
   private long summaryBytesSinceCheckpoint;
+
+  /** At least the recent streams' intervals, which saves most batches a count. */
+  private long maxIntervalCount;
 
   /** {@code hashSalt} is a random value, which affects no result. */
   AuditState(long hashSalt) {
@@ -120,6 +124,7 @@ final class AuditState {
     for (int row = 0; row < streamRows.getRowCount(); row++) {
       state.streams.get(row).addRun(streamRows.getLong(2, row), 0);
     }
+    state.maxIntervalCount = (long) streamRows.getRowCount() + intervals.getRowCount();
     state.lastResolutionBatch = batch;
     if (input.getRemaining() > 0) { // Format version 1 ends here.
 
@@ -227,13 +232,16 @@ final class AuditState {
     return batch;
   }
 
-  /** Encodes the runs of the next batch, without changing this state. */
-  ByteString compactRuns(RunList runs) {
+  /**
+   * Encodes the runs of the next batch, without changing this state.
+   *
+   * @param packsPromptly whether any batch may pack intervals. It must follow from the batch's plan,
+   *     since a node that records the batch again has to get the same result.
+   */
+  ByteString compactRuns(RunList runs, boolean packsPromptly) {
     boolean packs =
         streams.size() >= maxRecentCount
-            || (batch % GAP_COUNT_INTERVAL == 0
-                && streams.stream().mapToLong(StreamCoverage::countIntervals).sum()
-                    >= maxRecentCount);
+            || ((packsPromptly || batch % GAP_COUNT_INTERVAL == 0) && hasTooManyIntervals());
     int knownCount = packs ? 0 : streams.size();
     int[] indexes = (packs ? new StreamDictionary(hashSalt) : dictionary).computeIndexes(runs);
     long[] order = new long[indexes.length];
@@ -275,6 +283,13 @@ final class AuditState {
     return ByteStrings.wrapSlice(output.asSlice());
   }
 
+  private boolean hasTooManyIntervals() {
+    if (maxIntervalCount >= maxRecentCount) {
+      maxIntervalCount = streams.stream().mapToLong(StreamCoverage::countIntervals).sum();
+    }
+    return maxIntervalCount >= maxRecentCount;
+  }
+
   /** Advances to the next batch, and replaces the rows of {@code runs} with its accepted runs. */
   void applySummary(BatchSummary summary, Columns runs) {
     runs.clear();
@@ -284,6 +299,7 @@ final class AuditState {
       input.skip(1);
       packed.addStreams(streams);
       streams.clear();
+      maxIntervalCount = 0;
       dictionary = new StreamDictionary(hashSalt);
     }
     long index = -1;
@@ -292,11 +308,13 @@ final class AuditState {
       index += (header & HAS_INDEX_DISTANCE) == 0 ? 1 : input.readVarLong();
       if (index == streams.size()) {
         addStream(input.readVarLong(), input.readVarLong());
+        maxIntervalCount++;
       }
       StreamCoverage stream = getStream(index);
       long firstSequence =
           (header & HAS_FIRST_SEQUENCE) == 0 ? stream.getNextSequence() : input.readVarLong();
       long count = header >>> 2;
+      maxIntervalCount += (header & HAS_FIRST_SEQUENCE) == 0 ? 0 : 1;
       stream.addRun(firstSequence, count);
       sites.getColumn(ACCEPTED_FIELD)[stream.siteRow] += count;
       if (CorrectionIds.isCorrectionStream(stream.streamId)) {
@@ -346,12 +364,12 @@ final class AuditState {
   /** Returns the sequence after a stream's highest accepted one, or -1 if that is 2^63-1. */
   private long findNextSequence(long siteId, long streamId) {
     int index = dictionary.findIndex(siteId, streamId);
-    List<IntervalSet.Interval> intervals =
-        packed.listAllIntervals(
-            index == RowHashTable.ABSENT
-                ? new StreamCoverage(siteId, streamId, 0)
-                : streams.get(index));
-    long highestSequence = intervals.isEmpty() ? -1 : intervals.get(intervals.size() - 1).end();
+    List<IntervalSet.Interval> recent =
+        index == RowHashTable.ABSENT ? List.of() : streams.get(index).listIntervals();
+    long highestSequence =
+        Math.max(
+            packed.findLastSequence(siteId, streamId),
+            recent.isEmpty() ? -1 : recent.get(recent.size() - 1).end());
     return highestSequence == Long.MAX_VALUE ? -1 : highestSequence + 1;
   }
 
@@ -365,13 +383,7 @@ final class AuditState {
   int listGaps(int position, int maxRowCount, Columns gaps) {
     int segmentCount = packed.getSegmentCount();
     if (position < segmentCount) {
-      return packed.listGaps(
-          position,
-          maxRowCount,
-          (siteId, streamId) ->
-              !CorrectionIds.isCorrectionStream(streamId)
-                  && dictionary.findIndex(siteId, streamId) == RowHashTable.ABSENT,
-          gaps);
+      return packed.listGaps(position, maxRowCount, this::findRecentStream, gaps);
     }
     for (int streamIndex = position - segmentCount; streamIndex < streams.size(); streamIndex++) {
       if (gaps.getRowCount() >= maxRowCount) {
@@ -381,7 +393,7 @@ final class AuditState {
       if (CorrectionIds.isCorrectionStream(stream.streamId)) {
         continue;
       }
-      List<IntervalSet.Interval> intervals = packed.listAllIntervals(stream);
+      List<IntervalSet.Interval> intervals = packed.listOuterIntervals(stream);
       for (int index = 1; index < intervals.size(); index++) {
         long start = intervals.get(index - 1).end();
         appendValues(
@@ -389,6 +401,11 @@ final class AuditState {
       }
     }
     return 0;
+  }
+
+  private Optional<StreamCoverage> findRecentStream(long siteId, long streamId) {
+    int index = dictionary.findIndex(siteId, streamId);
+    return index == RowHashTable.ABSENT ? Optional.empty() : Optional.of(streams.get(index));
   }
 
   private StreamCoverage getStream(long index) {

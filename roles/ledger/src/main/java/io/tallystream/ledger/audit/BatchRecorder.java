@@ -42,6 +42,8 @@ import java.util.function.Function;
 
 /** Copies what the audit trail keeps of one published batch from the sink to the audit store. */
 final class BatchRecorder {
+  private static final int PROMPT_PACKING_PLAN_VERSION = 5;
+
   private static final int PARTITIONS_PER_READ = 32;
 
   /** In the order of {@link AuditSchemas#SITE_COUNTS}. */
@@ -157,7 +159,7 @@ final class BatchRecorder {
             .setCutTimeMillis(manifest.getHeader().getCutTimeMillis())
             .setRecordCount(manifest.getRecordCount())
             .setExcludedCount(manifest.getDuplicateCount())
-            .setCompactedRuns(previous.compactRuns(RunList.decodeRuns(manifest.getAcceptedRuns())))
+            .setCompactedRuns(previous.compactRuns(RunList.decodeRuns(manifest.getAcceptedRuns()), manifest.getHeader().getPlanVersion() >= PROMPT_PACKING_PLAN_VERSION))
             .setTotals(ControlTotalsCheck.sumTotals(totals))
             .setPartitions(RowCodec.encodeRows(partitions))
             .setSiteCounts(RowCodec.encodeRows(siteCounts))

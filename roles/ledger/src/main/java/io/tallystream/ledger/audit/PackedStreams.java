@@ -1,5 +1,8 @@
 package io.tallystream.ledger.audit;
 
+import io.tallystream.protocol.CorrectionIds;
+import java.util.function.BiFunction;
+import java.util.Optional;
 import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
 
 import io.tallystream.api.data.ByteReader;
@@ -51,18 +54,35 @@ final class PackedStreams {
     return !ids.findOverlaps(siteId, streamId, sequence, sequence).isEmpty();
   }
 
-  /** Like {@link StreamCoverage#listIntervals}, with the stream's packed intervals too. */
-  List<IntervalSet.Interval> listAllIntervals(StreamCoverage stream) {
-    IntervalSet all = ids.findOverlaps(stream.siteId, stream.streamId, 0, Long.MAX_VALUE);
+  /** Returns the stream's highest packed sequence, or -1. */
+  long findLastSequence(long siteId, long streamId) {
+    return ids.findLastSequence(siteId, streamId);
+  }
+
+  /**
+   * Like {@link StreamCoverage#listIntervals}, with one interval from the stream's first packed
+   * sequence to its last. {@link #listGaps} has the gaps in that.
+   */
+  List<IntervalSet.Interval> listOuterIntervals(StreamCoverage stream) {
+    IntervalSet all = new IntervalSet();
+    ids.findNextInterval(stream.siteId, stream.streamId, 0)
+        .ifPresent(
+            first ->
+                all.addInterval(first.start(), findLastSequence(stream.siteId, stream.streamId)));
     stream.listIntervals().forEach(interval -> all.addInterval(interval.start(), interval.end()));
     return all.listIntervals();
   }
 
   /**
-   * Appends the gaps of the streams that {@code filter} accepts by site and stream id, in one or
-   * more segments from {@code firstSegment} on. Returns the index after the last of them.
+   * Appends the gaps between packed intervals, without the sequences of {@code recentStreams} (by
+   * site and stream id), in one or more segments from {@code firstSegment} on. Returns the index
+   * after the last of them.
    */
-  int listGaps(int firstSegment, int maxRowCount, BiPredicate<Long, Long> filter, Columns gaps) {
+  int listGaps(
+      int firstSegment,
+      int maxRowCount,
+      BiFunction<Long, Long, Optional<StreamCoverage>> recentStreams,
+      Columns gaps) {
     int end = Math.min(getSegmentCount(), firstSegment + MAX_SEGMENTS_PER_PAGE);
     RunList previous = firstSegment == 0 ? new RunList() : ids.listRuns(firstSegment - 1);
     int previousIndex = previous.getRunCount() - 1;
@@ -76,8 +96,16 @@ final class PackedStreams {
             && previous.getSiteId(previousIndex) == siteId
             && previous.getStreamId(previousIndex) == streamId) {
           long next = previous.getFirstSequence(previousIndex) + previous.getCount(previousIndex);
-          if (next < runs.getFirstSequence(index) && filter.test(siteId, streamId)) {
-            appendValues(gaps, siteId, streamId, next, runs.getFirstSequence(index) - next);
+          if (next < runs.getFirstSequence(index) && !CorrectionIds.isCorrectionStream(streamId)) {
+            IntervalSet.Interval gap =
+                new IntervalSet.Interval(next - 1, runs.getFirstSequence(index) - 1);
+            for (IntervalSet.Interval part :
+                recentStreams
+                    .apply(siteId, streamId)
+                    .map(stream -> stream.listAbsentParts(gap))
+                    .orElse(List.of(gap))) {
+              appendValues(gaps, siteId, streamId, part.start() + 1, part.end() - part.start());
+            }
           }
         }
         previous = runs;

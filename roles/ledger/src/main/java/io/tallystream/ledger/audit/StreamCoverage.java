@@ -45,6 +45,10 @@ final class StreamCoverage {
     return mergeIntervals().containsInterval(sequence - 1, sequence);
   }
 
+  List<IntervalSet.Interval> listAbsentParts(IntervalSet.Interval interval) {
+    return mergeIntervals().listAbsent(interval.start(), interval.end());
+  }
+
   int countIntervals() {
     return earlier == null ? 1 : listIntervals().size();
   }

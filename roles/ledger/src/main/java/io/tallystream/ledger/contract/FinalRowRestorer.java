@@ -1,5 +1,6 @@
 package io.tallystream.ledger.contract;
 
+import io.tallystream.ledger.store.StateSink;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.WriteToken;
@@ -21,16 +22,21 @@ import java.util.function.IntToLongFunction;
  * Idempotent.
  */
 final class FinalRowRestorer {
-  private static final long FLUSH_BYTES = 64 << 20;
+  private static final long MAX_FLUSH_BYTES = 64 << 20;
 
   private final Sink sink;
   private final WriteToken token;
   private final SortedMap<Integer, List<PackedRows>> rowsByPartition = new TreeMap<>();
+  private final long flushBytes;
   private long byteCount;
 
   FinalRowRestorer(Sink sink, WriteToken token) {
     this.sink = sink;
     this.token = token;
+    flushBytes =
+        sink instanceof StateSink states
+            ? Math.min(MAX_FLUSH_BYTES, states.getMaxMergeBytes())
+            : MAX_FLUSH_BYTES;
   }
 
   void restoreRows(AuditStore audit, long lastBatch, IntToLongFunction bootstrapBatchByPartition)
@@ -59,7 +65,7 @@ final class FinalRowRestorer {
         .computeIfAbsent(entry.getPartition(), key -> new ArrayList<>())
         .add(EncodedRowsCodec.toPacked(entry.getRows()));
     byteCount += entry.getSerializedSize();
-    if (byteCount >= FLUSH_BYTES) {
+    if (byteCount >= flushBytes) {
       flushRows();
     }
   }

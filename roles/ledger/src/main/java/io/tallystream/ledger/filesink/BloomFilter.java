@@ -26,6 +26,10 @@ final class BloomFilter {
     return hashes;
   }
 
+  long getByteCount() {
+    return (long) Long.BYTES * words.length;
+  }
+
   boolean mayContain(long hash) {
     return (~words[getWordIndex(hash)] & getBits(hash)) == 0;
   }

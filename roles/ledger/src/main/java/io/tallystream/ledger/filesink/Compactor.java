@@ -21,6 +21,11 @@ final class Compactor {
   /** Bounds the index and the number of records that a lookup reads. */
   private static final int MAX_DELTA_COUNT = 1024;
 
+  private static final int MIN_DUE_DELTA_COUNT = 16;
+
+  /** The heap of a delta's entry in the index. An image of the index takes about as much again. */
+  private static final int INDEXED_DELTA_BYTES = 80;
+
   /** The age at which final rows are sorted, however few they are. */
   private static final int MAX_UNSORTED_BATCHES = 256;
 
@@ -58,6 +63,7 @@ final class Compactor {
   private final SinkIndex index;
   private final Metrics.Metric compactionCount;
   private final Metrics.Metric historyBytes;
+  private final long dueDeltaCount;
   private int nextPartitionIndex;
   private long stepCount;
 
@@ -74,6 +80,9 @@ final class Compactor {
     this.options = options;
     this.files = files;
     index = files.index;
+    long fittingDeltaCount =
+        options.maxMergeBytes() / INDEXED_DELTA_BYTES / Math.max(1, spec.listPartitions().size());
+    dueDeltaCount = Math.max(MIN_DUE_DELTA_COUNT, Math.min(MAX_DELTA_COUNT, fittingDeltaCount));
     compactionCount =
         context
             .metrics()
@@ -250,7 +259,7 @@ final class Compactor {
     double dueBytes =
         stagger
             * Math.max(options.compactionMinBytes(), stack.getSnapshotBytes() * ratioPercent / 100);
-    double dueCount = stagger * MAX_DELTA_COUNT;
+    double dueCount = stagger * dueDeltaCount;
     if (stack.getDeltaBytes() < dueBytes && stack.deltas.size() < dueCount) {
       return false;
     }

@@ -90,6 +90,7 @@ public final class FileSink implements StateSink {
   private final LookupCache lookups;
   private final OmittedRowReader omittedRows;
   private final int minOmittedRowCount;
+  private final long maxMergeBytes;
   private volatile long replicatedAuditBatch;
 
   /** The published batch when changed rows were last read, or -1. */
@@ -113,7 +114,8 @@ public final class FileSink implements StateSink {
             readers,
             context.metrics(),
             (long) (LOOKUP_CACHE_RATIO * (double) options.maxMergeBytes()));
-    omittedRows = new OmittedRowReader(spec, index, readers);
+    omittedRows = new OmittedRowReader(spec, index, readers, options.maxMergeBytes());
+    maxMergeBytes = options.maxMergeBytes();
     minOmittedRowCount =
         (int) Math.max(1, options.compactionMinBytes() / MIN_COMPACTION_BYTES_PER_OMITTED_ROW);
     scrubber = new SinkScrubber(spec, files);
@@ -393,6 +395,11 @@ public final class FileSink implements StateSink {
     return Optional.of(
         new PublishedState(
             hashes.outputHashes().get(spec.getLocalIndex(partition)), changes, Optional.empty()));
+  }
+
+  @Override
+  public long getMaxMergeBytes() {
+    return maxMergeBytes;
   }
 
   /** Deriving rows is slow, so none are omitted while the history has a batch that was followed. */

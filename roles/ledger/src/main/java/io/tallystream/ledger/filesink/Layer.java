@@ -29,6 +29,15 @@ final class Layer {
     return layers.stream().mapToLong(layer -> layer.rows.getRowCount()).sum();
   }
 
+  static long sumFilterBytes(List<Layer> layers) {
+    long byteCount = 0;
+    for (Layer layer : layers) {
+      BloomFilter filter = layer.keys;
+      byteCount += filter == null ? 0 : filter.getByteCount();
+    }
+    return byteCount;
+  }
+
   static long sumLengths(List<Layer> layers) {
     return layers.stream().mapToLong(layer -> layer.rows.getLength()).sum();
   }

@@ -198,6 +198,7 @@ final class LookupCache {
     /** Returns false once the state no longer fits. */
     private boolean applyLayers(List<Layer> layers, DataLog log) throws IOException {
       for (Layer layer : layers) {
+        layer.keys = null; // The cached state replaces the filter, which no budget counts here.
         for (StateStep step : readSteps(layer, log)) {
           if (step.hasReset()) {
             state =

@@ -13,7 +13,7 @@ import java.util.function.IntFunction;
  * of the following batches are kept for a reader that follows the ledger. Thread-safe.
  */
 final class OmittedRowReader {
-  private static final long READ_AHEAD_BYTES = 128 << 20;
+  private static final long MAX_READ_AHEAD_BYTES = 128 << 20;
 
   /** The rows of one partition by batch, which are valid in one generation of the sink. */
   private record Window(long generation, Map<Long, PackedRows> rowsByBatch) {}
@@ -23,10 +23,10 @@ final class OmittedRowReader {
   private final long windowBytes;
   private final Map<Integer, Window> windowsByPartition = new ConcurrentHashMap<>();
 
-  OmittedRowReader(SinkSpec spec, SinkIndex index, IntFunction<VersionReader> readers) {
+  OmittedRowReader(SinkSpec spec, SinkIndex index, IntFunction<VersionReader> readers, long maxHeapBytes) {
     this.index = index;
     this.readers = readers;
-    windowBytes = READ_AHEAD_BYTES / spec.partitionCount();
+    windowBytes = Math.min(MAX_READ_AHEAD_BYTES, maxHeapBytes) / spec.partitionCount();
   }
 
   /** Throws {@link CorruptDataException} if the records are damaged or no longer in the history. */

@@ -40,6 +40,7 @@ final class RowTracker {
   private @Nullable Table table;
   private @Nullable DecodedStep decodedStep;
   private int[] slots = new int[0];
+  private long remainingFilterBytes = Long.MAX_VALUE;
 
   /** {@code filter} binds the first {@code partitionFieldCount} fields. */
   RowTracker(KeyFilter filter, int partitionFieldCount) {
@@ -48,12 +49,17 @@ final class RowTracker {
     keyHash = BloomFilter.hashKeys(filter.values(), partitionFieldCount)[0];
   }
 
+  /** Builds no more filters once the new ones take {@code byteCount}, which may be negative. */
+  void limitFilterBytes(long byteCount) {
+    remainingFilterBytes = byteCount;
+  }
+
   /** Applies the next record, and builds its filter if it has none. */
   void applyLayer(Layer layer, DataLog log) throws IOException {
     if (!mayConcern(layer)) {
       return;
     }
-    LongArrayList hashes = layer.keys == null ? new LongArrayList() : null;
+    LongArrayList hashes = layer.keys == null && remainingFilterBytes > 0 ? new LongArrayList() : null;
     int firstMovedSlot = Integer.MAX_VALUE;
     for (StateStep step :
         ByteStrings.parseMessage(StateChanges.parser(), log.readBytes(layer.rows)).getStepsList()) {
@@ -71,7 +77,9 @@ final class RowTracker {
     slots = rowIndexesBySlot.keySet().toIntArray();
     if (hashes != null) {
       layer.firstMovedSlot = firstMovedSlot;
-      layer.keys = new BloomFilter(hashes.toLongArray());
+      BloomFilter keys = new BloomFilter(hashes.toLongArray());
+      layer.keys = keys;
+      remainingFilterBytes -= keys.getByteCount();
     }
   }
 

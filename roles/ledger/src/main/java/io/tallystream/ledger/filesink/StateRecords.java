@@ -1,5 +1,7 @@
 package io.tallystream.ledger.filesink;
 
+import io.tallystream.protocol.RowCodec;
+import io.tallystream.table.RowHashTable;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.protocol.ByteStrings;
@@ -33,7 +35,7 @@ import java.util.stream.IntStream;
  * exceeds {@code maxHeapBytes} is replayed one range of slots at a time, and sent in pages.
  */
 record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes) {
-  /** A generous ratio of a state's heap to its records, which saves small states a scan. */
+  /** A usual ratio of a state's heap to its records, which saves small states a scan. */
   private static final int HEAP_BYTES_PER_STORED_BYTE = 8;
 
   /** A range is held twice, beside its slot index and replaced strings. */
@@ -69,6 +71,10 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
     int peakRowCount;
   }
 
+  /** The whole state if it fits in the heap, and otherwise the outline for replaying its ranges. */
+  private record Replay(Optional<StateContent> whole, Outline outline) {}
+
+  /** Judges by the stored bytes. Equal values take none, so a replay must also count its rows. */
   boolean fitsInHeap() {
     return countBytes() <= maxHeapBytes / HEAP_BYTES_PER_STORED_BYTE;
   }
@@ -120,9 +126,9 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
    */
   void writeImage(Consumer<ByteSlice> onRecord) throws IOException {
     Consumer<StateStep> onStep = step -> onRecord.accept(StateContent.encodeStep(step));
-    Optional<Outline> outline = findOversizedOutline();
+    Replay replay = startReplay();
     visitRanges(
-        outline,
+        replay,
         (range, firstSlot) -> {
           if (firstSlot == 0) {
             range.visitImageSteps(onStep);
@@ -130,8 +136,8 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
             range.visitRowSteps(firstSlot, onStep);
           }
         });
-    if (outline.isPresent()) {
-      copyLookupChanges(outline.get().lookups, onStep);
+    if (replay.whole().isEmpty()) {
+      copyLookupChanges(replay.outline().lookups, onStep);
     }
   }
 
@@ -140,11 +146,37 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
    * may lack its lookup tables.
    */
   void visitRanges(ObjIntConsumer<StateContent> onRange) throws IOException {
-    visitRanges(findOversizedOutline(), onRange);
+    visitRanges(startReplay(), onRange);
+  }
+
+  /** Passes on the range from {@code firstSlot}, and returns the next one's first slot, or 0. */
+  int visitRange(int firstSlot, Consumer<StateContent> onRange) throws IOException {
+    // A compaction between two ranges may have made the state small enough for one.
+    return visitRange(
+        firstSlot == 0 ? startReplay() : new Replay(Optional.empty(), scanRecords(Integer.MAX_VALUE)),
+        firstSlot,
+        onRange);
+  }
+
+  /** Passes on parts of the state that hold at least the rows whose keys {@code keys} has. */
+  void visitRowsOfKeys(RowHashTable keys, Consumer<StateContent> onRows) throws IOException {
+    Replay replay = startReplay();
+    if (replay.whole().isPresent()) {
+      onRows.accept(replay.whole().get());
+      return;
+    }
+    Outline outline = replay.outline();
+    int[] slots = findSlots(outline, keys).stream().toArray();
+    int maxCount = countSlotsPerRange(outline);
+    for (int start = 0; start < slots.length; start += maxCount) {
+      BitSet part = new BitSet();
+      Arrays.stream(slots, start, Math.min(slots.length, start + maxCount)).forEach(part::set);
+      onRows.accept(replayContent(outline, part));
+    }
   }
 
   boolean isOversized() throws IOException {
-    return findOversizedOutline().isPresent();
+    return isOversized(scanRecords(Integer.MAX_VALUE));
   }
 
   /**
@@ -171,40 +203,102 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
     }
   }
 
-  private void visitRanges(Optional<Outline> oversized, ObjIntConsumer<StateContent> onRange)
-      throws IOException {
-    if (oversized.isEmpty()) {
-      if (!layers.isEmpty()) {
-        onRange.accept(replayRecords().getContent(), 0);
-      }
+  private void visitRanges(Replay replay, ObjIntConsumer<StateContent> onRange) throws IOException {
+    if (layers.isEmpty()) {
       return;
     }
-    Outline outline = oversized.get();
-    long rangeCount = Math.max(1, RANGE_OVERHEAD_FACTOR * estimateRowBytes(outline) / maxHeapBytes);
-    int slotCount = 1 + (int) (outline.rowCount / rangeCount);
-    for (int slot = 0; slot == 0 || slot < outline.rowCount; slot += slotCount) {
-      BitSet slots = new BitSet();
-      slots.set(slot, Math.min(outline.rowCount, slot + slotCount));
-      onRange.accept(
-          new StateContent(
-              outline.shape, replaySlots(outline, slots), outline.sweep, new LookupTables()),
-          slot);
-    }
+    int slot = 0;
+    do {
+      int firstSlot = slot;
+      slot = visitRange(replay, slot, range -> onRange.accept(range, firstSlot));
+    } while (slot != 0);
   }
 
-  /** Returns the outline if the state's rows and lookup tables exceed {@link #maxHeapBytes}. */
-  private Optional<Outline> findOversizedOutline() throws IOException {
-    return fitsInHeap()
-        ? Optional.empty()
-        : Optional.of(scanRecords(Integer.MAX_VALUE))
-            .filter(
-                outline ->
-                    estimateRowBytes(outline) + outline.lookups.getHeapBytes() > maxHeapBytes);
+  private int visitRange(Replay replay, int firstSlot, Consumer<StateContent> onRange)
+      throws IOException {
+    if (replay.whole().isPresent()) {
+      onRange.accept(replay.whole().get());
+      return 0;
+    }
+    Outline outline = replay.outline();
+    int endSlot = (int) Math.min(outline.rowCount, (long) firstSlot + countSlotsPerRange(outline));
+    BitSet slots = new BitSet();
+    slots.set(firstSlot, endSlot);
+    onRange.accept(replayContent(outline, slots));
+    return endSlot < outline.rowCount ? endSlot : 0;
+  }
+
+  private int countSlotsPerRange(Outline outline) {
+    long rangeCount = Math.max(1, RANGE_OVERHEAD_FACTOR * estimateRowBytes(outline) / maxHeapBytes);
+    return 1 + (int) (outline.rowCount / rangeCount);
+  }
+
+  private StateContent replayContent(Outline outline, BitSet slots) throws IOException {
+    return new StateContent(
+        outline.shape, replaySlots(outline, slots), outline.sweep, new LookupTables());
+  }
+
+  private Replay startReplay() throws IOException {
+    Optional<StateContent> whole = fitsInHeap() ? replayWithinHeap() : Optional.empty();
+    if (whole.isPresent()) {
+      return new Replay(whole, new Outline());
+    }
+    Outline outline = scanRecords(Integer.MAX_VALUE);
+    return new Replay(
+        layers.isEmpty() || isOversized(outline)
+            ? Optional.empty()
+            : Optional.of(replayRecords().getContent()),
+        outline);
+  }
+
+  /** Gives up once the rows exceed {@link #maxHeapBytes}. */
+  private Optional<StateContent> replayWithinHeap() throws IOException {
+    StateReplica replica = new StateReplica();
+    for (int index = 0; index < countRecords(); index++) {
+      replica.applyChanges(readRecord(index), null);
+      StateContent content = replica.hasContent() ? replica.getContent() : null;
+      if (content != null
+          && countCellBytes(content.shape(), content.rows().getRowCount()) > maxHeapBytes) {
+        return Optional.empty();
+      }
+    }
+    return replica.hasContent() ? Optional.of(replica.getContent()) : Optional.empty();
+  }
+
+  private boolean isOversized(Outline outline) {
+    return estimateRowBytes(outline) + outline.lookups.getHeapBytes() > maxHeapBytes;
+  }
+
+  private static long countCellBytes(StateShape shape, long rowCount) {
+    return rowCount * shape.getLayout().getStringFieldsCount() * Long.BYTES;
+  }
+
+  /** Returns the final slots of the rows whose keys {@code keys} has. */
+  private BitSet findSlots(Outline outline, RowHashTable keys) throws IOException {
+    BitSet slots = new BitSet();
+    Columns appendedKeys = new Columns(keys.getSchema(), 0);
+    for (RowStep step : outline.steps) {
+      if (step.appendedCount > 0) {
+        appendedKeys.clear();
+        RowCodec.appendRows(
+            readSteps(step.recordIndex).get(step.stepIndex).getAppendedRows(), appendedKeys);
+        int[] matches = new int[step.appendedCount];
+        keys.findRows(appendedKeys, matches);
+        for (int row = 0; row < matches.length; row++) {
+          slots.set(step.rowCount + row, matches[row] != RowHashTable.ABSENT);
+        }
+      }
+      for (int index = 0; index < step.removedSlots.size(); index++) {
+        slots.set(step.removedSlots.get(index), slots.get(step.getMovedSlot(index)));
+        slots.clear(step.getMovedSlot(index));
+      }
+    }
+    return slots;
   }
 
   private long estimateRowBytes(Outline outline) {
     TableLayout layout = outline.shape.getLayout();
-    return (long) outline.peakRowCount * layout.getStringFieldsCount() * Long.BYTES
+    return countCellBytes(outline.shape, outline.peakRowCount)
         + (layout.getStringFieldsList().contains(true) ? countBytes() : 0);
   }
 

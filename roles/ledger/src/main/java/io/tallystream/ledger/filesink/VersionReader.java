@@ -1,5 +1,9 @@
 package io.tallystream.ledger.filesink;
 
+import java.util.Arrays;
+import java.util.BitSet;
+import io.tallystream.ledger.store.StateSink;
+import io.tallystream.table.RowHashTable;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
@@ -53,6 +57,9 @@ final class VersionReader {
   /** Lookups decode one such delta at a time, since each takes many times its size in heap. */
   private static final int LARGE_DELTA_BYTES = 64 << 10;
 
+  /** Plus a key position, where a scan continues after the state. */
+  private static final long FIRST_KEYED_POSITION = 2 * StateSink.FIRST_SLOT_POSITION;
+
   private interface StateDecoder<T> {
     T decodeState() throws IOException;
   }
@@ -60,6 +67,10 @@ final class VersionReader {
   private final JobSchemas schemas;
   private final SinkFiles files;
   private final long maxMergeBytes;
+
+  /** One partition's share of the heap for the filters of states. */
+  private final long maxFilterBytes;
+
   private final KeyFilter everyKey;
   private final Schema partitionKeySchema;
   private final RunReader runs;
@@ -68,6 +79,7 @@ final class VersionReader {
 
   VersionReader(JobSchemas schemas, SinkFiles files, Metrics metrics, long maxMergeBytes) {
     this.maxMergeBytes = maxMergeBytes;
+    maxFilterBytes = maxMergeBytes / Math.max(1, files.index.listPartitions().size());
     invalidChangelogs =
         metrics.getMetric(
             "ledger_invalid_changelogs_total",
@@ -109,7 +121,8 @@ final class VersionReader {
 
   /**
    * Returns all matches of {@code filter} as one page if they fit in {@code maxMergeBytes}, and
-   * otherwise those of the range from {@code position}.
+   * otherwise those of the range from {@code position}. A scan from {@link
+   * StateSink#FIRST_SLOT_POSITION} bounds the rows of the state too.
    */
   TotalsPage readTotalsPage(
       PartitionIndex.Version stored, KeyFilter filter, KeyMinimum minimum, long position)
@@ -117,10 +130,16 @@ final class VersionReader {
     PartitionIndex.Version version =
         new PartitionIndex.Version(
             stored.partition(), selectRuns(stored.keyed(), filter, minimum), stored.state());
-    KeyRange range =
-        filter.bindsPrefix(schemas.partitionFieldCount())
-            ? KeyRange.ALL
-            : selectRange(version, position);
+    if (filter.bindsPrefix(schemas.partitionFieldCount())) {
+      return new TotalsPage(readTotals(version, filter, KeyRange.ALL), 0);
+    }
+    if (position >= FIRST_KEYED_POSITION) {
+      return readKeyedPage(version, filter, position - FIRST_KEYED_POSITION);
+    }
+    if (position >= StateSink.FIRST_SLOT_POSITION) {
+      return readStatePage(version, filter, (int) (position - StateSink.FIRST_SLOT_POSITION));
+    }
+    KeyRange range = selectRange(version, position);
     if (position == 0 && !range.equals(KeyRange.ALL) && !filter.fieldIndexes().isEmpty()) {
       Optional<List<PackedRows>> matches = readMatchesWithinLimit(version, filter);
       if (matches.isPresent()) {
@@ -128,6 +147,57 @@ final class VersionReader {
       }
     }
     return new TotalsPage(readTotals(version, filter, range), range.getNextPosition());
+  }
+
+  /** The rows of a state have distinct keys, so they need no merge. */
+  private TotalsPage readStatePage(PartitionIndex.Version version, KeyFilter filter, int firstSlot)
+      throws IOException {
+    StateRecords records = getRecords(version.state());
+    boolean hasKeyedRows = !version.keyed().isEmpty();
+    if (firstSlot == 0
+        && hasKeyedRows
+        && records.fitsInHeap()
+        && (!filter.fieldIndexes().isEmpty() || selectRange(version, 0).equals(KeyRange.ALL))) {
+      Optional<List<PackedRows>> matches = readMatchesWithinLimit(version, filter);
+      if (matches.isPresent()) {
+        return new TotalsPage(matches.get(), 0);
+      }
+    }
+    List<PackedRows> chunks = new ArrayList<>();
+    Consumer<Columns> onRows =
+        rows -> {
+          BitSet omitted = new BitSet();
+          omitted.set(0, rows.getRowCount());
+          for (int row = filter.findMatch(rows, 0); row >= 0; row = filter.findMatch(rows, row + 1)) {
+            omitted.clear(row);
+          }
+          appendChunk(rows, omitted, chunks);
+        };
+    int nextSlot =
+        version.state().isEmpty()
+            ? 0
+            : decodeOrFail(
+                () -> records.visitRange(firstSlot, range -> visitOutputRows(range, onRows)));
+    if (nextSlot != 0) {
+      return new TotalsPage(chunks, StateSink.FIRST_SLOT_POSITION + nextSlot);
+    }
+    return new TotalsPage(chunks, hasKeyedRows ? FIRST_KEYED_POSITION : 0);
+  }
+
+  private TotalsPage readKeyedPage(
+      PartitionIndex.Version version, KeyFilter filter, long keyPosition) throws IOException {
+    KeyRange range = selectRange(version, keyPosition);
+    if (keyPosition == 0 && !range.equals(KeyRange.ALL) && !filter.fieldIndexes().isEmpty()) {
+      Optional<List<PackedRows>> matches =
+          readMatchesWithinLimit(
+              new PartitionIndex.Version(version.partition(), version.keyed(), Layers.NONE), filter);
+      if (matches.isPresent()) {
+        return new TotalsPage(removeStateKeys(matches.get(), version.state()), 0);
+      }
+    }
+    return new TotalsPage(
+        removeStateKeys(readKeyedRows(version.keyed(), filter, range), version.state()),
+        range.getNextPosition() == 0 ? 0 : FIRST_KEYED_POSITION + range.getNextPosition());
   }
 
   /** Returns the totals of a lookup, given the matching rows of the state. */
@@ -196,10 +266,73 @@ final class VersionReader {
     if (version.keyed().isEmpty()) {
       return List.of();
     }
-    RowMerger merger = new RowMerger(schemas, estimateKeyCount(version.keyed(), range), range);
-    readStateRows(version.state(), everyKey, rows -> merger.excludeKeys(rows, everyKey));
-    addKeyedRows(version.keyed(), everyKey, merger, Long.MAX_VALUE);
+    return removeStateKeys(readKeyedRows(version.keyed(), everyKey, range), version.state());
+  }
+
+  private List<PackedRows> readKeyedRows(Layers keyed, KeyFilter filter, KeyRange range)
+      throws IOException {
+    int keyCount = filter.fieldIndexes().isEmpty() ? estimateKeyCount(keyed, range) : 0;
+    RowMerger merger = new RowMerger(schemas, keyCount, range);
+    addKeyedRows(keyed, filter, merger, Long.MAX_VALUE);
     return merger.encodeChunks();
+  }
+
+  /**
+   * Drops the rows whose total is in {@code state}. Only the keys of {@code chunks}, which are
+   * distinct, are held, because the state may have any number.
+   */
+  private List<PackedRows> removeStateKeys(List<PackedRows> chunks, Layers state)
+      throws IOException {
+    if (chunks.isEmpty() || state.isEmpty()) {
+      return chunks;
+    }
+    RowHashTable keys = new RowHashTable(schemas.getKeySchema(), schemas.keyFieldCount());
+    keys.reserveRows(chunks.stream().mapToInt(PackedRows::rowCount).sum());
+    for (PackedRows chunk : chunks) {
+      keys.findOrAddRows(decodeKeys(chunk, keys.getSchema()), new int[chunk.rowCount()]);
+    }
+    BitSet superseded = new BitSet();
+    Consumer<Columns> onRows =
+        rows -> {
+          int[] matches = new int[rows.getRowCount()];
+          keys.findRows(rows, matches);
+          Arrays.stream(matches).filter(row -> row != RowHashTable.ABSENT).forEach(superseded::set);
+        };
+    decodeOrFail(
+        () -> {
+          getRecords(state).visitRowsOfKeys(keys, part -> visitOutputRows(part, onRows));
+          return state;
+        });
+    List<PackedRows> remaining = new ArrayList<>();
+    Columns rows = new Columns(schemas.outputSchema(), 0);
+    int firstRow = 0;
+    for (PackedRows chunk : chunks) {
+      BitSet omitted = superseded.get(firstRow, firstRow + chunk.rowCount());
+      firstRow += chunk.rowCount();
+      if (omitted.isEmpty()) {
+        remaining.add(chunk);
+      } else {
+        chunk.decodeInto(rows);
+        appendChunk(rows, omitted, remaining);
+      }
+    }
+    return remaining;
+  }
+
+  /** Encodes those of {@code rows} that are not in {@code omitted}, if there are any. */
+  private static void appendChunk(Columns rows, BitSet omitted, List<PackedRows> chunks) {
+    Columns kept = rows;
+    if (!omitted.isEmpty()) {
+      kept = new Columns(rows.getSchema(), 0);
+      for (int row = omitted.nextClearBit(0);
+          row < rows.getRowCount();
+          row = omitted.nextClearBit(row + 1)) {
+        kept.appendRow(rows, row);
+      }
+    }
+    if (kept.getRowCount() > 0) {
+      chunks.add(PackedRows.encodeRows(kept));
+    }
   }
 
   /** Returns an image of a state; none if {@code layers} hold no state. */
@@ -323,6 +456,10 @@ final class VersionReader {
 
   private Columns trackRows(Layers layers, KeyFilter filter) throws IOException {
     RowTracker tracker = new RowTracker(filter, schemas.partitionFieldCount());
+    tracker.limitFilterBytes(
+        maxFilterBytes
+            - Layer.sumFilterBytes(layers.chunks())
+            - Layer.sumFilterBytes(layers.deltas()));
     for (Layer chunk : layers.chunks()) {
       tracker.applyLayer(chunk, files.stateLog);
     }
@@ -365,7 +502,7 @@ final class VersionReader {
         if (lookup && keys == null) {
           delta.keys =
               new BloomFilter(
-                  BloomFilter.hashKeys(decodePartitionKeys(rows), schemas.partitionFieldCount()));
+                  BloomFilter.hashKeys(decodeKeys(rows, partitionKeySchema), schemas.partitionFieldCount()));
         }
       }
     }
@@ -400,7 +537,7 @@ final class VersionReader {
       merger.addOlderRows(rows, filter);
       return;
     }
-    Columns keys = decodePartitionKeys(rows);
+    Columns keys = decodeKeys(rows, partitionKeySchema);
     KeyFilter partitionKey =
         new KeyFilter(filter.fieldIndexes().subList(0, fieldCount), filter.values());
     IntList matches = new IntArrayList();
@@ -417,8 +554,8 @@ final class VersionReader {
     }
   }
 
-  private Columns decodePartitionKeys(PackedRows rows) {
-    Columns keys = new Columns(partitionKeySchema, rows.rowCount());
+  private static Columns decodeKeys(PackedRows rows, Schema keySchema) {
+    Columns keys = new Columns(keySchema, rows.rowCount());
     keys.readRows(new ByteReader(rows.bytes()), rows.rowCount());
     return keys;
   }

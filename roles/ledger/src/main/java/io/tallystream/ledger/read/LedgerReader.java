@@ -1,5 +1,6 @@
 package io.tallystream.ledger.read;
 
+import java.util.function.BiConsumer;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.PackedRows;
@@ -249,10 +250,19 @@ public final class LedgerReader {
   /** Reads all rows of {@code query} into memory. */
   public void readTable(
       RowQuery query, Consumer<Table> onSuccess, Consumer<ReadFailure> onFailure) {
+    readTable(query, PackedRows::appendTo, onSuccess, onFailure);
+  }
+
+  /** The table has only the rows that {@code appendRows} copies into it from each chunk. */
+  void readTable(
+      RowQuery query,
+      BiConsumer<PackedRows, Columns> appendRows,
+      Consumer<Table> onSuccess,
+      Consumer<ReadFailure> onFailure) {
     openScan(
         query,
         (schema, chunks) -> chunks,
-        scan -> collectPages(scan, new Columns(scan.getSchema(), 0), onSuccess, onFailure),
+        scan -> collectPages(scan, new Columns(scan.getSchema(), 0), appendRows, onSuccess, onFailure),
         onFailure);
   }
 
@@ -374,6 +384,7 @@ public final class LedgerReader {
   private static void collectPages(
       RowScan<List<PackedRows>> scan,
       Columns rows,
+      BiConsumer<PackedRows, Columns> appendRows,
       Consumer<Table> onSuccess,
       Consumer<ReadFailure> onFailure) {
     scan.readPage(
@@ -381,8 +392,8 @@ public final class LedgerReader {
           if (page.isEmpty()) {
             onSuccess.accept(new Table(scan.getBatch(), rows));
           } else {
-            page.get().forEach(chunk -> chunk.appendTo(rows));
-            collectPages(scan, rows, onSuccess, onFailure);
+            page.get().forEach(chunk -> appendRows.accept(chunk, rows));
+            collectPages(scan, rows, appendRows, onSuccess, onFailure);
           }
         },
         onFailure);

@@ -1,5 +1,7 @@
 package io.tallystream.ledger.read;
 
+import io.tallystream.runtime.FeatureLevel;
+import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.KeyFilter;
@@ -42,6 +44,7 @@ public final class QueryExecutor {
       ShardResult.newBuilder().setOutcome(ShardResult.Outcome.GONE).build();
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryExecutor.class);
   private static final int MAX_RUNNING_QUERIES = 1024;
+  private static final int SLOT_POSITION_LEVEL = 5;
 
   /** A lookup in the built-in sink costs less than waking a thread for it. */
   private static final int LOOKUPS_PER_TASK = 16;
@@ -54,6 +57,7 @@ public final class QueryExecutor {
 
   private final List<PendingQuery> queuedLookups = new ArrayList<>();
   private final EventLoop eventLoop;
+  private final FeatureLevel featureLevel;
   private final SinkSpec spec;
   private final Sources sources;
   private final OldestReadableVersion floor;
@@ -65,12 +69,13 @@ public final class QueryExecutor {
   private long progressMillis;
 
   public QueryExecutor(
-      EventLoop eventLoop,
+      NodeEnvironment environment,
       SinkSpec spec,
       Sources sources,
       OldestReadableVersion floor,
       ContractMetrics metrics) {
-    this.eventLoop = eventLoop;
+    eventLoop = environment.getEventLoop();
+    featureLevel = environment.getFeatureLevel();
     this.spec = spec;
     this.sources = sources;
     this.floor = floor;
@@ -239,6 +244,8 @@ public final class QueryExecutor {
         query.hasMinimumValue()
             ? new KeyMinimum(query.getMinimumField(), query.getMinimumValue())
             : KeyMinimum.NONE;
+    long firstPosition =
+        featureLevel.getActiveLevel() >= SLOT_POSITION_LEVEL ? StateSink.FIRST_SLOT_POSITION : 0;
     ShardResult.Builder result = createFound();
     long byteCount = 0;
     for (int partition : query.getPartitionsList()) {
@@ -253,7 +260,7 @@ public final class QueryExecutor {
                   partition,
                   filter,
                   minimum,
-                  query.getKeyPositionsOrDefault(partition, 0))
+                  query.getKeyPositionsOrDefault(partition, firstPosition))
               : sources
                   .sink()
                   .readTotals(query.getBatch(), partition, filter)

@@ -1,5 +1,6 @@
 package io.tallystream.ledger.read;
 
+import io.tallystream.api.sink.PackedRows;
 import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
 import static io.tallystream.ledger.store.EncodedRowsCodec.decodeRows;
 
@@ -36,6 +37,8 @@ final class RecordReport {
           JobSchemas.REASON,
           Field.ofString("resolution"));
 
+  private static final int MAX_REJECT_COUNT = 1_000;
+
   private final List<Long> recordId;
   private final long asOfBatch;
   private final List<ShardResult> results;
@@ -43,6 +46,8 @@ final class RecordReport {
 
   /** Whether every shard still has the summary of the record's batch. */
   private final boolean retained;
+
+  private long omittedCount;
 
   /** {@code results} are the shards' answers to {@code RECORD_BATCH}. */
   RecordReport(List<Long> recordId, long asOfBatch, List<ShardResult> results) {
@@ -78,6 +83,7 @@ final class RecordReport {
     int reasonField = reader.getSpec().schemas().getRejectSchema().getFieldCount() - 1;
     reader.readTable(
         RowQuery.selectStoredRejects(filter, true, false).withBatch(asOfBatch),
+        (chunk, rows) -> selectRejects(chunk, rows, reasonField),
         rejects -> {
           if (addRows(rejects.rows(), reasonField)) {
             onSuccess.accept(new Table(asOfBatch, report));
@@ -90,6 +96,20 @@ final class RecordReport {
           }
         },
         failure -> onFailure.accept(failure.adaptToRequest(requestedBatch)));
+  }
+
+  /** A site can reuse an id without limit, but only one record with it is accepted. */
+  private void selectRejects(PackedRows chunk, Columns selected, int reasonField) {
+    Columns page = new Columns(selected.getSchema(), 0);
+    chunk.appendTo(page);
+    for (int row = 0; row < page.getRowCount(); row++) {
+      if (selected.getRowCount() < MAX_REJECT_COUNT
+          || !CorrectionIds.isReusedId(page.getString(reasonField, row))) {
+        selected.appendRow(page, row);
+      } else {
+        omittedCount++;
+      }
+    }
   }
 
   /** Returns false if nothing is known but that the id was accepted. */
@@ -135,6 +155,15 @@ final class RecordReport {
               partlyBilled ? "partly_rejected" : "rejected",
               reason,
               rejects.getString(AddedField.RESOLUTION.getIndex(rejects), row)));
+    }
+    if (omittedCount > 0) {
+      addRow(
+          0,
+          0,
+          List.of(
+              "omitted",
+              "%d more rejects have this id; `tally ledger rejects --sequence` lists them"
+                  .formatted(omittedCount)));
     }
     return true;
   }

@@ -93,10 +93,6 @@ public final class RowMerger {
     encodeFullChunks();
   }
 
-  /** Drops the rows with the keys of {@code source} that are added later. */
-  public void excludeKeys(Columns source, KeyFilter filter) {
-    selectNewRows(source, filter);
-  }
 
   public List<PackedRows> encodeChunks() {
     int rowCount = pendingRows.getRowCount();

@@ -32,6 +32,15 @@ public interface StateSink extends Sink {
   record TotalsPage(List<PackedRows> rows, long nextKeyPosition) {}
 
   /**
+   * Starts a scan whose pages divide the state too. Release 0.4.0 would misread its later
+   * positions, so below feature level 5 a scan starts at 0.
+   */
+  long FIRST_SLOT_POSITION = 1L << 32;
+
+  /** Returns the heap that one step of a merge or a rebuild may take. */
+  long getMaxMergeBytes();
+
+  /**
    * As {@link #readTotals}, for a {@link KeyRange} from {@code keyPosition} that fits in memory.
    *
    * <p>It may omit the rows below {@code minimum}.

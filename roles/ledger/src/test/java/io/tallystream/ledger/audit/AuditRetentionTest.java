@@ -33,7 +33,7 @@ class AuditRetentionTest {
         sequences[site] += count;
       }
       BatchSummary summary =
-          BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs)).build();
+          BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs, false)).build();
       state.applySummary(summary, new Columns(AuditSchemas.RUNS, 0));
       summaryBytes = summary.getSerializedSize();
     }

@@ -122,7 +122,7 @@ class AuditStateTest {
     RunList runs = new RunList();
     runs.addRun(siteId, streamId, sequence, 1, 0);
     state.applySummary(
-        BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs)).build(), decoded);
+        BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs, false)).build(), decoded);
   }
 
   @Property(tries = 200, seed = "1")
@@ -150,7 +150,7 @@ class AuditStateTest {
         }
       }
       BatchSummary summary =
-          BatchSummary.newBuilder().setCompactedRuns(writer.compactRuns(runs)).build();
+          BatchSummary.newBuilder().setCompactedRuns(writer.compactRuns(runs, false)).build();
       writer.applySummary(summary, decoded);
       reader.applySummary(summary, decoded);
       assertThat(listRows(decoded)).containsExactlyInAnyOrderElementsOf(expected);
@@ -192,7 +192,7 @@ class AuditStateTest {
       }
       for (AuditState state : List.of(packed, unpacked)) {
         state.applySummary(
-            BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs)).build(), decoded);
+            BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs, false)).build(), decoded);
       }
     }
     AuditState restored = restoreCheckpoint(packed);
@@ -212,6 +212,49 @@ class AuditStateTest {
     assertThat(restoreCheckpoint(unpacked).isCheckpointDue()).isTrue();
   }
 
+  @Test
+  void packsInTheBatchAfterTheIntervalsReachTheLimit() {
+    AuditState state = new AuditState(1, 100);
+    for (int batch = 0; batch < 3; batch++) {
+      assertThat(state.getPackedStreams().getSegmentCount()).isZero();
+      RunList runs = new RunList();
+      for (long index = 0; index < 60; index++) {
+        runs.addRun(1, 2, 1_000L * batch + 2 * index, 1, 0);
+      }
+      state.applySummary(
+          BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs, true)).build(),
+          decoded);
+    }
+
+    assertThat(state.getPackedStreams().getSegmentCount()).isOne();
+  }
+
+  @Test
+  void pagesThePackedGapsOfARecentStream() {
+    AuditState state = new AuditState(1, 2);
+    RunList runs = new RunList();
+    for (long index = 0; index < 100_000; index++) {
+      runs.addRun(1, 2, 2 * index, 1, 0);
+    }
+    RunList lateRun = new RunList();
+    lateRun.addRun(1, 2, 1, 1, 0);
+    for (RunList batchRuns : List.of(runs, lateRun)) {
+      state.applySummary(
+          BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(batchRuns, true)).build(),
+          decoded);
+    }
+
+    int gapCount = 0;
+    int position = 0;
+    do {
+      Columns page = new Columns(AuditSchemas.RUNS, 0);
+      position = state.listGaps(position, 100, page);
+      assertThat(page.getRowCount()).isLessThan(40_000);
+      gapCount += page.getRowCount();
+    } while (position != 0);
+    assertThat(gapCount).isEqualTo(99_998);
+  }
+
   @Property(tries = 3000, seed = "2")
   void decodersRefuseMutatedInputCleanly(@ForAll long seed) throws IOException {
     Random random = new Random(seed);
@@ -220,7 +263,7 @@ class AuditStateTest {
     for (int index = 0; index < 6; index++) {
       runs.addRun(index % 3, random.nextInt(2), 1000L * index, 1 + random.nextInt(100), 0);
     }
-    ByteString compacted = state.compactRuns(runs);
+    ByteString compacted = state.compactRuns(runs, false);
     state.applySummary(BatchSummary.newBuilder().setCompactedRuns(compacted).build(), decoded);
     if (random.nextBoolean()) {
       applyRun(state, 0, 1);
@@ -269,7 +312,7 @@ class AuditStateTest {
   private int applyRun(AuditState state, long firstSequence, long count) {
     RunList runs = new RunList();
     runs.addRun(1, 2, firstSequence, count, 0);
-    ByteString compacted = state.compactRuns(runs);
+    ByteString compacted = state.compactRuns(runs, false);
     state.applySummary(BatchSummary.newBuilder().setCompactedRuns(compacted).build(), decoded);
     return compacted.size();
   }

@@ -1,5 +1,8 @@
 package io.tallystream.ledger.filesink;
 
+import io.tallystream.protocol.RowCodec;
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.ByteSlice;
@@ -90,6 +93,52 @@ class FinalRowStorageTest {
 
     assertThat(publishFinalRows(distinct)).isEqualTo(expectedTotals.size());
     assertThat(pageRowCounts).allMatch(rowCount -> rowCount < 2_500);
+  }
+
+  @Test
+  void scansAStateOfZerosInPagesThatFitInAMerge() throws IOException {
+    int rowCount = 2_000;
+    schema =
+        new Schema(IntStream.range(0, 200).mapToObj(index -> Field.ofInteger("f" + index)).toList());
+    Columns rows = new Columns(schema, 0);
+    rows.addRows(rowCount);
+    Arrays.setAll(rows.getColumn(0), row -> row);
+    StateChanges changes =
+        StateChanges.newBuilder()
+            .addSteps(
+                StateStep.newBuilder()
+                    .setReset(
+                        StateShape.newBuilder().setLayout(TableLayouts.describeSchema(schema, 1))))
+            .addSteps(StateStep.newBuilder().setAppendedRows(RowCodec.encodeRows(rows)))
+            .build();
+    Commit commit =
+        new Commit(
+            new CommitSummary(new PartitionHead(0, 1, 1), ByteSlice.EMPTY),
+            PackedRows.EMPTY,
+            PackedRows.EMPTY,
+            PackedRows.EMPTY);
+    try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory);
+        FileSink sink =
+            FileSink.openSink(
+                new SinkSpec("cluster", 0, 1, 1, new JobSchemas(schema, schema, 1, 1)),
+                new StoreContext(disk, new Metrics(), 1 << 30, 1),
+                new FileSink.Options(600, 1 << 20, FileSink.DEFAULT_PREFIX, 800_000))) {
+      sink.commitStates(
+          TOKEN, List.of(new StateCommit(commit, ByteSlice.wrap(changes.toByteArray()), false)));
+      sink.publishBatch(
+          TOKEN, 1, 1, new SinkManifest(ByteSlice.EMPTY, 0, PackedRows.EMPTY, 0, 0, 0, 0));
+
+      for (long position = StateSink.FIRST_SLOT_POSITION; position != 0; ) {
+        StateSink.TotalsPage page =
+            sink.readTotalsPage(1, 0, new KeyFilter(List.of(), rows), KeyMinimum.NONE, position)
+                .orElseThrow();
+        pageRowCounts.add(page.rows().stream().mapToInt(PackedRows::rowCount).sum());
+        position = page.nextKeyPosition();
+      }
+    }
+
+    assertThat(pageRowCounts).allMatch(count -> count * 200 * Long.BYTES <= 800_000);
+    assertThat(pageRowCounts.stream().mapToInt(count -> count).sum()).isEqualTo(rowCount);
   }
 
   /** Returns the number of totals at the end. */

@@ -347,6 +347,17 @@ class StateChangelogTest {
         assertSameRows(
             sink.readTotals(batch, partition, new KeyFilter(List.of(), new Columns(schema, 0))),
             expected);
+        assertSameRows(scanPages(partition, new KeyFilter(List.of(), new Columns(schema, 0))), expected);
+        int lastKeyField = scenario.schemas.keyFieldCount() - 1;
+        for (List<Object> row : expected.subList(0, Math.min(1, expected.size()))) {
+          assertSameRows(
+              scanPages(
+                  partition,
+                  new KeyFilter(List.of(lastKeyField), TestRows.createColumns(schema, List.of(row)))),
+              expected.stream()
+                  .filter(other -> other.get(lastKeyField).equals(row.get(lastKeyField)))
+                  .toList());
+        }
         for (int count = 0; count < 8 && !expected.isEmpty(); count++) {
           List<Object> row = expected.get(random.nextInt(expected.size()));
           int fieldCount =
@@ -369,6 +380,22 @@ class StateChangelogTest {
               matches);
         }
       }
+    }
+
+    /** Compacts between the pages, which changes the ranges. */
+    private Optional<List<PackedRows>> scanPages(int partition, KeyFilter filter)
+        throws IOException {
+      List<PackedRows> chunks = new ArrayList<>();
+      for (long position = StateSink.FIRST_SLOT_POSITION; position != 0; ) {
+        StateSink.TotalsPage page =
+            sink.readTotalsPage(batch, partition, filter, KeyMinimum.NONE, position).orElseThrow();
+        chunks.addAll(page.rows());
+        position = page.nextKeyPosition();
+        if (position != 0) {
+          sink.compactStorage(new Retention(batch, batch, batch, Long.MAX_VALUE / 4));
+        }
+      }
+      return Optional.of(chunks);
     }
 
     void checkChangedRows(long changedBatch) throws IOException {
