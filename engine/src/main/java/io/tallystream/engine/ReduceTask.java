@@ -15,6 +15,7 @@ import io.tallystream.engine.operator.Rejections;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.engine.operator.RowDigest;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.OutputChecksums;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.SplitRecords.PartOutcome;
@@ -168,6 +169,7 @@ final class ReduceTask {
     state.outputHash = hash;
     state.hasChangelog = reduction.getPlanRules() != PlanRules.VERSION_1;
     output.setStateChanges(recorder.finishBatch(state));
+    OutputChecksums.addChecksums(output);
     return new PendingOutput(
         output.build(),
         reduction.summary,

@@ -1,6 +1,5 @@
 package io.tallystream.ledger;
 
-import io.tallystream.runtime.EventLoop;
 import io.tallystream.ledger.audit.AuditScrubber;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.audit.DamagedItemException;
@@ -15,6 +14,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LedgerMessage;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Requests;
+import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package io.tallystream.ledger;
 
-import io.tallystream.protocol.proto.ScrubProgress;
 import io.tallystream.api.sink.Retention;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
@@ -24,6 +23,7 @@ import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.ImageChunk;
+import io.tallystream.protocol.proto.ScrubProgress;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.ShardStatus;

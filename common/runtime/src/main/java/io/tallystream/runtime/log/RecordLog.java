@@ -40,7 +40,8 @@ public final class RecordLog implements Closeable {
    * @param maxFileBytes the size after which the next record starts a new file
    * @param maxRecycledFiles how many deleted files to keep, since overwriting one is cheaper than
    *     growing a new one
-   * @param uncached whether the files bypass the page cache after the recovery; see {@link Disk#openUncached}
+   * @param uncached whether the files bypass the page cache after the recovery; see {@link
+   *     Disk#openUncached}
    */
   public record Options(String prefix, long maxFileBytes, int maxRecycledFiles, boolean uncached) {
     public Options(String prefix, long maxFileBytes, int maxRecycledFiles) {

@@ -1,13 +1,13 @@
 package io.tallystream.runtime.log;
 
-import java.lang.reflect.Proxy;
-import io.tallystream.runtime.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.process.FileSystemDisk;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

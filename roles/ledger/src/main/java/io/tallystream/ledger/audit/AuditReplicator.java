@@ -1,6 +1,5 @@
 package io.tallystream.ledger.audit;
 
-import io.tallystream.protocol.proto.ScrubProgress;
 import io.tallystream.ledger.store.StorageTasks;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
@@ -14,6 +13,7 @@ import io.tallystream.protocol.proto.AuditReplicaResponse;
 import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LedgerMessage;
+import io.tallystream.protocol.proto.ScrubProgress;
 import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Priority;
@@ -393,7 +393,8 @@ public final class AuditReplicator {
   private void sendRequest(Host host, long requestNumber, AuditReplicaRequest.Builder request) {
     LedgerMessage.Builder message =
         LedgerMessage.newBuilder()
-            .setAuditReplicaRequest(request.setShardIndex(local.shardIndex()).setScrubId(standby ? 0 : scrubId));
+            .setAuditReplicaRequest(
+                request.setShardIndex(local.shardIndex()).setScrubId(standby ? 0 : scrubId));
     messenger
         .getRequests()
         .sendRequest(

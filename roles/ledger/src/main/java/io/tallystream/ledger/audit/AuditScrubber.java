@@ -1,12 +1,11 @@
 package io.tallystream.ledger.audit;
 
-import io.tallystream.protocol.proto.ScrubProgress;
-import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.AuditItemId;
 import io.tallystream.protocol.proto.AuditRepair;
+import io.tallystream.protocol.proto.ScrubProgress;
 import io.tallystream.protocol.proto.StoredAuditItem;
 import io.tallystream.runtime.log.CorruptDataException;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -31,6 +31,7 @@ public final class AuditScrubber {
 
   /** The usual pause between the calls of {@link #verifyItems}. */
   public static final long STEP_MILLIS = Timeouts.REPORT_MILLIS;
+
   private static final long REQUESTED_STEP_MILLIS = 20;
   private static final long STEP_BYTES = 8 << 20;
   private static final long MIN_PASS_MILLIS = 3_600_000;
@@ -74,7 +75,9 @@ public final class AuditScrubber {
   public ScrubProgress getProgress(long nowMillis) {
     Progress current = progress;
     ScrubProgress.Builder result = ScrubProgress.newBuilder().setFinishedId(current.finishedId());
-    current.passStartMillis().ifPresent(startMillis -> result.setAgeMillis(nowMillis - startMillis));
+    current
+        .passStartMillis()
+        .ifPresent(startMillis -> result.setAgeMillis(nowMillis - startMillis));
     return result.build();
   }
 
@@ -113,7 +116,8 @@ public final class AuditScrubber {
     progress =
         isAtEnd && damagedItems.isEmpty()
             ? new Progress(passScrubId, passStartMillis, false)
-            : new Progress(progress.finishedId(), progress.passStartMillis(), isRequested && !isAtEnd);
+            : new Progress(
+                progress.finishedId(), progress.passStartMillis(), isRequested && !isAtEnd);
     if (isAtEnd && nowMillis - passStartMillis.orElseThrow() >= MIN_PASS_MILLIS) {
       startPass(nowMillis);
     }

@@ -1,6 +1,5 @@
 package io.tallystream.ledger.audit;
 
-import java.util.Optional;
 import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
 
 import com.google.protobuf.ByteString;
@@ -28,6 +27,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -235,8 +235,8 @@ final class AuditState {
   /**
    * Encodes the runs of the next batch, without changing this state.
    *
-   * @param packsPromptly whether any batch may pack intervals. It must follow from the batch's plan,
-   *     since a node that records the batch again has to get the same result.
+   * @param packsPromptly whether any batch may pack intervals. It must follow from the batch's
+   *     plan, since a node that records the batch again has to get the same result.
    */
   ByteString compactRuns(RunList runs, boolean packsPromptly) {
     boolean packs =

@@ -159,7 +159,10 @@ final class BatchRecorder {
             .setCutTimeMillis(manifest.getHeader().getCutTimeMillis())
             .setRecordCount(manifest.getRecordCount())
             .setExcludedCount(manifest.getDuplicateCount())
-            .setCompactedRuns(previous.compactRuns(RunList.decodeRuns(manifest.getAcceptedRuns()), manifest.getHeader().getPlanVersion() >= PROMPT_PACKING_PLAN_VERSION))
+            .setCompactedRuns(
+                previous.compactRuns(
+                    RunList.decodeRuns(manifest.getAcceptedRuns()),
+                    manifest.getHeader().getPlanVersion() >= PROMPT_PACKING_PLAN_VERSION))
             .setTotals(ControlTotalsCheck.sumTotals(totals))
             .setPartitions(RowCodec.encodeRows(partitions))
             .setSiteCounts(RowCodec.encodeRows(siteCounts))

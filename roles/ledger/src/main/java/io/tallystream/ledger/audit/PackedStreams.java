@@ -1,21 +1,20 @@
 package io.tallystream.ledger.audit;
 
-import io.tallystream.protocol.CorrectionIds;
-import java.util.function.BiFunction;
-import java.util.Optional;
 import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
 
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.PackedIdSet;
 import io.tallystream.protocol.RunList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.Optional;
+import java.util.function.BiFunction;
 
 /**
  * The accepted sequences that have left an {@link AuditState}'s dictionary. An encoded segment is

@@ -1,11 +1,11 @@
 package io.tallystream.ledger.contract;
 
-import io.tallystream.ledger.store.StateSink;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.WriteToken;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.ledger.store.StateSink;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.AuditItem;
 import io.tallystream.protocol.proto.PartitionRows;

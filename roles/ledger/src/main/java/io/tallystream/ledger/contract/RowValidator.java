@@ -17,6 +17,7 @@ import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.OutputChecksums;
 import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.events.EventChunks;
 import io.tallystream.protocol.proto.CommitDetails;
@@ -58,6 +59,7 @@ final class RowValidator {
 
   Commit createCommit(long epoch, PartitionCommit commit) {
     PartitionOutput output = commit.getOutput();
+    OutputChecksums.checkOutput(output);
     PackedRows changedRows = checkRows(output.getRows());
     PackedRows finalRows = checkRows(output.getFinalRows());
     PackedRows rejectRows = EncodedRowsCodec.toPacked(output.getRejects());

@@ -23,7 +23,8 @@ final class OmittedRowReader {
   private final long windowBytes;
   private final Map<Integer, Window> windowsByPartition = new ConcurrentHashMap<>();
 
-  OmittedRowReader(SinkSpec spec, SinkIndex index, IntFunction<VersionReader> readers, long maxHeapBytes) {
+  OmittedRowReader(
+      SinkSpec spec, SinkIndex index, IntFunction<VersionReader> readers, long maxHeapBytes) {
     this.index = index;
     this.readers = readers;
     windowBytes = Math.min(MAX_READ_AHEAD_BYTES, maxHeapBytes) / spec.partitionCount();

@@ -59,7 +59,8 @@ final class RowTracker {
     if (!mayConcern(layer)) {
       return;
     }
-    LongArrayList hashes = layer.keys == null && remainingFilterBytes > 0 ? new LongArrayList() : null;
+    LongArrayList hashes =
+        layer.keys == null && remainingFilterBytes > 0 ? new LongArrayList() : null;
     int firstMovedSlot = Integer.MAX_VALUE;
     for (StateStep step :
         ByteStrings.parseMessage(StateChanges.parser(), log.readBytes(layer.rows)).getStepsList()) {

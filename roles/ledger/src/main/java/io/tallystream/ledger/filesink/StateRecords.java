@@ -1,10 +1,9 @@
 package io.tallystream.ledger.filesink;
 
-import io.tallystream.protocol.RowCodec;
-import io.tallystream.table.RowHashTable;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.changelog.DecodedStep;
 import io.tallystream.protocol.changelog.LookupTables;
 import io.tallystream.protocol.changelog.StateContent;
@@ -17,6 +16,7 @@ import io.tallystream.protocol.proto.StateShape;
 import io.tallystream.protocol.proto.StateStep;
 import io.tallystream.protocol.proto.SweepState;
 import io.tallystream.protocol.proto.TableLayout;
+import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -153,7 +153,9 @@ record StateRecords(SinkFiles files, LayerStack.Layers layers, long maxHeapBytes
   int visitRange(int firstSlot, Consumer<StateContent> onRange) throws IOException {
     // A compaction between two ranges may have made the state small enough for one.
     return visitRange(
-        firstSlot == 0 ? startReplay() : new Replay(Optional.empty(), scanRecords(Integer.MAX_VALUE)),
+        firstSlot == 0
+            ? startReplay()
+            : new Replay(Optional.empty(), scanRecords(Integer.MAX_VALUE)),
         firstSlot,
         onRange);
   }

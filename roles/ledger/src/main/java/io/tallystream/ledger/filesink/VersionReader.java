@@ -1,9 +1,5 @@
 package io.tallystream.ledger.filesink;
 
-import java.util.Arrays;
-import java.util.BitSet;
-import io.tallystream.ledger.store.StateSink;
-import io.tallystream.table.RowHashTable;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
@@ -16,6 +12,7 @@ import io.tallystream.ledger.filesink.LayerStack.Layers;
 import io.tallystream.ledger.store.KeyMinimum;
 import io.tallystream.ledger.store.KeyRange;
 import io.tallystream.ledger.store.RowMerger;
+import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StateSink.PublishedState;
 import io.tallystream.ledger.store.StateSink.TotalsPage;
 import io.tallystream.protocol.changelog.StateContent;
@@ -25,11 +22,14 @@ import io.tallystream.protocol.proto.SortedRun;
 import io.tallystream.protocol.proto.StatePosition;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.log.CorruptDataException;
+import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -168,7 +168,9 @@ final class VersionReader {
         rows -> {
           BitSet omitted = new BitSet();
           omitted.set(0, rows.getRowCount());
-          for (int row = filter.findMatch(rows, 0); row >= 0; row = filter.findMatch(rows, row + 1)) {
+          for (int row = filter.findMatch(rows, 0);
+              row >= 0;
+              row = filter.findMatch(rows, row + 1)) {
             omitted.clear(row);
           }
           appendChunk(rows, omitted, chunks);
@@ -190,7 +192,8 @@ final class VersionReader {
     if (keyPosition == 0 && !range.equals(KeyRange.ALL) && !filter.fieldIndexes().isEmpty()) {
       Optional<List<PackedRows>> matches =
           readMatchesWithinLimit(
-              new PartitionIndex.Version(version.partition(), version.keyed(), Layers.NONE), filter);
+              new PartitionIndex.Version(version.partition(), version.keyed(), Layers.NONE),
+              filter);
       if (matches.isPresent()) {
         return new TotalsPage(removeStateKeys(matches.get(), version.state()), 0);
       }
@@ -502,7 +505,8 @@ final class VersionReader {
         if (lookup && keys == null) {
           delta.keys =
               new BloomFilter(
-                  BloomFilter.hashKeys(decodeKeys(rows, partitionKeySchema), schemas.partitionFieldCount()));
+                  BloomFilter.hashKeys(
+                      decodeKeys(rows, partitionKeySchema), schemas.partitionFieldCount()));
         }
       }
     }

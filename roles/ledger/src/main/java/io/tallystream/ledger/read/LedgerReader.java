@@ -1,6 +1,5 @@
 package io.tallystream.ledger.read;
 
-import java.util.function.BiConsumer;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.PackedRows;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -262,7 +262,8 @@ public final class LedgerReader {
     openScan(
         query,
         (schema, chunks) -> chunks,
-        scan -> collectPages(scan, new Columns(scan.getSchema(), 0), appendRows, onSuccess, onFailure),
+        scan ->
+            collectPages(scan, new Columns(scan.getSchema(), 0), appendRows, onSuccess, onFailure),
         onFailure);
   }
 

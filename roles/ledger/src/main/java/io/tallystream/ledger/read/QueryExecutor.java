@@ -1,7 +1,5 @@
 package io.tallystream.ledger.read;
 
-import io.tallystream.runtime.FeatureLevel;
-import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.sink.KeyFilter;
@@ -25,6 +23,8 @@ import io.tallystream.protocol.proto.ShardProgress;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.FeatureLevel;
+import io.tallystream.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;

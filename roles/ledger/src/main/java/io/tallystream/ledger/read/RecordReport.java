@@ -1,6 +1,5 @@
 package io.tallystream.ledger.read;
 
-import io.tallystream.api.sink.PackedRows;
 import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
 import static io.tallystream.ledger.store.EncodedRowsCodec.decodeRows;
 
@@ -9,6 +8,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.sink.PackedRows;
 import io.tallystream.ledger.audit.AuditSchemas;
 import io.tallystream.ledger.audit.RejectExport.AddedField;
 import io.tallystream.ledger.read.LedgerReader.Table;

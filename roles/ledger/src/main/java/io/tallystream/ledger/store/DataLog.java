@@ -1,6 +1,5 @@
 package io.tallystream.ledger.store;
 
-import java.util.Comparator;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.protocol.proto.RecordReference;
@@ -14,6 +13,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 
@@ -93,7 +93,9 @@ public final class DataLog implements Closeable {
     return runRead(() -> log.readRecord(toLocation(reference)));
   }
 
-  /** Reads synced records from the device, not the page cache, and throws like {@link #readBytes}. */
+  /**
+   * Reads synced records from the device, not the page cache, and throws like {@link #readBytes}.
+   */
   public void verifyRecords(List<RecordReference> references) throws IOException {
     List<RecordLocation> locations =
         references.stream()

@@ -93,7 +93,6 @@ public final class RowMerger {
     encodeFullChunks();
   }
 
-
   public List<PackedRows> encodeChunks() {
     int rowCount = pendingRows.getRowCount();
     for (int start = 0; start < rowCount; ) {

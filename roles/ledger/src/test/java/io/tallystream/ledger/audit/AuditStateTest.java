@@ -122,7 +122,8 @@ class AuditStateTest {
     RunList runs = new RunList();
     runs.addRun(siteId, streamId, sequence, 1, 0);
     state.applySummary(
-        BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs, false)).build(), decoded);
+        BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs, false)).build(),
+        decoded);
   }
 
   @Property(tries = 200, seed = "1")
@@ -192,7 +193,8 @@ class AuditStateTest {
       }
       for (AuditState state : List.of(packed, unpacked)) {
         state.applySummary(
-            BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs, false)).build(), decoded);
+            BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(runs, false)).build(),
+            decoded);
       }
     }
     AuditState restored = restoreCheckpoint(packed);

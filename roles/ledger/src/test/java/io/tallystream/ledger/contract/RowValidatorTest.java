@@ -3,6 +3,7 @@ package io.tallystream.ledger.contract;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Digits;
@@ -14,10 +15,14 @@ import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.RowMerger;
+import io.tallystream.ledger.store.StateCommit;
+import io.tallystream.protocol.OutputChecksums;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.protocol.proto.StateChanges;
+import io.tallystream.protocol.proto.StateStep;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -70,6 +75,46 @@ class RowValidatorTest {
                 EncodedRowsCodec.toPacked(encoded.toBuilder().setRowCount(1 << 30).build())
                     .decodeInto(rejects))
         .isInstanceOf(MalformedDataException.class);
+  }
+
+  @Test
+  void refusesTotalsThatChangedAfterTheReducerEncodedThem() {
+    PartitionOutput.Builder output =
+        PartitionOutput.newBuilder()
+            .setRows(encodeTotal(2))
+            .setFinalRows(encodeTotal(4))
+            .setStateChanges(encodeChanges(6));
+    OutputChecksums.addChecksums(output);
+    assertThat(createCommit(output).commit().rows().rowCount()).isOne();
+
+    assertThat(
+            List.of(
+                output.clone().setRows(encodeTotal(3)),
+                output.clone().setFinalRows(encodeTotal(5)),
+                output.clone().setStateChanges(encodeChanges(7))))
+        .allSatisfy(
+            damaged ->
+                assertThatThrownBy(() -> createCommit(damaged))
+                    .isInstanceOf(MalformedDataException.class)
+                    .hasMessageContaining("_checksum"));
+  }
+
+  private static StateCommit createCommit(PartitionOutput.Builder output) {
+    return new RowValidator(SCHEMAS)
+        .createStateCommit(1, PartitionCommit.newBuilder().setOutput(output).build());
+  }
+
+  private static EncodedRows encodeTotal(long total) {
+    Columns rows = new Columns(SCHEMA, 0);
+    EncodedRowsCodec.appendValues(rows, Digits.encodeDigits("1"), total);
+    return RowCodec.encodeRows(rows);
+  }
+
+  private static ByteString encodeChanges(long total) {
+    return StateChanges.newBuilder()
+        .addSteps(StateStep.newBuilder().setAppendedRows(encodeTotal(total)))
+        .build()
+        .toByteString();
   }
 
   private static PackedRows createMutatedRows(Random random) {

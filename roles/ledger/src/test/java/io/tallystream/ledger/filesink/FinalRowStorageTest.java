@@ -1,8 +1,5 @@
 package io.tallystream.ledger.filesink;
 
-import io.tallystream.protocol.RowCodec;
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.ByteSlice;
@@ -24,6 +21,7 @@ import io.tallystream.ledger.store.KeyMinimum;
 import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StoreContext;
+import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.changelog.TableLayouts;
 import io.tallystream.protocol.proto.StateChanges;
 import io.tallystream.protocol.proto.StateShape;
@@ -34,10 +32,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,7 +99,8 @@ class FinalRowStorageTest {
   void scansAStateOfZerosInPagesThatFitInAMerge() throws IOException {
     int rowCount = 2_000;
     schema =
-        new Schema(IntStream.range(0, 200).mapToObj(index -> Field.ofInteger("f" + index)).toList());
+        new Schema(
+            IntStream.range(0, 200).mapToObj(index -> Field.ofInteger("f" + index)).toList());
     Columns rows = new Columns(schema, 0);
     rows.addRows(rowCount);
     Arrays.setAll(rows.getColumn(0), row -> row);

@@ -148,6 +148,7 @@ final class AttemptsAgree implements Invariant {
   private static PartitionOutput omitRows(PartitionOutput output) {
     return output.toBuilder()
         .clearRows()
+        .clearRowsChecksum()
         .setOmittedRowCount(output.getOmittedRowCount() + output.getRows().getRowCount())
         .build();
   }

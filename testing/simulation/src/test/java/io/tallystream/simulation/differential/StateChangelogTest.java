@@ -347,13 +347,15 @@ class StateChangelogTest {
         assertSameRows(
             sink.readTotals(batch, partition, new KeyFilter(List.of(), new Columns(schema, 0))),
             expected);
-        assertSameRows(scanPages(partition, new KeyFilter(List.of(), new Columns(schema, 0))), expected);
+        assertSameRows(
+            scanPages(partition, new KeyFilter(List.of(), new Columns(schema, 0))), expected);
         int lastKeyField = scenario.schemas.keyFieldCount() - 1;
         for (List<Object> row : expected.subList(0, Math.min(1, expected.size()))) {
           assertSameRows(
               scanPages(
                   partition,
-                  new KeyFilter(List.of(lastKeyField), TestRows.createColumns(schema, List.of(row)))),
+                  new KeyFilter(
+                      List.of(lastKeyField), TestRows.createColumns(schema, List.of(row)))),
               expected.stream()
                   .filter(other -> other.get(lastKeyField).equals(row.get(lastKeyField)))
                   .toList());

@@ -1,0 +1,13 @@
+# A bit that flipped in a waiting commit changed a total for good
+
+An independent, model-run test of storage showed it with a proxy that changed one bit and renewed the message's checksum, as faulty memory would. The ledger published the wrong total without an alarm,
+and the partition's next worker adopted it.
+
+Nothing covered the encoded totals between the reducer and the message's checksum, although a commit stays in the worker's memory until the ledger confirms it.
+
+The reducer now computes `OutputChecksums` as soon as it has encoded the totals, and the ledger refuses a commit that does not match. That is a `checksum_conflict`, after which the batch is computed again.
+
+**What remains:** a bit that flips in the reducer's table, or in the ledger between this check and its own record's checksum, is still not detected. Faulty memory stays outside the fault model.
+A digest that is a sum over rows would move that boundary, but every batch would have to hash the earlier value of each changed row.
+
+`RowValidatorTest.refusesTotalsThatChangedAfterTheReducerEncodedThem` shows it. Cost: one CRC-32C of each commit on both sides, and 12 bytes. Release 0.4.0 ignores the fields.
