@@ -1,4 +1,4 @@
-"""D31. Site 2 is cut off for longer than watermark_idle_timeout and the allowed lateness, while site 1 continues. The records that it
+"""Site 2 is cut off for longer than watermark_idle_timeout and the allowed lateness, while site 1 continues. The records that it
 kept become late, and their corrections are late again. The timeout is lowered to 5 s, and the windows are 2 s long, only to save time.
 
 --control sends the records of site 2 at once."""

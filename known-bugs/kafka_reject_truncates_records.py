@@ -1,4 +1,4 @@
-"""D10. One message has 50 records that the source cannot bill, here a JSON array. Its single reject keeps only the first 1,365 characters, and the offset is committed.
+"""One message has 50 records that the source cannot bill, here a JSON array. Its single reject keeps only the first 1,365 characters, and the offset is committed.
 Once Kafka has deleted the message, most of that usage exists nowhere. With the argument `no_ids`, the message is JSON Lines without ids, under `--missing-ids=offset`.
 
 --control sends the records with ids as JSON Lines."""

@@ -35,12 +35,15 @@ public final class FieldListSender {
         TallyClient.connect(options, new SpoolOptions(Path.of(arguments[2]), 1 << 20))) {
       for (; storedCount < Integer.parseInt(arguments[3]); storedCount++) {
         RecordBatch batch =
-            new RecordBatch(schema).addRecord(Map.of("account", 1, "amount", 10, "note", "roaming"));
+            new RecordBatch(schema)
+                .addRecord(Map.of("account", 1, "amount", 10, "note", "roaming"));
         client.sendRecords(client.assignIds(1, batch)).join();
         Thread.sleep(100);
       }
       client.flush(Duration.ofSeconds(20));
-    } catch (SendException | java.util.concurrent.CompletionException | java.io.IOException failure) {
+    } catch (SendException
+        | java.util.concurrent.CompletionException
+        | java.io.IOException failure) {
       System.err.println(failure);
     }
     System.out.println(storedCount);

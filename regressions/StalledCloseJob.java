@@ -3,7 +3,10 @@ package com.example;
 import io.tallystream.api.data.*;
 import io.tallystream.api.job.*;
 
-/** Sums amounts by account and period. Without the option "fixed", a record with defect=1 overflows the stack. */
+/**
+ * Sums amounts by account and period. Without the option "fixed", a record with defect=1 overflows
+ * the stack.
+ */
 public final class StalledCloseJob implements Job {
   static final Field ACCOUNT = Field.ofInteger("account");
   static final Field PERIOD = Field.ofDate("period");
