@@ -1,5 +1,9 @@
 package io.tallystream.metering;
 
+import java.util.stream.IntStream;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Random;
 import static io.tallystream.engine.testkit.JobTester.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -182,6 +186,42 @@ class SessionTotalsJobTest {
             createRow("a = b", DECEMBER, 0, 3000, 3000, 2),
             createRow("a = b", JANUARY, 0, 500, 500, 1),
             createRow("current", JANUARY, 0, 500, 500, 1));
+  }
+
+  @Test
+  void orderOfUpdatesAndAccountChangesLeavesNoNegativeRowAndTheSameMonths() {
+    Random random = new Random(1);
+    List<Runnable> updates = new ArrayList<>();
+    for (int subscriber = 1; subscriber <= 50; subscriber++) {
+      String subscriberId = Integer.toString(subscriber);
+      for (int month = 0; month < 4; month++) {
+        for (int day = 1; day <= 3; day++) {
+          Instant time =
+              JANUARY.minusMonths(4 - month).plusDays(day).atStartOfDay().toInstant(ZoneOffset.UTC);
+          long counterBytes = 300L * month + 100L * day;
+          updates.add(
+              () ->
+                  tester.addRecord(
+                      subscriberId, time, 0, counterBytes, 0, "session", LocalDate.EPOCH));
+        }
+      }
+    }
+    Collections.shuffle(updates, random);
+    for (int start = 0; start < updates.size(); start += 50) {
+      String accountPrefix = "account " + start + "/";
+      tester.loadLookupTable(
+          SessionTotalsJob.ACCOUNTS,
+          IntStream.rangeClosed(1, 50)
+              .mapToObj(index -> createRow(Integer.toString(index), accountPrefix + index))
+              .toList());
+      updates.subList(start, start + 50).forEach(Runnable::run);
+      assertThat(tester.runBatch().rejects()).isEmpty();
+    }
+
+    assertThat(tester.getLedgerRows()).hasSize(200).allMatch(row -> row.get(4).equals(300L));
+    assertThat(tester.getLedgerRows("accounts")).allMatch(row -> (Long) row.get(3) >= 0);
+    assertThat(tester.getLedgerRows("accounts").stream().mapToLong(row -> (Long) row.get(3)).sum())
+        .isEqualTo(200 * 300);
   }
 
   @Test
