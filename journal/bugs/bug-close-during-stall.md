@@ -8,6 +8,8 @@ The leader now marks each upgrade that raises a `KeyBound`. In a trial, that alo
 So a close is planned only when every earlier batch has a publication intent, which no replan can change. The leader plans no other batch while it waits. A repairing upgrade passes a waiting close, which is then refused as outdated.
 The retry of a waiting command is not refused, because the refusal says that nothing was changed.
 
+A later test found that the command waited for acknowledged records only if the option had a known name. Under another name, 100 of them were rejected. The leader now tells the command that an upgrade closes keys, and the command waits and submits it again (`regressions/renamed_bound_rejects_acknowledged_records.py`).
+
 Giving the stalled batches the new code with their earlier bound was not chosen. A bound can come from any option, so the leader would have to invent job versions, in a new log format.
 
 The cost: a close delays planning until the planned batches are committed, and at most for the command's `--timeout`. A close that release 0.4 has already planned behind a stalled batch still blocks the repair.

@@ -133,10 +133,9 @@ final class JobCommand {
           Stream.of(KeyBound.CLOSED_THROUGH, SessionTotalsJob.SESSIONS_CLOSED_THROUGH)
               .filter(parameterChanges::containsKey)
               .toList();
-      if (!boundNames.isEmpty() && !client.waitUntilInputIsPlanned()) {
-        throw new ClusterException(
-            "acknowledged records may still be without a batch, and %s could reject them; see 'tally cluster status', or raise --timeout (nothing was changed)"
-                .formatted(String.join(" and ", boundNames)));
+      if (!boundNames.isEmpty()) {
+        // A leader of release 0.4 does not report that an upgrade closes keys.
+        client.waitBeforeClosingKeys(String.join(" and ", boundNames));
       }
       client.waitForUpgrade(
           client.upgradeJob(

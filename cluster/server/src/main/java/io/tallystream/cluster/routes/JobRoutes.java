@@ -45,6 +45,12 @@ public final class JobRoutes {
   public static final String JOB_PATH = "/v1/job";
   public static final String COMMANDS_PATH = "/v1/commands";
 
+  /**
+   * The query parameter of a sender that has not waited for acknowledged input. For an upgrade that
+   * closes keys, the answer then has a field of this name instead of a batch, and nothing changes.
+   */
+  public static final String DEFER_CLOSE_NAME = "defer_close";
+
   /** A browser cannot send this type to another origin without a preflight request. */
   public static final String COMMAND_MEDIA_TYPE = "application/x-protobuf";
 
@@ -188,9 +194,7 @@ public final class JobRoutes {
             }
             return validator.validateCommand(command, version, jar, loadedTables);
           },
-          valid ->
-              findRefusal(valid)
-                  .ifPresentOrElse(responder::sendResponse, () -> submitCommand(valid, responder)),
+          valid -> findRefusal(valid).or(() -> findDeferral(request, valid)).ifPresentOrElse(responder::sendResponse, () -> submitCommand(valid, responder)),
           responder);
     }
   }
@@ -222,6 +226,13 @@ public final class JobRoutes {
             sourceName ->
                 HttpResponse.createError(
                     409, "nothing was closed, because " + FileKeys.describeUnfinished(sourceName)));
+  }
+
+  private static Optional<HttpResponse> findDeferral(HttpRequest request, ControlCommand command) {
+    return request
+        .findQueryParameter(DEFER_CLOSE_NAME)
+        .filter(value -> JobCommands.closesPeriod(command))
+        .map(value -> HttpResponse.createJson(200, "{\"" + DEFER_CLOSE_NAME + "\": true}"));
   }
 
   private void submitCommand(ControlCommand command, HttpResponder responder) {

@@ -110,7 +110,26 @@ public final class JobClient {
     JobParameters parameters =
         new JobParameters(current.parameters()).withChanges(parameterChanges);
     upgrade.setVersion(JobVersions.createVersion(current.version() + 1, name, jarHash, parameters));
-    return submitCommand(JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade.build()));
+    ControlCommand command = JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade.build());
+    // Only the leader's validation shows whether the new code or options raise a bound of closeBy.
+    JsonNode answer =
+        callLeader(
+            JobRoutes.COMMANDS_PATH + "?" + JobRoutes.DEFER_CLOSE_NAME + "=true",
+            encodeCommand(command));
+    if (!answer.has(JobRoutes.DEFER_CLOSE_NAME)) {
+      return answer.path("batch").asLong();
+    }
+    waitBeforeClosingKeys("the bound of closeBy");
+    return submitCommand(command);
+  }
+
+  /** Returns once all input that is acknowledged by now is planned, before a bound rises. */
+  public void waitBeforeClosingKeys(String boundName) {
+    if (!waitUntilInputIsPlanned()) {
+      throw new ClusterException(
+          "acknowledged records may still be without a batch, and %s could reject them; see 'tally cluster status', or raise --timeout (nothing was changed)"
+              .formatted(boundName));
+    }
   }
 
   /** Returns once all input that is acknowledged by now is planned. */
