@@ -6,7 +6,6 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.KeyBound;
 import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cli.send.InputFile;
-import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.cluster.admin.job.LookupTableReader;
 import io.tallystream.cluster.admin.job.LookupTableUpload;

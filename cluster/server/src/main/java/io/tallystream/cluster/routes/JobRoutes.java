@@ -194,7 +194,10 @@ public final class JobRoutes {
             }
             return validator.validateCommand(command, version, jar, loadedTables);
           },
-          valid -> findRefusal(valid).or(() -> findDeferral(request, valid)).ifPresentOrElse(responder::sendResponse, () -> submitCommand(valid, responder)),
+          valid ->
+              findRefusal(valid)
+                  .or(() -> findDeferral(request, valid))
+                  .ifPresentOrElse(responder::sendResponse, () -> submitCommand(valid, responder)),
           responder);
     }
   }

@@ -110,7 +110,8 @@ public final class JobClient {
     JobParameters parameters =
         new JobParameters(current.parameters()).withChanges(parameterChanges);
     upgrade.setVersion(JobVersions.createVersion(current.version() + 1, name, jarHash, parameters));
-    ControlCommand command = JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade.build());
+    ControlCommand command =
+        JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade.build());
     // Only the leader's validation shows whether the new code or options raise a bound of closeBy.
     JsonNode answer =
         callLeader(

@@ -329,6 +329,9 @@ public final class LocalCluster {
             launchOptions,
             processes.hasPidFile(node.name()) ? PORT_RELEASE_TIMEOUT : Duration.ZERO);
       }
+      if (isFirstStart() && stoppedNodes.equals(config.spec().nodes())) {
+        NewJobOptions.completeFile(config);
+      }
       for (NodeSpec node : stoppedNodes) {
         List<String> command = new ArrayList<>(launchOptions.commandPrefix().apply(node));
         List<String> jvmOptions = new ArrayList<>(launchOptions.jvmOptions().apply(node));
