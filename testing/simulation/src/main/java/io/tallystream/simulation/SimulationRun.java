@@ -60,6 +60,7 @@ public final class SimulationRun {
           "input_uncopied",
           "input_unreadable",
           "input_unreported",
+          "lineage_missing",
           "ledger_alarms_unknown",
           "ledger_copy_missing",
           "ledger_link_broken",

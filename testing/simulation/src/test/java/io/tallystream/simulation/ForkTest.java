@@ -428,6 +428,70 @@ class ForkTest extends ScenarioTestBase {
     assertStopped("ledger-0");
   }
 
+  @SeededTest
+  void answersNoReadFromStaleSideThatEmptiedCoordinatorsJoin(long seed) {
+    assertNoStaleSideContinues(seed, /* emptied= */ true);
+  }
+
+  @SeededTest
+  void answersNoReadFromStaleSideThatRolledBackCoordinatorsJoin(long seed) {
+    assertNoStaleSideContinues(seed, /* emptied= */ false);
+  }
+
+  @SeededTest
+  void refusesResumeBesideEmptiedCoordinator(long seed) {
+    startCluster(seed);
+    List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
+    ActiveFault isolation = separateFromOtherNodes(coordinators.subList(0, 1));
+    run.waitForBatches(10);
+    ActiveFault absence = faults.killNodes(coordinators.subList(2, 3));
+    wipeNodes(coordinators.subList(1, 2));
+    isolation.endFault();
+    simulator.runFor(10_000);
+
+    Optional<String> refusal =
+        coordinators.get(1).callCoordinator(role -> role.resumeWithout(List.of("coordinator-2")));
+
+    assertThat(refusal).get().asString().contains("coordinator-1 started on an empty or damaged");
+    absence.endFault();
+    run.finishRun();
+  }
+
+  private void assertNoStaleSideContinues(long seed, boolean emptied) {
+    shape.setShardCount(2).setWorkerCount(4);
+    startCluster(seed);
+    run.waitUntil("full replication", cluster::isFullyReplicated);
+    // A leader would keep an uncommitted plan, which the invariants take for a second one.
+    List<SimulatedNode> damaged = new ArrayList<>(cluster.listNodes(Role.COORDINATOR));
+    SimulatedNode follower = damaged.remove(damaged.get(0).equals(getLeader()) ? 1 : 0);
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(damaged);
+    List<SimulatedNode> staleSide =
+        new ArrayList<>(
+            List.of(follower, cluster.listNodes(Role.LEDGER).get(0), getWorker(0), getWorker(2)));
+    ActiveFault firstPartition = separateFromOtherNodes(staleSide);
+    run.waitForBatches(20);
+    ActiveFault outage = faults.killNodes(damaged);
+    staleSide.addAll(damaged);
+    ActiveFault secondPartition = separateFromOtherNodes(staleSide);
+    firstPartition.endFault();
+    simulator.runFor(3_000);
+    long readCount = getCount("ledger_read_status_200");
+
+    if (emptied) {
+      wipeNodes(damaged);
+    } else {
+      restoreDisks(backup, List.of());
+    }
+    outage.endFault();
+
+    assertThat(waitForAlarm("Started nodes refuse")).contains("worker-1, worker-3, ledger-1");
+    assertThat(getCount("ledger_read_status_200")).isEqualTo(readCount);
+    secondPartition.endFault();
+    waitForAlarm(ALARM);
+    new ForkPhase(run).resolveFork();
+    run.finishRun();
+  }
+
   /** Returns the replaced disks, once the cluster has stopped at the fork. */
   private Map<SimulatedNode, SimulatedDisk.Image> restoreCoordinatorsUnderRunningWorkers() {
     List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);

@@ -18,6 +18,7 @@ import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults.ActiveFault;
 import io.tallystream.simulation.fault.FileEdits;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
+import io.tallystream.simulation.runtime.SimulatedDisk;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
 import java.io.IOException;
@@ -75,14 +76,59 @@ class MembershipTest extends ScenarioTestBase {
   }
 
   @SeededTest
-  void restartedWorkerNeedsConfirmedPeerWithoutCoordinators(long seed) {
-    shape.setWorkerCount(2);
+  void removedWorkerAcknowledgesNothingWithEmptiedPeer(long seed) {
+    assertNoInputBesideRemovedWorker(seed, /* emptied= */ true);
+  }
+
+  @SeededTest
+  void removedWorkerAcknowledgesNothingWithRolledBackPeer(long seed) {
+    assertNoInputBesideRemovedWorker(seed, /* emptied= */ false);
+  }
+
+  private void assertNoInputBesideRemovedWorker(long seed, boolean emptied) {
+    shape.setWorkerCount(5);
+    startCluster(seed);
+    SimulatedNode unaware = getWorker(2);
+    SimulatedNode peer = getWorker(3);
+    List<SimulatedNode> pair = List.of(unaware, peer);
+    SimulatedDisk.Image backup = peer.getHost().getDisk().copyImage();
+    ActiveFault firstIsolation = separateFromOtherNodes(List.of(unaware));
+    List<SimulatedNode> removed = new ArrayList<>();
+    faults.getResizer().removeLostWorker(unaware, () -> removed.add(unaware));
+    run.waitUntil("the removal", () -> !removed.isEmpty());
+
+    separateSitesFrom(
+        cluster.listNodes(Role.WORKER).stream().filter(node -> !pair.contains(node)).toList());
+    ActiveFault outage = faults.killNodes(List.of(peer));
+    separateFromOtherNodes(pair);
+    firstIsolation.endFault();
+    simulator.runFor(2_000);
+    int acknowledgedCount = getAcknowledgedCount();
+    recordDamage(peer);
+    if (emptied) {
+      peer.getHost().getDisk().wipeDisk();
+    } else {
+      peer.getHost().getDisk().restoreImage(backup);
+    }
+    outage.endFault();
+    simulator.runFor(30_000);
+
+    assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+  }
+
+  @SeededTest
+  void restartedWorkerNeedsConfirmedPeersWithoutCoordinators(long seed) {
+    shape.setWorkerCount(3);
     startCluster(seed);
     ActiveFault outage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
-    for (SimulatedNode worker : cluster.listNodes(Role.WORKER)) {
-      faults.killNodes(List.of(worker)).endFault();
+    for (int index = 0; index < 3; index++) {
+      faults.killNodes(List.of(getWorker(index))).endFault();
+      simulator.runFor(2_000);
+      // Every acknowledgement now needs a copy on the restarted worker.
+      ActiveFault isolation = separateFromOtherNodes(List.of(getWorker((index + 1) % 3)));
       int count = getAcknowledgedCount();
       run.waitUntil("input after the restart", () -> getAcknowledgedCount() > count + 100);
+      isolation.endFault();
     }
 
     faults.killNodes(cluster.listNodes(Role.WORKER)).endFault();

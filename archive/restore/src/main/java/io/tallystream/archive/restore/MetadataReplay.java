@@ -11,6 +11,7 @@ import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.archive.ArchiveLayout;
 import io.tallystream.protocol.archive.InvalidArchiveException;
 import io.tallystream.protocol.archive.ManifestChain;
+import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.proto.ArchiveChange;
 import io.tallystream.protocol.proto.ArchiveManifest;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -99,7 +100,11 @@ final class MetadataReplay {
     MetadataSnapshot.Builder restored =
         former.toBuilder()
             .setMembership(
-                Membership.newBuilder().setFeatureLevel(former.getMembership().getFeatureLevel()))
+                Membership.newBuilder()
+                    .setVersion(
+                        Members.getBaseVersion(
+                            metadata.getTimeline().getResolution().getHistoryNumber()))
+                    .setFeatureLevel(former.getMembership().getFeatureLevel()))
             .clearLedgerView()
             .setWorkerDisks(former.getWorkerDisks().toBuilder().clearVersions())
             // The terms and indexes of the former Raft log are not comparable with the new one's.
@@ -160,7 +165,8 @@ final class MetadataReplay {
     appendEntry(
         branchId,
         MetadataEntry.newBuilder()
-            .setForkResolution(new TimelineView(metadata).createResolution(claim.getTimeline())));
+            .setForkResolution(
+                new TimelineView(metadata).createRestoreResolution(claim.getTimeline())));
     ArchiveChange.Start.Builder start =
         ArchiveChange.Start.newBuilder().setUrl(url).setPosition(ManifestChain.getPosition(claim));
     appendEntry(

@@ -9,7 +9,8 @@ import java.util.Map;
 
 /**
  * The ledger nodes in a {@link Membership}. A name is never reused and its state only advances, so
- * two lists can be merged whichever log they come from. See journal/ledger-membership.md.
+ * two lists of one generation can be merged whichever log they come from. See
+ * journal/ledger-membership.md.
  */
 public final class LedgerMembers {
   private static final List<State> STATE_ORDER =

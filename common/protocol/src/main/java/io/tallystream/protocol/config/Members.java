@@ -22,6 +22,16 @@ public final class Members {
     return membership.getDefinitionCount() > 0;
   }
 
+  /** Returns the timeline of the restore that a membership of {@code version} follows, or 0. */
+  public static int getGeneration(long version) {
+    return (int) (version >>> Integer.SIZE);
+  }
+
+  /** Returns a version between those of earlier generations and those of {@code generation}. */
+  public static long getBaseVersion(int generation) {
+    return (long) generation << Integer.SIZE;
+  }
+
   public static int getFeatureLevel(Membership membership) {
     return Math.max(FeatureLevel.BASE_LEVEL, membership.getFeatureLevel());
   }

@@ -34,8 +34,9 @@ import java.util.function.Supplier;
  * One node's knowledge of the logged configuration; see journal/logged-configuration.md.
  *
  * <p>The disk may be old, so each start needs a confirmation, from a majority of the coordinators
- * or from a confirmed worker. Neither needs a leader. The requests also tell the leader what this
- * node's file says. A node whose file has another {@link ClusterDefinition} halts.
+ * or from confirmed workers of two failure domains. Neither needs a leader. The requests also tell
+ * the leader what this node's file says. A node whose file has another {@link ClusterDefinition}
+ * halts.
  */
 public final class MembershipTracker {
   private static final long MIN_RETRY_INTERVAL_MILLIS = 100;
@@ -49,6 +50,7 @@ public final class MembershipTracker {
   private final List<String> coordinatorNames;
   private final long nonce;
   private final Set<String> respondedCoordinators = new HashSet<>();
+  private final Set<String> respondedWorkers = new HashSet<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private Supplier<List<BlockInterval>> heldBlocks = List::of;
   private Consumer<MembershipRequest> requestListener = request -> {};
@@ -112,7 +114,7 @@ public final class MembershipTracker {
     if (ownNode.role() == Role.COORDINATOR) {
       messenger.setHandler(
           Envelope.BodyCase.LEDGER_MEMBERS,
-          (sender, envelope) -> mergeLedgerMembers(envelope.getLedgerMembers().getMembersList()));
+          (sender, envelope) -> handleLedgerMembers(envelope.getLedgerMembers()));
     }
     runTick();
   }
@@ -159,8 +161,11 @@ public final class MembershipTracker {
       return;
     }
     lastCommitted = committed;
+    boolean sharesGeneration = Members.getGeneration(committed.getVersion()) == getGeneration();
     if (committed.getVersion() <= membership.getVersion()) {
-      mergeLedgerMembers(LedgerMembers.listMembers(cluster, committed));
+      if (sharesGeneration) {
+        mergeLedgerMembers(LedgerMembers.listMembers(cluster, committed));
+      }
       return;
     }
     Optional<NodeRefusedException> refusal = findRefusal(committed);
@@ -170,7 +175,7 @@ public final class MembershipTracker {
     }
     // A restored log may have lost changes of the ledger nodes, which the leader learns from these.
     membership =
-        Members.isLogged(membership)
+        Members.isLogged(membership) && sharesGeneration
             ? LedgerMembers.mergeMembers(committed, LedgerMembers.listMembers(cluster, membership))
             : committed;
     updatePeers();
@@ -183,6 +188,16 @@ public final class MembershipTracker {
     if (!confirmed && Members.isLogged(membership)) {
       confirmed = true;
       notifyListeners();
+    }
+  }
+
+  private int getGeneration() {
+    return Members.getGeneration(membership.getVersion());
+  }
+
+  private void handleLedgerMembers(LedgerMemberList list) {
+    if (list.getGeneration() >= getGeneration()) {
+      mergeLedgerMembers(list.getMembersList());
     }
   }
 
@@ -322,7 +337,9 @@ public final class MembershipTracker {
       Envelope.Builder list =
           Envelope.newBuilder()
               .setLedgerMembers(
-                  LedgerMemberList.newBuilder().addAllMembers(messenger.getLedgerMembers()));
+                  LedgerMemberList.newBuilder()
+                      .setGeneration(getGeneration())
+                      .addAllMembers(messenger.getLedgerMembers()));
       coordinatorNames.forEach(name -> messenger.sendMessage(name, list));
     }
     if (!confirmed && ownNode.role() == Role.WORKER) {
@@ -373,11 +390,23 @@ public final class MembershipTracker {
       return;
     }
     applyMembership(response.getMembership());
-    if (fromCoordinator) {
-      respondedCoordinators.add(sender);
-    }
-    if (!fromCoordinator || respondedCoordinators.size() > coordinatorNames.size() / 2) {
+    (fromCoordinator ? respondedCoordinators : respondedWorkers).add(sender);
+    if (!confirmed
+        && (respondedCoordinators.size() > coordinatorNames.size() / 2 || hasRespondedDomains())) {
       confirmMembership();
     }
+  }
+
+  /**
+   * One worker may have been removed while it was cut off. Of two in different domains, the one
+   * that stayed longer knows of the other's removal, because a drain waits for it.
+   */
+  private boolean hasRespondedDomains() {
+    return Members.listActiveWorkers(cluster, membership).stream()
+            .filter(worker -> respondedWorkers.contains(worker.name()))
+            .map(NodeSpec::domain)
+            .distinct()
+            .count()
+        >= cluster.getDurableDomainCount();
   }
 }

@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.log;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.proto.RaftLogOrigin;
 import io.tallystream.protocol.proto.TimelineMark;
 import java.util.List;
 import java.util.Optional;
@@ -96,6 +97,15 @@ public interface MetadataLog {
    * @return why this is refused, or empty
    */
   Optional<String> resumeWithout(List<String> peerNames);
+
+  /** On the leader, returns the best origin that the logs of a majority of the members have. */
+  RaftLogOrigin getMajorityOrigin();
+
+  /**
+   * Records that this leader's log has lost no committed entry. Its origin, and that of each member
+   * that catches up with it, is then verified until that member's next start.
+   */
+  void markVerified();
 
   /** Returns the last batch that the log had at this start, whether or not it is applied. */
   TimelineMark getRecoveredAllocationMark();

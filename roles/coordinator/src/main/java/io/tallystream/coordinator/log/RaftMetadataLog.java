@@ -6,6 +6,7 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.BusyNotice;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.RaftLogOrigin;
 import io.tallystream.protocol.proto.RaftMessage;
 import io.tallystream.protocol.proto.RaftPong;
 import io.tallystream.protocol.proto.RaftPosition;
@@ -57,6 +58,7 @@ public final class RaftMetadataLog implements MetadataLog {
   private final LogMetrics metrics;
   private final RestartGate gate;
   private final PeerMonitor peerMonitor;
+  private final LogOriginTracker origins;
   private final RepeatFilter repeats = new RepeatFilter();
   private final Set<String> peersAwaitingBarrier = new HashSet<>();
 
@@ -76,6 +78,9 @@ public final class RaftMetadataLog implements MetadataLog {
 
   /** Whether the start recovered entries and detected no loss of any. */
   private boolean recoveredIntact;
+
+  /** The latest term in which this member was a verified leader. */
+  private long verifiedTerm = -1;
 
   private long queuedBytes;
 
@@ -100,6 +105,7 @@ public final class RaftMetadataLog implements MetadataLog {
     metrics = new LogMetrics(environment.getMetrics());
     gate = new RestartGate(group, environment.getRandom());
     peerMonitor = new PeerMonitor(group);
+    origins = new LogOriginTracker(group);
   }
 
   @Override
@@ -164,11 +170,29 @@ public final class RaftMetadataLog implements MetadataLog {
 
   @Override
   public Optional<String> resumeWithout(List<String> peerNames) {
+    if (!gate.isCaughtUp() && origins.needsAbsentMembers(peerNames)) {
+      return Optional.of(
+          "%s started on an empty or damaged metadata log, so %s may have the only copies of committed entries; start every coordinator, on an empty data directory only if its disk is lost"
+              .formatted(group.localName(), peerNames));
+    }
     Optional<String> refusal = gate.resumeWithout(peerNames);
     if (refusal.isEmpty()) {
       LOGGER.warn("Resuming without {}, as the operator asked", peerNames);
     }
     return refusal;
+  }
+
+  @Override
+  public RaftLogOrigin getMajorityOrigin() {
+    return origins.getMajorityOrigin(getDriver().getLeadingEpoch());
+  }
+
+  @Override
+  public void markVerified() {
+    if (getDriver().getLeadingEpoch() > 0) {
+      verifiedTerm = getDriver().getLeadingEpoch();
+      origins.setOwnOrigin(RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED);
+    }
   }
 
   @Override
@@ -211,6 +235,10 @@ public final class RaftMetadataLog implements MetadataLog {
     }
     recovered = stored;
     recoveredIntact = !stored.damaged() && stored.getLastEntry().getIndex() > 0;
+    origins.setOwnOrigin(
+        recoveredIntact
+            ? RaftLogOrigin.RAFT_LOG_ORIGIN_RECOVERED
+            : RaftLogOrigin.RAFT_LOG_ORIGIN_LOST);
     stored
         .readFailure()
         .ifPresent(
@@ -349,6 +377,7 @@ public final class RaftMetadataLog implements MetadataLog {
         throw new MalformedDataException("the sender is not another coordinator");
       }
       RaftCodec.checkMessage(message);
+      origins.recordMessage(sender, message);
       if (!getGuard().admitMessage(sender, message)) {
         return;
       }
@@ -455,6 +484,9 @@ public final class RaftMetadataLog implements MetadataLog {
       return;
     }
     replica.recordContact(sender, ping.getTerm());
+    if (ping.getLeaderVerified() && gate.isCaughtUp()) {
+      origins.setOwnOrigin(RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED);
+    }
     pingDeadlineMillis = loop.getMonotonicMillis() + group.getHeartbeatMillis() * 5 / 4;
     RaftPong.Builder pong =
         RaftPong.newBuilder()
@@ -508,7 +540,11 @@ public final class RaftMetadataLog implements MetadataLog {
         peerName,
         bulk ? Priority.SPARE_COPY : Priority.CONTROL,
         Envelope.newBuilder()
-            .setRaft(message.toBuilder().setStartNonce(getGuard().getStartNonce()))
+            .setRaft(
+                message.toBuilder()
+                    .setStartNonce(getGuard().getStartNonce())
+                    .setLogOrigin(origins.getOwnOrigin())
+                    .setLeaderVerified(message.getTerm() == verifiedTerm))
             .build());
   }
 

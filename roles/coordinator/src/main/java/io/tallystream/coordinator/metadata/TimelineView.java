@@ -58,12 +58,23 @@ public record TimelineView(Metadata metadata) {
         .setLastAbandonment(getLastAbandonment());
   }
 
+  /** As {@link #createResolution}, for a restore, which abandons the batches after the archive. */
+  public ForkResolution.Builder createRestoreResolution(int timeline) {
+    ForkResolution.Builder resolution = createResolution(timeline);
+    return resolution.setLastAbandonment(
+        ForkResolution.newBuilder()
+            .setHistoryNumber(timeline)
+            .setEpochOffset(resolution.getEpochOffset()));
+  }
+
   /** Returns whether {@code mark} was taken before the latest fork was resolved. */
   public boolean precedesResolution(TimelineMark mark) {
     return mark.getHistoryNumber() < getResolution().getHistoryNumber();
   }
 
-  /** Returns the last resolution before format 4, whose fields are 0 if there was none. */
+  /**
+   * Returns the last restore, or resolution before format 4, whose fields are 0 if there was none.
+   */
   public ForkResolution getLastAbandonment() {
     ForkResolution latest = getResolution();
     return latest.hasLastAbandonment()

@@ -32,6 +32,9 @@ import java.util.stream.Stream;
  * <p>If all coordinators have restarted, they may have been restored to before this process was
  * replaced. A round therefore also needs one that has run since an earlier round, or a leader that
  * has compared the log with the workers.
+ *
+ * <p>If a majority has restarted, it may have caught up with a coordinator that was cut off
+ * together with this node. Without such a leader, their answers count like provisional ones.
  */
 final class ViewConfirmer {
   private static final long ROUND_TIMEOUT_MILLIS = 1_000;
@@ -50,6 +53,10 @@ final class ViewConfirmer {
   private final Runnable onChanged;
   private final Set<String> responders = new HashSet<>();
   private final Set<String> provisionalResponders = new HashSet<>();
+
+  /** The {@link #responders} that have one of {@link #currentNonces}. */
+  private final Set<String> currentResponders = new HashSet<>();
+
   private final Set<String> respondingPeers = new HashSet<>();
 
   /** When each other ledger node was last heard from. */
@@ -60,10 +67,14 @@ final class ViewConfirmer {
   /** The values of {@link #noncesByCoordinator} at the last successful round. */
   private Set<Long> verifiedNonces = Set.of();
 
+  /** As {@link #verifiedNonces}, for the last round that needed no other ledger node. */
+  private Set<Long> currentNonces = Set.of();
+
   /** Whether a leader has answered with {@code timeline_verified} since this process started. */
   private boolean hasSeenVerifiedLeader;
 
   private boolean hasVerifiedResponder;
+  private boolean hasVerifiedLeader;
   private LedgerView fencedView = LedgerView.getDefaultInstance();
   private long confirmedMillis = NEVER_MILLIS;
   private List<Consumer<Optional<LedgerView>>> roundWaiters = List.of();
@@ -175,9 +186,11 @@ final class ViewConfirmer {
     roundView = LedgerView.getDefaultInstance();
     responders.clear();
     provisionalResponders.clear();
+    currentResponders.clear();
     respondingPeers.clear();
     // After a start, allowsReads() waits for the comparison instead.
-    hasVerifiedResponder = confirmedMillis == NEVER_MILLIS;
+    hasVerifiedLeader = confirmedMillis == NEVER_MILLIS;
+    hasVerifiedResponder = hasVerifiedLeader;
     requestId = environment.getRandom().nextLong() | 1;
     roundMillis = environment.getEventLoop().getMonotonicMillis();
     sendRequests();
@@ -185,9 +198,9 @@ final class ViewConfirmer {
 
   private void sendRequests() {
     coordinatorNames.stream()
-        .filter(name -> !hasVerifiedResponder || !responders.contains(name))
+        .filter(name -> !hasVerifiedResponder || !currentResponders.contains(name))
         .forEach(this::sendRequest);
-    if (!provisionalResponders.isEmpty()) {
+    if (!provisionalResponders.isEmpty() || responders.size() > currentResponders.size()) {
       listPeers().forEach(this::sendRequest);
     }
   }
@@ -222,17 +235,21 @@ final class ViewConfirmer {
         && message.getRequestId() == requestId
         && (fromPeer || coordinatorNames.contains(sender))) {
       roundView = LedgerViews.mergeViews(roundView, message.getView());
+      hasVerifiedLeader |= !fromPeer && message.getTimelineVerified();
       hasVerifiedResponder |=
-          !fromPeer
-              && (message.getTimelineVerified()
-                  || verifiedNonces.contains(message.getStartNonce()));
+          hasVerifiedLeader || (!fromPeer && verifiedNonces.contains(message.getStartNonce()));
       if (fromPeer) {
         // A node that this one does not know may have been fenced in a later view.
         if (message.getLedgerMemberCount() <= messenger.getLedgerMembers().size()) {
           respondingPeers.add(sender);
         }
       } else if (!message.getProvisional()) {
-        responders.add(sender);
+        boolean isFirstAnswer = responders.add(sender);
+        if (currentNonces.contains(message.getStartNonce())) {
+          currentResponders.add(sender);
+        } else if (isFirstAnswer && !hasVerifiedLeader) {
+          listPeers().forEach(this::sendRequest);
+        }
       } else if (provisionalResponders.add(sender)) {
         listPeers().forEach(this::sendRequest);
       }
@@ -243,15 +260,18 @@ final class ViewConfirmer {
   private void finishRoundIfConfirmed() {
     long answerCount =
         Stream.concat(responders.stream(), provisionalResponders.stream()).distinct().count();
-    if (2 * responders.size() > coordinatorNames.size()) {
+    boolean hasMajority = 2 * responders.size() > coordinatorNames.size();
+    if (hasMajority) {
       identity.handleLoggedProcess(LedgerViews.getProcess(roundView, nodeName));
-      if (hasVerifiedResponder) {
-        acceptView(roundView);
-      }
+    }
+    if (hasMajority
+        && (hasVerifiedLeader || 2 * currentResponders.size() > coordinatorNames.size())) {
+      currentNonces = Set.copyOf(noncesByCoordinator.values());
+      acceptView(roundView);
     } else if (2 * answerCount > coordinatorNames.size()
         && hasVerifiedResponder
         && confirmedMillis != NEVER_MILLIS
-        && respondingPeers.size() == heardMillisByPeer.size()) {
+        && respondingPeers.containsAll(listPeers())) {
       acceptView(LedgerViews.mergeViews(LedgerViews.mergeViews(view, fencedView), roundView));
     }
   }

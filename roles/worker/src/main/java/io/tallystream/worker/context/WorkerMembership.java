@@ -21,7 +21,7 @@ public final class WorkerMembership {
    * The blocking reason of every worker between its start and the confirmation of its membership.
    */
   public static final String UNCONFIRMED =
-      "this worker's membership is not confirmed yet; that needs a majority of the coordinators or another running worker";
+      "this worker's membership is not confirmed yet; that needs a majority of the coordinators, or running workers of two failure domains";
 
   private final ClusterSpec cluster;
   private final NodeSpec ownNode;

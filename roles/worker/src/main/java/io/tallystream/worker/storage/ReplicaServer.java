@@ -68,10 +68,12 @@ final class ReplicaServer {
 
   /**
    * A copy on a leaving worker must not count toward an acknowledgement. Either end refuses,
-   * because the other may have lost its disk or its link to the leader, and not know.
+   * because the other may have lost its disk or its link to the leader, and not know. An
+   * unconfirmed membership may be from before the writer's removal.
    */
   private boolean acceptsBlocksFrom(String writer, boolean writerLogFull) {
-    return !context.membership().isDraining()
+    return context.membership().getTracker().isConfirmed()
+        && !context.membership().isDraining()
         && !context.membership().isLeaving(writer)
         && diskSpace.canAcceptReplica(writerLogFull)
         && blocks.getStore().getUnsyncedBytes() < maxUnsyncedBytes;

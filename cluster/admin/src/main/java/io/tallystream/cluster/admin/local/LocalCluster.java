@@ -233,6 +233,8 @@ public final class LocalCluster {
         REPLICATION_TIMEOUT,
         () -> {
           boolean fullyReplicated = getStatus().fullyReplicated();
+          // Nodes that have kept running can be ready before the leader finds a fork.
+          checkNotForked();
           config.spec().nodes().forEach(this::checkRunning);
           return fullyReplicated;
         });

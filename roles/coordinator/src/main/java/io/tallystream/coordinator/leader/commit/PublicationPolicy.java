@@ -11,6 +11,7 @@ import io.tallystream.coordinator.leader.state.Command.RaiseAlarm;
 import io.tallystream.coordinator.leader.state.Command.RestartPublicationWait;
 import io.tallystream.coordinator.leader.state.JobAlarms;
 import io.tallystream.coordinator.leader.state.Policy;
+import io.tallystream.coordinator.leader.state.ShardReplicas;
 import io.tallystream.coordinator.leader.state.ShardView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
@@ -154,7 +155,8 @@ public record PublicationPolicy(ClusterState state, Metadata metadata, long nowM
       commands.add(new RaiseAlarm(JobAlarms.CONTROL_TOTALS, "", imbalance.get()));
       pending.forEach(shard -> discardIfDue(shard, commands));
     } else if (batch > metadata.getIntentBatch()) {
-      if (batch <= archive.intentBatch()) {
+      if (batch <= archive.intentBatch()
+          && state.shards.getReplicaSets().stream().noneMatch(ShardReplicas::delaysIntent)) {
         commands.add(planIntent(batch));
       }
     } else if (totals.isEmpty()

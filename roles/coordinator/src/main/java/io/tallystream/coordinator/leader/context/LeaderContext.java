@@ -11,6 +11,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.LogCopyRequest;
 import io.tallystream.protocol.proto.LogCopyResponse;
 import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.RaftLogOrigin;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Requests;
@@ -94,6 +95,16 @@ public final class LeaderContext {
 
   public MetadataLog.Status getLogStatus() {
     return log.getStatus();
+  }
+
+  /** See {@link MetadataLog#getMajorityOrigin}. */
+  public RaftLogOrigin getMajorityOrigin() {
+    return log.getMajorityOrigin();
+  }
+
+  /** See {@link MetadataLog#markVerified}. */
+  public void markLogVerified() {
+    log.markVerified();
   }
 
   /** Returns the logged ledger nodes, with the later changes that any of them has reported. */

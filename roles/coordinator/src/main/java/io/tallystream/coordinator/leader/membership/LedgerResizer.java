@@ -24,6 +24,9 @@ public final class LedgerResizer {
   private final Metadata metadata;
   private final MembershipManager manager;
 
+  /** The publish intent when the shards became independent of the draining nodes, or -1. */
+  private long drainedIntentBatch = -1;
+
   LedgerResizer(ClusterState state, Metadata metadata, MembershipManager manager) {
     this.state = state;
     this.metadata = metadata;
@@ -56,6 +59,11 @@ public final class LedgerResizer {
       return MembershipResult.refuse(
           "%s is a member with another address or domain".formatted(node.name()));
     }
+    if (member.getState() == State.JOINING && hasLostAllPrimaries()) {
+      return MembershipResult.refuse(
+          "%s cannot join while no ledger node with a shard answers; start them, or remove the lost ones with `tally cluster remove-ledger NAME`, which makes %s take over"
+              .formatted(node.name(), node.name()));
+    }
     boolean settled =
         member.getState() == State.ACTIVE
             && isApplied()
@@ -83,6 +91,9 @@ public final class LedgerResizer {
     int firstCount = state.cluster.listFirstLedgerNames().size();
     int minCount = firstCount <= MAX_STORED_SHARD_FACTOR ? 1 : (firstCount + 1) / 2;
     if (member.getState() == State.ACTIVE && listMembers(State.ACTIVE).size() <= minCount) {
+      if (replaceLostNode(member)) {
+        return MembershipResult.PENDING;
+      }
       return MembershipResult.refuse(
           "the cluster's %d shards need at least %d ledger nodes; add one before you remove %s"
               .formatted(state.cluster.getShardCount(), minCount, name));
@@ -103,11 +114,44 @@ public final class LedgerResizer {
         appendState(joining, State.ACTIVE);
       }
     }
-    for (WorkerMember draining : listMembers(State.DRAINING)) {
-      if (isApplied() && state.shards.getReplicaSets().stream().allMatch(this::isDrained)) {
-        appendState(draining, State.REMOVED);
-      }
+    List<WorkerMember> draining = listMembers(State.DRAINING);
+    List<ShardReplicas> replicaSets = state.shards.getReplicaSets();
+    if (draining.isEmpty()
+        || !isApplied()
+        || !replicaSets.stream().allMatch(ShardReplicas::isIndependentOfDrainingNodes)) {
+      drainedIntentBatch = -1;
+      return;
     }
+    if (drainedIntentBatch < 0) {
+      drainedIntentBatch = metadata.getIntentBatch();
+    }
+    if (replicaSets.stream().allMatch(this::isDrained)) {
+      appendState(draining.get(0), State.REMOVED);
+    }
+  }
+
+  /**
+   * Drains {@code lost} and activates a joining node, which cannot wait to become known to the
+   * others. Returns false unless all primaries are lost and such a node runs.
+   */
+  private boolean replaceLostNode(WorkerMember lost) {
+    Optional<WorkerMember> replacement =
+        listMembers(State.JOINING).stream()
+            .filter(joining -> manager.isConnected(joining.getName()) && hasLostAllPrimaries())
+            .findFirst();
+    replacement.ifPresent(
+        joining ->
+            manager.appendMembership(
+                LedgerMembers.mergeMembers(
+                    metadata.getMembership(),
+                    List.of(
+                        lost.toBuilder().setState(State.DRAINING).build(),
+                        joining.toBuilder().setState(State.ACTIVE).build()))));
+    return replacement.isPresent();
+  }
+
+  private boolean hasLostAllPrimaries() {
+    return state.shards.getReplicaSets().stream().allMatch(ShardReplicas::isPrimaryLost);
   }
 
   /**
@@ -129,10 +173,8 @@ public final class LedgerResizer {
   private boolean isDrained(ShardReplicas replicas) {
     ShardView primary = replicas.getPrimary();
 
-    long publishedBatch = primary.getStatus().getPublishedBatch();
-    return replicas.isIndependentOfDrainingNodes()
-        && publishedBatch >= metadata.getIntentBatch()
-        && state.shards.getCopiedIntentBatch(primary.name) >= publishedBatch;
+    return primary.getStatus().getPublishedBatch() >= drainedIntentBatch
+        && state.shards.getCopiedIntentBatch(primary.name) >= drainedIntentBatch;
   }
 
   private boolean isApplied() {

@@ -80,7 +80,7 @@ public final class MembershipManager {
   /** Applies or refuses what a node's configuration file says about it. */
   public void handleRequest(MembershipRequest request) {
     Membership logged = context.metadata.getMembership();
-    if (!canChange()) {
+    if (!canChange() || isFromLaterRestore(request.getVersion())) {
       return;
     }
     String name = request.getNode().getName();
@@ -346,12 +346,19 @@ public final class MembershipManager {
     long maxVersion =
         state.workers.getWorkers().stream()
             .mapToLong(worker -> worker.getReport().getMembershipVersion())
+            .filter(version -> !isFromLaterRestore(version))
             .max()
             .orElse(0);
     if (maxVersion > logged.getVersion()) {
       appendEntry(
           MetadataEntry.newBuilder().setMembership(logged.toBuilder().setVersion(maxVersion + 1)));
     }
+  }
+
+  /** The membership of a restored cluster must stay above that of the former one. */
+  private boolean isFromLaterRestore(long version) {
+    return Members.getGeneration(version)
+        > context.metadata.getTimeline().getResolution().getHistoryNumber();
   }
 
   private Map<String, WorkerMember> getMembers() {

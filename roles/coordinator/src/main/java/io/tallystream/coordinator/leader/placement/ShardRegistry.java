@@ -95,7 +95,7 @@ public final class ShardRegistry {
   }
 
   private void replacePrimaries() {
-    if (!forks.isHalted() && !refusesReads()) {
+    if (!forks.isHalted() && !refusesReads() && forks.isLogCurrent()) {
       for (ShardReplicas replicas : replicaSets) {
         replicas
             .findSuccessor(context.metadata.getIntentBatch(), workers::isDomainUnreachable)
@@ -315,6 +315,7 @@ public final class ShardRegistry {
       fence.setStartNonce(shard.getConfirmedNonce()).setForked(true);
     } else if (shard.getStatus().getStartNonce() == shard.getConfirmedNonce()
         && shard.getStatus().getProcessClaim().getProcess().equals(fence.getLoggedProcess())
+        && forks.isLogCurrent()
         && (shard.getStatus().getFenced() || forks.canFenceStartedShard())
         && comparison.compareShard(shard.name, shard.getStatus()).isEmpty()) {
       comparison.addAbandonCommands(

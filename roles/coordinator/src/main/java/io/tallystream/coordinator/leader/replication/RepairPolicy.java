@@ -22,6 +22,7 @@ import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.protocol.proto.PlanRange;
@@ -34,6 +35,10 @@ import java.util.stream.Stream;
 /** Restores the copies of retained blocks and of the checkpoints that the release names. */
 public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis)
     implements Policy {
+  private static final AlarmType LINEAGE_MISSING =
+      new AlarmType(
+          "lineage_missing",
+          "Keep the ledger nodes' data directories until this alarm has ended, which it does after the next checkpoints.");
   public static final AlarmType BLOCKS_MISSING =
       new AlarmType(
           "blocks_missing",
@@ -172,9 +177,12 @@ public record RepairPolicy(ClusterState state, Metadata metadata, long nowMillis
                           new Interval(span.start(), span.end()).toBlockInterval(segment.id),
                           span.listLiveReplicas())));
     } else if (state.hasAllInventories(nowMillis)) {
+      boolean publicationContinues =
+          batch <= state.shards.getLeastPublishedBatch()
+              && state.publication.getStallMillis(nowMillis) < Timeouts.LOSS_MILLIS;
       round.commands.add(
           new RaiseAlarm(
-              BLOCKS_MISSING,
+              publicationContinues ? LINEAGE_MISSING : BLOCKS_MISSING,
               "",
               "Batch %d cannot be recomputed: blocks between %d and %d of segment %s are missing on every worker."
                   .formatted(batch, range.getStart(), range.getEnd() - 1, segment.id)));

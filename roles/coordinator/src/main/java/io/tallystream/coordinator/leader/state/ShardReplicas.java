@@ -48,6 +48,9 @@ public final class ShardReplicas {
   /** How long a shard's first node must be current before it takes over again. */
   private static final int FAILBACK_ROUNDS = (int) (Timeouts.LOSS_MILLIS / ROUND_MILLIS);
 
+  /** How long, in each {@link #FAILBACK_ROUNDS}, a handover may delay the next publish intent. */
+  private static final int MAX_INTENT_DELAY_ROUNDS = FAILBACK_ROUNDS / 5;
+
   private static final int MAX_FAILBACK_BACKOFF_SHIFT = 6;
 
   /** A node that has just started takes over nothing, because the others may be starting too. */
@@ -340,6 +343,24 @@ public final class ShardReplicas {
                     standby ->
                         (primary.slow || hasLongerTimeline(standby) || mustLeavePrimary())
                             && isHandoverDue(standby, intentBatch)));
+  }
+
+  /**
+   * Returns whether the next publish intent must wait for a handover that an operator has asked
+   * for. A standby fetches only published batches, so under load it never reaches the latest
+   * intent.
+   */
+  public boolean delaysIntent() {
+    return isOperatorWaiting()
+        && findSuccessor(/* intentBatch= */ 0, domain -> false)
+            .filter(standby -> standby.currentRounds % FAILBACK_ROUNDS < MAX_INTENT_DELAY_ROUNDS)
+            .filter(standby -> isHandoverDue(standby, /* intentBatch= */ 0))
+            .isPresent();
+  }
+
+  /** Returns whether the primary has been silent for longer than a restart takes. */
+  public boolean isPrimaryLost() {
+    return isLost(primary);
   }
 
   /** A standby is in another domain, so a move within one domain takes two handovers. */

@@ -111,6 +111,11 @@ public final class ForkDetector {
     return isForked() || !suspectedNodes.isEmpty();
   }
 
+  /** Returns whether the log is known to be no older than a shard that has kept running. */
+  public boolean isLogCurrent() {
+    return verifier.isLogCurrent();
+  }
+
   /** Returns whether a shard that was restored together with the log would have been found out. */
   public boolean canFenceStartedShard() {
     return !isHalted() && verifier.hasComparedWorkers();
@@ -158,6 +163,9 @@ public final class ForkDetector {
     }
     logEvidenceIfChanged();
     verifier.updateAlarm(isForked());
+    if (isVerified()) {
+      context.markLogVerified();
+    }
     HoldView hold = new HoldView(context.metadata);
     if (hold.isEventTimeHeld()) {
       context.alarms.raiseAlarm(
@@ -259,8 +267,12 @@ public final class ForkDetector {
     shards.recordCopiedIntent(name, status.getEnd().getIntentMark().getBatch());
     String copyName = "the log copy on " + name;
     // The node may publish any batch whose intent it has copied.
-    recordPublishedMark(copyName, status.getEnd().getIntentMark());
-    return checkCopy(copyName, () -> comparison.compareLogCopy(copyName, status));
+    recordPublishedMark(copyName, comparison.getPublishedMark(status));
+    boolean agrees = checkCopy(copyName, () -> comparison.compareLogCopy(copyName, status));
+    if (agrees) {
+      verifier.recordAgreeingLogCopy(name);
+    }
+    return agrees;
   }
 
   /**

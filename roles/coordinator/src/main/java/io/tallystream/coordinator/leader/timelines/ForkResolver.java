@@ -242,7 +242,10 @@ public final class ForkResolver {
                 .ifPresentOrElse(
                     accepted -> {
                       fencedStatuses.put(nodeName, accepted.getStatus());
-                      context.mergeLedgerMembers(accepted.getLedgerMembersList());
+                      if (!ownTimeline.precedesAbandonment(
+                          accepted.getStatus().getEnd().getMark())) {
+                        context.mergeLedgerMembers(accepted.getLedgerMembersList());
+                      }
                       fenceNodes(fence, fencedStatuses);
                     },
                     this::endAttempt));

@@ -7,6 +7,7 @@ import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.PlanRange;
+import io.tallystream.protocol.proto.RaftLogOrigin;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +37,7 @@ final class StartVerifier {
   private final long startMillis;
   private final long inheritedBatch;
   private final Set<String> agreeingWorkers = new HashSet<>();
+  private final Set<String> agreeingLedgerNodes = new HashSet<>();
 
   /**
    * Whether a worker agrees that has run, and so was not restored, since an earlier verification.
@@ -43,6 +45,7 @@ final class StartVerifier {
   private boolean hasVerifiedWorker;
 
   private boolean hasFoundLineage;
+  private boolean logCurrent;
 
   StartVerifier(LeaderContext context, ClusterState state) {
     this.context = context;
@@ -56,9 +59,30 @@ final class StartVerifier {
     hasVerifiedWorker |= report.getTimelineVerified();
   }
 
+  void recordAgreeingLogCopy(String nodeName) {
+    agreeingLedgerNodes.add(nodeName);
+  }
+
+  /**
+   * Returns whether a node that has kept running and agrees with the log is evidence for it. If a
+   * majority of the coordinators has restarted, the log may be that of a member which was cut off
+   * together with that node, while the others published further batches.
+   */
+  boolean isLogCurrent() {
+    if (!logCurrent) {
+      RaftLogOrigin origin = context.getMajorityOrigin();
+      logCurrent =
+          origin == RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED
+              || agreeingLedgerNodes.containsAll(context.listLedgerNames())
+              || ((origin == RaftLogOrigin.RAFT_LOG_ORIGIN_RECOVERED || inheritedBatch == 0)
+                  && hasAgreeingDomains());
+    }
+    return logCurrent;
+  }
+
   /** Returns whether both the workers and the ledger have been compared. */
   boolean isVerified() {
-    return hasVerifiedWorker || state.publication.hasFencedAll();
+    return (hasVerifiedWorker && isLogCurrent()) || state.publication.hasFencedAll();
   }
 
   /** Returns whether the workers have been compared, apart from those of one failure domain. */
@@ -68,8 +92,11 @@ final class StartVerifier {
 
   /** As {@link #hasComparedWorkers}, but shards that have kept running do not suffice. */
   boolean hasAgreeingWorkers() {
-    return hasVerifiedWorker
-        || (!agreeingWorkers.isEmpty() && WorkerRegistry.countDomains(listAwaitedWorkers()) <= 1);
+    return (hasVerifiedWorker || hasAgreeingDomains()) && isLogCurrent();
+  }
+
+  private boolean hasAgreeingDomains() {
+    return !agreeingWorkers.isEmpty() && WorkerRegistry.countDomains(listAwaitedWorkers()) <= 1;
   }
 
   /**
@@ -113,6 +140,13 @@ final class StartVerifier {
                 .map(shard -> shard.name)
             : (isVerified() ? silentWorkers : listAwaitedWorkers())
                 .stream().map(worker -> worker.name);
+    if (!isLogCurrent()) {
+      awaitedNames =
+          Stream.concat(
+              awaitedNames,
+              context.listLedgerNames().stream()
+                  .filter(name -> !agreeingLedgerNodes.contains(name)));
+    }
     context.alarms.raiseAlarm(
         HISTORY_UNVERIFIED,
         "",

@@ -38,7 +38,8 @@ public record TimelineComparison(TimelineView logTimeline, long epoch) {
 
   /** Returns the latest batch that a worker saw published, preferring one that the log lacks. */
   TimelineMark getPublishedMark(WorkerReport report) {
-    List<TimelineMark> marks = new ArrayList<>(List.of(report.getPublishedMark()));
+    List<TimelineMark> marks =
+        new ArrayList<>(List.of(clearIfAbandoned(report.getPublishedMark())));
     TimelineMark planned = report.getTimelineMark();
     if (!report.hasPublishedMark()
         && !logTimeline.precedesResolution(planned)
@@ -61,7 +62,19 @@ public record TimelineComparison(TimelineView logTimeline, long epoch) {
     return marks.stream()
         .filter(mark -> !logTimeline.coversBatch(mark))
         .max(Comparator.comparingLong(TimelineMark::getBatch))
-        .orElse(report.getPublishedMark());
+        .orElse(marks.get(0));
+  }
+
+  /** Returns the last batch that the node of a log copy may have published. */
+  TimelineMark getPublishedMark(LogCopyStatus status) {
+    return clearIfAbandoned(status.getEnd().getIntentMark());
+  }
+
+  /** The log has every batch from before a restore that the restore has kept. */
+  private TimelineMark clearIfAbandoned(TimelineMark published) {
+    return logTimeline.precedesAbandonment(published)
+        ? TimelineMark.getDefaultInstance()
+        : published;
   }
 
   /** Returns the last batches of a shard's totals and of the copies of its audit trail. */
@@ -89,7 +102,7 @@ public record TimelineComparison(TimelineView logTimeline, long epoch) {
   Optional<Disagreement> compareLogCopy(String name, LogCopyStatus status) {
     int timeline = status.getFence().getTimeline();
     return compareMarks(
-            name + " is ahead, and", status.getEnd().getMark(), status.getEnd().getIntentMark())
+            name + " is ahead, and", status.getEnd().getMark(), getPublishedMark(status))
         .or(
             () ->
                 timeline > logTimeline.getResolution().getHistoryNumber()
@@ -144,7 +157,7 @@ public record TimelineComparison(TimelineView logTimeline, long epoch) {
 
   /**
    * Makes {@code fence} discard the unpublished commits of an earlier timeline, and the batches
-   * that a resolution before format 4 abandoned.
+   * that a restore or a resolution before format 4 abandoned.
    */
   public Fence.Builder addAbandonCommands(Fence.Builder fence, ShardStatus status) {
     if (precedesResolution(status)) {

@@ -103,8 +103,18 @@ class RepairPolicyTest {
             "complete"),
         table.createRow(
             "planned block on no worker",
-            cluster -> cluster.storeBlocks(0, 0, 5).storeBlocks(1, 0, 5).storeBlocks(2, 0, 5),
+            cluster ->
+                cluster
+                    .planBatches(7)
+                    .storeBlocks(0, 0, 6)
+                    .storeBlocks(1, 0, 6)
+                    .storeBlocks(2, 0, 6),
             "raise blocks_missing",
+            "incomplete"),
+        table.createRow(
+            "published block on no worker",
+            cluster -> cluster.storeBlocks(0, 0, 5).storeBlocks(1, 0, 5).storeBlocks(2, 0, 5),
+            "raise lineage_missing",
             "incomplete"),
         table.createRow(
             "planned block on no reachable worker",

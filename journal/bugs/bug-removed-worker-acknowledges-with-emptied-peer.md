@@ -1,0 +1,18 @@
+# A removed worker acknowledged records with an emptied peer
+
+An independent, model-run test of the operator's tools found it. A worker was removed while it was cut off. A second one restarted on an empty disk on the same side.
+The two acknowledged records that `period close` did not wait for, and that the second worker's removal lost.
+
+**Cause.** A removal relies on every active worker knowing of it, and an emptied or rolled-back worker forgets. It accepted replicas before its membership was confirmed, and any running worker could confirm it, even the removed one.
+
+**Fix.** A worker accepts no replica until it is confirmed, by a majority of the coordinators or by confirmed workers of two domains that are active in the resulting membership.
+Two such workers cannot both have been removed unknowingly: a drain waits until every other worker knows of it, and two unreachable domains need `--accept-loss`.
+
+**Rejected.** The leader could count a worker that was removed while unreachable as a possible holder for ever. After the removal of a dead machine, any single failure would then block closes and removals.
+
+**Tests.** `MembershipTest.removedWorkerAcknowledgesNothingWithEmptiedPeer` and `...WithRolledBackPeer`. The test of a restart without coordinators now has three workers:
+with two, a restart beside a running peer cannot be told from a rollback beside a peer that was replaced.
+
+**Cost.** While no majority of the coordinators runs, a restarted worker needs running workers of two domains instead of one.
+
+**Limit.** A coordinator that loses its disk together with the worker can learn the old membership from one that was cut off, and the two are a majority of three.
