@@ -5,6 +5,7 @@ import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
+import io.tallystream.formats.RepeatedIdCheck;
 import io.tallystream.protocol.site.IdRange;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.Closeable;
@@ -46,6 +47,28 @@ final class DistinctIds implements Closeable {
     }
     if (chunksMayOverlap) {
       sorter.distributeRecords();
+    }
+  }
+
+  /** Refuses two different records with one id in any chunks of {@code spool}. */
+  static void checkRepeatedIds(ChunkSpool spool, int bucketRowCount) throws IOException {
+    try (DistinctIds ids = new DistinctIds(spool, bucketRowCount)) {
+      while (ids.chunksMayOverlap && ids.hasNextPage()) {
+        ids.readPage();
+      }
+      if (!ids.chunksMayOverlap || ids.getRepeatCount() == 0) {
+        return;
+      }
+    }
+    try (IdSorter sorter = new IdSorter(spool, bucketRowCount)) {
+      sorter.distributeRecords();
+      while (sorter.hasNextChunk()) {
+        RepeatedIdCheck check = new RepeatedIdCheck();
+        int bucket = sorter.getNextBucket();
+        while (sorter.hasNextChunk() && sorter.getNextBucket() == bucket) {
+          check.addChunk(sorter.readChunk());
+        }
+      }
     }
   }
 

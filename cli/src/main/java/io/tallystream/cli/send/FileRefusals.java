@@ -36,6 +36,30 @@ final class FileRefusals {
                 .formatted(sentRowCount, sentRowCount));
   }
 
+  static MalformedDataException createNamedCopy(long sentRowCount) {
+    return new MalformedDataException(
+        "it has most rows of another registered file, and would bill them again; send it with that file's --source-name and --replace if it corrects that file, or give --billed-rows=%d if that file is reversed or the rows are new usage"
+            .formatted(sentRowCount));
+  }
+
+  static MalformedDataException createAddedIds(FileEntryOrBuilder entry) {
+    return new MalformedDataException(
+        "all its records have ids, but --source-name=%s has %d rows that were sent without; remove those rows, which would be billed again, and send the others without --source-name"
+            .formatted(entry.getSourceName(), FileKeys.getRowCount(entry)));
+  }
+
+  static MalformedDataException createMisspelledIdField() {
+    return new MalformedDataException(
+        "a row has two of site_id, stream_id and sequence, and an unknown field may be a misspelling of the third, so it may be billed under its own id; rename or remove the unknown field, or give --billed-rows=0 if all rows without an id are new usage");
+  }
+
+  static MalformedDataException createUnsentRows(
+      long billedRowCount, long sentRowCount, long registeredRowCount) {
+    return new MalformedDataException(
+        "--billed-rows=%d contradicts its registration, whose send stopped after %d of %d rows; first send those %3$d rows without the option, or, if some were billed under other ids, send only the unbilled rows as another file, with a new --source-name and --billed-rows=0"
+            .formatted(billedRowCount, sentRowCount, registeredRowCount));
+  }
+
   static MalformedDataException createPossibleExcerpt(long sentRowCount) {
     return new MalformedDataException(
         sentRowCount == 0

@@ -9,6 +9,7 @@ import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.proto.FileEntryOrBuilder;
 import io.tallystream.protocol.proto.FileVersion;
+import io.tallystream.protocol.proto.IgnoredColumns;
 import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.protocol.sources.SourceCommands;
@@ -89,6 +90,9 @@ final class FileRegistrar {
       throw FileRefusals.createExcessiveCount(billedRowCount, rows.getRowCount());
     }
     if (rows.getRowCount() == 0) {
+      if (sourceName != null && rows.getRecordCount() > 0) {
+        checkUnregisteredName(sourceName);
+      }
       return new Registration(AssignedIds.NONE);
     }
     StreamKey source =
@@ -107,6 +111,15 @@ final class FileRegistrar {
     }
   }
 
+  /** The ids that a writer adds to registered rows would bill those again. */
+  private void checkUnregisteredName(String name) {
+    ByteString value =
+        registry.readValue(FileKeys.formatEntryKey(FileRows.deriveNameStream(name).siteId()));
+    if (!value.isEmpty()) {
+      throw FileRefusals.createAddedIds(FileKeys.parseEntry(value));
+    }
+  }
+
   private Registration compareWithEntry(StreamKey source, String entryKey, ByteString value)
       throws IOException {
     FileEntry.Builder entry =
@@ -121,17 +134,22 @@ final class FileRegistrar {
         rows.hashPrefixes(
             Stream.concat(Stream.of(entry.build()), listedEntries.stream())
                 .flatMap(each -> each.getVersionsList().stream())
-                .toList());
+                .toList(),
+            entry.getIgnoredColumnsList());
     FileVersion version = prefixes.get(prefixes.size() - 1);
 
     if (billedRowCount != null && billedRowCount < entry.getFirstSequence()) {
       throw FileRefusals.createLoweredCount(billedRowCount, entry.getFirstSequence());
     }
-    if (entry.getVersionsList().contains(version)) {
-      return new Registration(selectIds(entry));
-    }
-    if (!prefixes.containsAll(entry.getVersionsList())) {
+    boolean isRegistered = entry.getVersionsList().contains(version);
+    if (!isRegistered && !prefixes.containsAll(entry.getVersionsList())) {
       throw FileRefusals.createChangedFile(entry);
+    }
+    if (billedRowCount != null) {
+      checkRowsWereSent(entry, billedRowCount);
+    }
+    if (isRegistered) {
+      return new Registration(selectIds(entry));
     }
     List<FileEntry> originals =
         listedEntries.stream()
@@ -175,6 +193,7 @@ final class FileRegistrar {
     checkNewRows(source, entry, value.isEmpty(), sentPrefixes, summaries, update);
     summaries.addSummary(update);
     addVersion(entry, version);
+    rows.describeIgnoredColumns().ifPresent(columns -> addIgnoredColumns(entry, columns));
     if (originals.isEmpty()
         && !sentPrefixes.versions().contains(version)
         && entry.getFirstSequence() < rows.getRowCount()) {
@@ -183,6 +202,27 @@ final class FileRegistrar {
     update.addChanges(SourceCommands.createChange(entryKey, value, entry.build().toByteString()));
     return new Registration(
         selectIds(entry), Optional.of(update.build()), summaries.planEviction());
+  }
+
+  /** A registered row that the cluster lacks would be sent, although the user calls it billed. */
+  private void checkRowsWereSent(FileEntryOrBuilder entry, long declaredCount) {
+    long rowCount = Math.min(declaredCount, FileKeys.getRowCount(entry));
+    if (findUnusedSequence(entry, rowCount) < rowCount) {
+      ids.waitForEarlierInput();
+      long sentCount = findUnusedSequence(entry, rowCount);
+      if (sentCount < rowCount) {
+        throw FileRefusals.createUnsentRows(declaredCount, sentCount, FileKeys.getRowCount(entry));
+      }
+    }
+  }
+
+  private static void addIgnoredColumns(FileEntry.Builder entry, IgnoredColumns columns) {
+    int lastIndex = entry.getIgnoredColumnsCount() - 1;
+    if (lastIndex >= 0
+        && entry.getIgnoredColumns(lastIndex).getFieldCount() == columns.getFieldCount()) {
+      entry.removeIgnoredColumns(lastIndex);
+    }
+    entry.addIgnoredColumns(columns);
   }
 
   private FileEntry.Builder createEntry(StreamKey source) {
@@ -231,11 +271,17 @@ final class FileRegistrar {
     }
     requireUnusedIds(getStream(entry), hashedCount, update);
     if (billedRowCount == null) {
+      if (isUnregistered && hashedCount == 0 && rows.mayHaveMisspelledIdField()) {
+        throw FileRefusals.createMisspelledIdField();
+      }
       if (sourceName == null && sample.hasSampledRow(hashedCount)) {
         throw FileRefusals.createEditedCopy(hashedCount);
       }
       if (sourceName == null && summaries.mayBeExcerpt(hashedCount)) {
         throw FileRefusals.createPossibleExcerpt(hashedCount);
+      }
+      if (sourceName != null && summaries.hasMostRowsOfOtherFile(hashedCount)) {
+        throw FileRefusals.createNamedCopy(hashedCount);
       }
       // Another file of release 0.1 may be a longer version of this one, from before an edit.
       boolean isRecognized =

@@ -177,7 +177,8 @@ final class FileReplacement {
   private boolean continuesLatestEntry(FileRows rows) throws IOException {
     FileEntry latest = entries.get(entries.size() - 1);
     FileVersion latestVersion = latest.getVersions(latest.getVersionsCount() - 1);
-    List<FileVersion> prefixes = rows.hashPrefixes(latest.getVersionsList());
+    // A replacement bills the values of every column, also of one that was unknown.
+    List<FileVersion> prefixes = rows.hashPrefixes(latest.getVersionsList(), List.of());
     FileVersion version = prefixes.get(prefixes.size() - 1);
     if (!unfinishedValue.isEmpty()) {
       return version.equals(latestVersion);

@@ -14,6 +14,7 @@ import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.formats.RowDigest;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.FileVersion;
+import io.tallystream.protocol.proto.IgnoredColumns;
 import io.tallystream.runtime.Checksums;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -52,6 +54,8 @@ final class FileRows implements Closeable {
   private final ChunkSpool partialIds;
 
   private final Columns pendingIds = new Columns(ID_SCHEMA, CHUNK_ROW_COUNT);
+  private boolean hasUnknownField;
+  private boolean hasRowWithTwoIdFields;
 
   FileRows(ChunkSpool records) throws IOException {
     this.records = records;
@@ -67,12 +71,40 @@ final class FileRows implements Closeable {
   void addRow(Columns rows, int rowIndex) throws IOException {
     int firstIdField = rows.getSchema().getFieldCount() - ID_SCHEMA.getFieldCount();
     int pendingIndex = pendingIds.addRows(1);
+    int absentCount = 0;
     for (int field = 0; field < ID_SCHEMA.getFieldCount(); field++) {
-      pendingIds.setLong(field, pendingIndex, rows.getLong(firstIdField + field, rowIndex));
+      long value = rows.getLong(firstIdField + field, rowIndex);
+      pendingIds.setLong(field, pendingIndex, value);
+      absentCount += value == RecordReader.NO_ID ? 1 : 0;
     }
+    hasRowWithTwoIdFields |= absentCount == 1;
     if (pendingIds.getRowCount() == CHUNK_ROW_COUNT) {
       flushIds();
     }
+  }
+
+  void markUnknownField() {
+    hasUnknownField = true;
+  }
+
+  /** Returns whether an unknown field may be the only id field that a row lacks. */
+  boolean mayHaveMisspelledIdField() {
+    return hasUnknownField && hasRowWithTwoIdFields;
+  }
+
+  /** Returns what an entry must store about this version, if the file has unknown columns. */
+  Optional<IgnoredColumns> describeIgnoredColumns() {
+    return Optional.of(
+            IgnoredColumns.newBuilder()
+                .setRowCount(getRowCount())
+                .setFieldCount(records.getSchema().getFieldCount())
+                .build())
+        .filter(columns -> hasUnknownField);
+  }
+
+  /** Includes the records that have an id. */
+  long getRecordCount() {
+    return records.getRecordCount();
   }
 
   long getRowCount() {
@@ -100,6 +132,15 @@ final class FileRows implements Closeable {
   /** Visits the nonempty prefixes of the file whose row counts pass {@code filter}, ascending. */
   void visitPrefixes(boolean includesIds, LongPredicate filter, Consumer<FileVersion> visitor)
       throws IOException {
+    visitPrefixes(includesIds, List.of(), filter, visitor);
+  }
+
+  private void visitPrefixes(
+      boolean includesIds,
+      List<IgnoredColumns> ignoredColumns,
+      LongPredicate filter,
+      Consumer<FileVersion> visitor)
+      throws IOException {
     RowDigest digest = new RowDigest();
     long[] addedHash = {0};
     visitRows(
@@ -110,7 +151,7 @@ final class FileRows implements Closeable {
           if (includesIds) {
             digest.addRow(ids, idIndex);
           }
-          addedHash[0] += hashAddedValues(rowIndex, values, valueIndex);
+          addedHash[0] += hashAddedValues(rowIndex, values, valueIndex, ignoredColumns);
           long rowCount = rowIndex + 1;
           if (filter.test(rowCount)) {
             visitor.accept(
@@ -125,12 +166,14 @@ final class FileRows implements Closeable {
   }
 
   /** Returns the file's prefixes with the row counts of {@code versions}, and last the whole. */
-  List<FileVersion> hashPrefixes(Collection<FileVersion> versions) throws IOException {
+  List<FileVersion> hashPrefixes(
+      Collection<FileVersion> versions, List<IgnoredColumns> ignoredColumns) throws IOException {
     Set<Long> rowCounts =
         versions.stream().map(FileVersion::getRowCount).collect(Collectors.toSet());
     List<FileVersion> prefixes = new ArrayList<>();
     visitPrefixes(
         /* includesIds= */ true,
+        ignoredColumns,
         rowCount -> rowCount == getRowCount() || rowCounts.contains(rowCount),
         prefixes::add);
     return prefixes;
@@ -179,10 +222,17 @@ final class FileRows implements Closeable {
     partialIds.close();
   }
 
-  private static long hashAddedValues(long rowIndex, Columns values, int valueIndex) {
+  private static long hashAddedValues(
+      long rowIndex, Columns values, int valueIndex, List<IgnoredColumns> ignoredColumns) {
     Schema schema = values.getSchema();
+    int fieldCount = schema.getFieldCount();
+    for (IgnoredColumns ignored : ignoredColumns) {
+      if (rowIndex < ignored.getRowCount()) {
+        fieldCount = Math.min(fieldCount, ignored.getFieldCount());
+      }
+    }
     long sum = 0;
-    for (int field = schema.getFieldCount() - 1; schema.getField(field).added(); field--) {
+    for (int field = fieldCount - 1; schema.getField(field).added(); field--) {
       boolean isString = schema.getField(field).type() == FieldType.STRING;
       long value =
           isString ? values.getUtf8(field, valueIndex).length() : values.getLong(field, valueIndex);

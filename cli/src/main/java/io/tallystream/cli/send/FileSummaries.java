@@ -7,6 +7,8 @@ import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.protocol.sources.SourceCommands;
 import io.tallystream.protocol.sources.SourceStore;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -70,6 +72,27 @@ final class FileSummaries {
           return !filters.isEmpty();
         });
     return !filters.isEmpty();
+  }
+
+  /**
+   * Returns whether the rows from {@code startIndex} on include most sampled rows of another file,
+   * and at least two. Unlike a filter, a sample matches no row that its file lacks.
+   */
+  boolean hasMostRowsOfOtherFile(long startIndex) throws IOException {
+    LongSet absentHashes = new LongOpenHashSet();
+    summaries.forEach(stored -> absentHashes.addAll(stored.summary().getLeastHashesList()));
+    rows.visitCells(
+        startIndex,
+        cells -> {
+          absentHashes.remove(RowSummary.hashCells(cells));
+          return !absentHashes.isEmpty();
+        });
+    return summaries.stream()
+        .map(stored -> stored.summary().getLeastHashesList())
+        .anyMatch(
+            hashes ->
+                hashes.stream().filter(hash -> !absentHashes.contains(hash.longValue())).count()
+                    > Math.max(1, hashes.size() / 2));
   }
 
   /** Adds the file's own summary and filter to {@code update}. */

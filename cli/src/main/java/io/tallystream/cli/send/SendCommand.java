@@ -4,6 +4,7 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.cli.common.DirectoryOption;
 import io.tallystream.cli.common.ExitCode;
+import io.tallystream.cli.common.InputSchemas;
 import io.tallystream.cli.common.SenderOptions;
 import io.tallystream.cli.records.ArchivedJob;
 import io.tallystream.cli.records.RecordReverser;
@@ -253,6 +254,10 @@ public final class SendCommand implements Callable<Integer> {
         progress.updateProgress(input.getReadBytes(), input.getSizeBytes(), recordCount);
       }
       writer.awaitWrite();
+      // A file for a job with windows is sent in time order, so its later row could be billed.
+      if (prefixes != null && spool.getChunkCount() > 1) {
+        DistinctIds.checkRepeatedIds(spool, SpoolSender.computeBucketRowCount(spool));
+      }
       corrections.checkAddedCorrections();
       if (reader.getSkippedRejectCount() > 0) {
         command
@@ -290,6 +295,7 @@ public final class SendCommand implements Callable<Integer> {
             job.pipeline().window().isPresent() ? prefixes : null,
             new CorrectionCheck(ids -> acceptedIds.countIds(ids, Duration.ZERO)));
     if (checked.hasUnknownField()) {
+      fileRows.markUnknownField();
       senderOptions.requireCurrentSchema(config, timeout);
     }
 
@@ -330,6 +336,9 @@ public final class SendCommand implements Callable<Integer> {
         registration =
             prepareRegistration(
                 path, new FileRegistrar(registry, ids, fileRows, declaration), checked);
+        if (fileRows.getRowCount() > 0) {
+          checkHashedFields(new InputSchemas(config, options.credential()), spool.getSchema());
+        }
         spool.startReading(registration.ids());
         // The entry of a refused file would cause the refusal of its sorted version.
         holdPlan = planHold(path, spool, prefixes, target);
@@ -354,6 +363,17 @@ public final class SendCommand implements Callable<Integer> {
       return new Outcome(
           duplicateCount.stream().map(count -> count + assignedIds.skippedCount()).findAny(),
           published);
+    }
+  }
+
+  /** A schema from a worker's welcome does not say which fields the file's ids derive from. */
+  private static void checkHashedFields(InputSchemas schemas, Schema usedSchema) {
+    int usedCount = usedSchema.getInitialFields().getFieldCount();
+    int expectedCount = schemas.findSchema().orElse(usedSchema).getInitialFields().getFieldCount();
+    if (usedCount != expectedCount) {
+      throw new ClusterException(
+          "the job that cluster.conf names has %d input fields, but the cluster started with %d; run the command again (nothing was sent)"
+              .formatted(usedCount, expectedCount));
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.formats.TextFormat;
 import java.util.List;
@@ -134,6 +135,62 @@ class FileRegistrarTest {
   }
 
   @Test
+  void refusesToDeclareRegisteredButUnsentRowsBilled() {
+    sender.deliversSequence = sequence -> sequence == 0;
+    sender.sendFile("a/b/c", "name");
+    sender.deliversSequence = sequence -> true;
+    sender.assertRefusal("a/b/c", "name", 2L, "stopped after 1 of 3 rows");
+    sender.assertRefusal("a/b/c/d", "name", 3L, "stopped after 1 of 3 rows");
+    sender.sendFile("a/b/c", "name", 1L);
+    sender.assertBilled("a/b/c");
+  }
+
+  @Test
+  void refusesAnEditedCopyUnderANewName() {
+    sender.sendFile(createFile(1000), "usage.csv");
+    sender.assertRefusal(createFile(999) + "/x", "corrected.csv", "most rows of another");
+    sender.sendFile("x/" + createFile(100), "overlapping.csv");
+    sender.sendFile(createFile(999) + "/y", "separate.csv", 0L);
+    assertThat(sender.billedValues).hasSize(2101);
+  }
+
+  @Test
+  void refusesARegisteredFileWhoseRowsHaveGainedIds() {
+    sender.sendFile("a", "name");
+    sender.format = TextFormat.JSON_LINES;
+    String rowWithId = "{\"site_id\":1,\"stream_id\":1,\"sequence\":0,\"value\":\"a\"}";
+    sender.assertRefusal(rowWithId, "name", "1 rows that were sent without");
+    sender.sendFile(rowWithId, "other");
+    sender.assertBilled("a/a");
+  }
+
+  @Test
+  void refusesANewFileThatMayHaveAMisspelledIdField() {
+    sender.format = TextFormat.JSON_LINES;
+    String row = "{\"site_id\":1,\"stream_id\":1,\"seq\":0,\"value\":\"%s\"}/";
+    sender.assertRefusal(row.formatted("a"), "name", "misspelling of the third");
+    sender.sendFile(row.formatted("a"), "name", 0L);
+    sender.sendFile(row.formatted("a") + row.formatted("b"), "name");
+    sender.assertBilled("a/b");
+  }
+
+  @Test
+  void acceptsAFileWhoseUnknownColumnHasBecomeAField() {
+    sender.format = TextFormat.JSON_LINES;
+    String row = "{\"value\":\"%s\",\"fee\":%d}/";
+    sender.sendFile(row.formatted("a", 5), "name");
+    sender.sendFile("{\"value\":\"x\"}", "without-column");
+    sender.schema =
+        sender.schema.evolveSchema(sender.schema.appendFields(List.of(Field.ofInteger("fee"))));
+
+    sender.sendFile(row.formatted("a", 5), "name");
+    sender.sendFile(row.formatted("a", 5) + row.formatted("b", 6), "name");
+    sender.assertRefusal(row.formatted("a", 5) + row.formatted("b", 7), "name", "does not start");
+    sender.assertRefusal(row.formatted("x", 5), "without-column", "does not start");
+    sender.assertBilled("a/x/b");
+  }
+
+  @Test
   void keepsTheFirstAndTheLatestVersions() {
     int lastRowCount = FileRegistrar.MAX_VERSION_COUNT + 1;
     IntStream.rangeClosed(1, lastRowCount)
@@ -146,14 +203,14 @@ class FileRegistrarTest {
 
   @Test
   void refusesTheLaterOfTwoConcurrentCopies() {
-    sender.sendFile("b/a", "sampled");
+    sender.sendFile("b/a/p/q", "sampled");
     sender.concurrentActions.add(() -> sender.sendFile("a/b", "first"));
     assertThatThrownBy(() -> sender.sendFile("a/b", "second"))
         .hasMessageContaining("--source-name=first");
     sender.concurrentActions.add(() -> sender.sendFile("c/d", null));
     assertThatThrownBy(() -> sender.sendFile("x/d", null))
         .hasMessageContaining("another first record");
-    sender.assertBilled("b/a/a/b/c/d");
+    sender.assertBilled("b/a/p/q/a/b/c/d");
   }
 
   /** Covers each pair of files of up to three distinct rows, sent concurrently under one name. */

@@ -17,10 +17,12 @@ import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.proto.SourceQuery;
 import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.proto.StreamEnd;
 import io.tallystream.protocol.site.IdRange;
+import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.protocol.sources.SourceStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -76,6 +78,9 @@ final class FileSenderFixture implements IdStore, SourceStore {
           chunk = reader.readChunk(chunkRowCount, chunkRowCount - 1)) {
         spool.writeChunk(chunk);
       }
+      if (reader.hasUnknownField()) {
+        rows.markUnknownField();
+      }
       FileRegistrar registrar =
           new FileRegistrar(this, this, rows, new Declaration(sourceName, billedRowCount));
       Registration registration;
@@ -110,6 +115,16 @@ final class FileSenderFixture implements IdStore, SourceStore {
 
   void assertBilled(String expectedValues) {
     assertThat(String.join("/", billedValues)).isEqualTo(expectedValues);
+  }
+
+  /** Accepts the ids of every registered row, and bills no value. */
+  void acceptRegisteredIds() {
+    for (ByteString value : listValues(FileKeys.ENTRY_PREFIX).values()) {
+      FileEntry entry = FileKeys.parseEntry(value);
+      for (long sequence = 0; sequence < FileKeys.getRowCount(entry); sequence++) {
+        addId(new StreamKey(entry.getSiteId(), entry.getStreamId()), sequence);
+      }
+    }
   }
 
   /** Bills a file without a registration, as an earlier release did. */

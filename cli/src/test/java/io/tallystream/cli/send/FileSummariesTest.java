@@ -62,6 +62,7 @@ class FileSummariesTest {
     String file = joinRows(createRows(3));
     sender.sendFile(joinRows(rows), null);
     sender.sendFile(file, null);
+    sender.acceptRegisteredIds();
 
     sender.assertRefusal(file + "/" + rows.get(9), null, "may be rows of another registered file");
     sender.sendFile(file + "/" + rows.get(9), null, 3L);

@@ -226,7 +226,9 @@ record CsvHeader(
 
   private static long countFieldNames(CsvRecord row, FieldNames names) {
     return row.getFields().stream()
-        .filter(name -> findFieldIndex(name.replace("\"", ""), names) != UNKNOWN_FIELD)
+        .mapToInt(name -> findFieldIndex(name.replace("\"", ""), names))
+        .filter(fieldIndex -> fieldIndex != UNKNOWN_FIELD)
+        .distinct()
         .count();
   }
 

@@ -2,11 +2,13 @@ package io.tallystream.cluster.routes;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.cluster.context.NodeContext;
+import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.proto.SchemaVersion;
+import io.tallystream.protocol.schema.SchemaVersions;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -16,6 +18,12 @@ import java.util.function.Supplier;
 public final class SchemaRoute {
   public static final String PATH = "/v1/schema-version";
 
+  /**
+   * Has the number of input fields that no upgrade has added. With it, the body lists the input
+   * fields even for version 0, so that a sender does not depend on its own copy of the job.
+   */
+  public static final String INITIAL_COUNT_HEADER = "Tally-Initial-Input-Field-Count";
+
   private SchemaRoute() {}
 
   public static void addLeaderRoute(NodeContext context, Coordinator coordinator) {
@@ -23,25 +31,34 @@ public final class SchemaRoute {
         LeaderHandlers.runOnLeader(
             context.environment().getEventLoop(),
             coordinator,
-            createHandler(coordinator::findSchemaVersion));
+            createHandler(context, coordinator::findSchemaVersion));
     context.routes().addRoute("GET", PATH, Access.INGEST, handler);
   }
 
   public static void addWorkerRoute(
       NodeContext context, Supplier<Optional<SchemaVersion>> version) {
     HttpHandler handler =
-        HttpHandler.runOnLoop(context.environment().getEventLoop(), createHandler(version));
+        HttpHandler.runOnLoop(
+            context.environment().getEventLoop(), createHandler(context, version));
     context.routes().addRoute("GET", PATH, Access.INGEST, handler);
   }
 
-  private static HttpHandler createHandler(Supplier<Optional<SchemaVersion>> version) {
-    return (request, responder) -> responder.sendResponse(createResponse(version.get()));
+  private static HttpHandler createHandler(
+      NodeContext context, Supplier<Optional<SchemaVersion>> version) {
+    SchemaVersion initial =
+        SchemaVersions.describeSchemas(0, JobLoader.loadJob(context.config().job()).getSchemas());
+    return (request, responder) -> responder.sendResponse(createResponse(version.get(), initial));
   }
 
-  private static HttpResponse createResponse(Optional<SchemaVersion> version) {
-    return version.isEmpty()
-        ? HttpResponse.createUnavailable("this node's schema is not confirmed as the current one")
-        : HttpResponse.createBytes(
-            200, "application/x-protobuf", ByteSlice.wrap(version.get().toByteArray()));
+  private static HttpResponse createResponse(
+      Optional<SchemaVersion> version, SchemaVersion initial) {
+    if (version.isEmpty()) {
+      return HttpResponse.createUnavailable(
+          "this node's schema is not confirmed as the current one");
+    }
+    SchemaVersion current = version.get().getNumber() == 0 ? initial : version.get();
+    return HttpResponse.createBytes(
+            200, "application/x-protobuf", ByteSlice.wrap(current.toByteArray()))
+        .withHeader(INITIAL_COUNT_HEADER, Integer.toString(initial.getInputFieldsCount()));
   }
 }

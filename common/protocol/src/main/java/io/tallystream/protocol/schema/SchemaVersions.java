@@ -52,6 +52,12 @@ public final class SchemaVersions {
         : initial.evolveSchema(createSchema(version.getInputFieldsList()));
   }
 
+  /** Returns the input schema, whose fields from {@code initialFieldCount} on are added ones. */
+  public static Schema createInputSchema(SchemaVersion version, int initialFieldCount) {
+    List<FieldDefinition> fields = version.getInputFieldsList();
+    return createSchema(fields.subList(0, initialFieldCount)).evolveSchema(createSchema(fields));
+  }
+
   private static List<FieldDefinition> describeFields(Schema schema) {
     return schema.fields().stream()
         .map(

@@ -63,7 +63,13 @@ public final class HttpIngest {
 
   private static HttpResponse createResponse(IngestResult result) {
     if (result instanceof IngestResult.Acknowledged acknowledged) {
-      return HttpResponse.createJson(200, "{\"acknowledged\": " + acknowledged.recordCount() + "}");
+      long skippedCount = acknowledged.skippedRejectCount();
+      return HttpResponse.createJson(
+          200,
+          "{\"acknowledged\": "
+              + acknowledged.recordCount()
+              + (skippedCount == 0 ? "" : ", \"skipped_rejects\": " + skippedCount)
+              + "}");
     }
     if (result instanceof IngestResult.Malformed malformed) {
       return HttpResponse.createError(400, malformed.reason());

@@ -2,8 +2,12 @@ package io.tallystream.worker.ingest;
 
 /** The outcome of one call of {@link TextIngest#submitRecords}. */
 public sealed interface IngestResult {
-  /** All records are durable. */
-  record Acknowledged(long recordCount) implements IngestResult {}
+  /**
+   * All records are durable.
+   *
+   * @param skippedRejectCount the rows that were left out, as rejects under their own ids
+   */
+  record Acknowledged(long recordCount, long skippedRejectCount) implements IngestResult {}
 
   /** The text cannot be parsed. Nothing was kept. */
   record Malformed(String reason) implements IngestResult {}

@@ -5,6 +5,7 @@ import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.RecordReader;
+import io.tallystream.formats.RepeatedIdCheck;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.schema.SchemaVersions;
@@ -16,6 +17,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -29,6 +31,8 @@ public final class TextIngest {
 
   private static final int MAX_RUN_RECORDS = 4_096;
   private static final int REQUEST_OVERHEAD_BYTES = 1_024;
+
+  private record ParsedRequest(List<ValidFrame> frames, long skippedRejectCount) {}
 
   private final WorkerContext context;
   private final Receiver receiver;
@@ -75,22 +79,24 @@ public final class TextIngest {
         request::handleParseFailure);
   }
 
-  private List<ValidFrame> parseFrames(
+  private ParsedRequest parseFrames(
       TextFormat format, ByteSlice text, SchemaVersion version, boolean schemaCurrent)
       throws IOException {
-    InputStream input = new ByteArrayInputStream(text.array(), text.offset(), text.length());
     Schema schema = SchemaVersions.applyInputFields(initialSchema, version);
-    RecordReader reader = new RecordReader(format, input, schema);
+    RecordReader reader = openReader(format, text, schema);
     FrameValidator validator = new FrameValidator(schema);
     List<ValidFrame> frames = new ArrayList<>();
     ByteWriter body = new ByteWriter(256);
-    while (true) {
+    for (int chunkCount = 0; ; chunkCount++) {
       RecordReader.Chunk chunk = reader.readChunk(CHUNK_RECORDS, MAX_RUN_RECORDS);
       if (!schemaCurrent && reader.hasUnknownField()) {
         throw new MalformedDataException("a later schema may have the unknown field");
       }
       if (chunk.runs().isEmpty()) {
-        return frames;
+        if (chunkCount > 1 && haveCommonId(frames)) {
+          checkRepeatedIds(openReader(format, text, schema));
+        }
+        return new ParsedRequest(frames, reader.getSkippedRejectCount());
       }
       for (RecordReader.Run run : chunk.runs()) {
         body.clear();
@@ -106,6 +112,39 @@ public final class TextIngest {
     }
   }
 
+  private static RecordReader openReader(TextFormat format, ByteSlice text, Schema schema)
+      throws IOException {
+    InputStream input = new ByteArrayInputStream(text.array(), text.offset(), text.length());
+    return new RecordReader(format, input, schema);
+  }
+
+  private static boolean haveCommonId(List<ValidFrame> frames) {
+    List<ValidFrame> sorted = new ArrayList<>(frames);
+    sorted.sort(
+        Comparator.comparingLong(ValidFrame::siteId)
+            .thenComparingLong(ValidFrame::streamId)
+            .thenComparingLong(ValidFrame::firstSequence));
+    for (int index = 1; index < sorted.size(); index++) {
+      ValidFrame previous = sorted.get(index - 1);
+      ValidFrame frame = sorted.get(index);
+      if (frame.siteId() == previous.siteId()
+          && frame.streamId() == previous.streamId()
+          && frame.firstSequence() - previous.firstSequence() < previous.recordCount()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static void checkRepeatedIds(RecordReader reader) throws IOException {
+    RepeatedIdCheck check = new RepeatedIdCheck();
+    for (RecordReader.Chunk chunk = reader.readChunk(CHUNK_RECORDS, MAX_RUN_RECORDS);
+        !chunk.runs().isEmpty();
+        chunk = reader.readChunk(CHUNK_RECORDS, MAX_RUN_RECORDS)) {
+      check.addChunk(chunk);
+    }
+  }
+
   /** Follows one request until each of its frames has an outcome. */
   private final class Request implements AppendListener {
     final SchemaVersion schemaVersion = context.schemas().getVersion();
@@ -114,6 +153,7 @@ public final class TextIngest {
     private final long chargedBytes;
     private final Consumer<IngestResult> callback;
     private long recordCount;
+    private long skippedRejectCount;
     private int remainingFrameCount;
     private boolean allDurable = true;
 
@@ -123,7 +163,9 @@ public final class TextIngest {
       this.callback = callback;
     }
 
-    void submitFrames(List<ValidFrame> frames) {
+    void submitFrames(ParsedRequest parsed) {
+      List<ValidFrame> frames = parsed.frames();
+      skippedRejectCount = parsed.skippedRejectCount();
       for (ValidFrame frame : frames) {
         if (!sender.maySendForSite(frame.siteId())) {
           refusalCount.increment();
@@ -135,7 +177,7 @@ public final class TextIngest {
         recordCount += frame.recordCount();
       }
       if (frames.isEmpty()) {
-        finishRequest(new IngestResult.Acknowledged(0));
+        finishRequest(new IngestResult.Acknowledged(0, skippedRejectCount));
         return;
       }
       remainingFrameCount = frames.size();
@@ -166,7 +208,7 @@ public final class TextIngest {
         return;
       }
       if (allDurable) {
-        finishRequest(new IngestResult.Acknowledged(recordCount));
+        finishRequest(new IngestResult.Acknowledged(recordCount, skippedRejectCount));
       } else {
         deferRequest(Deferral.TIMED_OUT);
       }
