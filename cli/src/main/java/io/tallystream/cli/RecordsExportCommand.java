@@ -1,4 +1,8 @@
 package io.tallystream.cli;
+import java.util.function.BooleanSupplier;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.Principal;
+import io.tallystream.cluster.admin.NodeHttpClient;
 
 import io.tallystream.archive.records.ParquetExporter;
 import io.tallystream.cli.common.ExitCode;
@@ -34,6 +38,7 @@ final class RecordsExportCommand implements Callable<Integer> {
   private static final int HEAP_DIVISOR = 12;
 
   private static final long POLL_INTERVAL_MILLIS = 1_000;
+  private static final Duration CLUSTER_TIMEOUT = Duration.ofMinutes(1);
 
   /** The output of {@code --json}. */
   record Result(long records, long batch) {}
@@ -66,35 +71,60 @@ final class RecordsExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (ArchivedJob archive = openArchive()) {
-      ParquetExporter exporter =
-          new ParquetExporter(
-              archive.store(),
-              archive.job(),
-              Math.min(MAX_BUFFER_BYTES, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR));
-      exporter.exportManifests(new ArchiveReader(archive.store()).findLastIndex());
-      flushFile(exporter);
-      while (follow) {
-        long startNanos = System.nanoTime();
-        do {
-          Thread.sleep(POLL_INTERVAL_MILLIS);
-          exporter.exportManifests(Long.MAX_VALUE);
-        } while (System.nanoTime() - startNanos < fileInterval.toNanos());
-        flushFile(exporter);
-      }
-    }
-    return ExitCode.SUCCESS;
-  }
-
-  private ArchivedJob openArchive() throws IOException {
     if (url != null) {
-      return ArchivedJob.openUrl(ArchiveCommand.parseUrl(url));
+      try (ArchivedJob archive = ArchivedJob.openUrl(ArchiveCommand.parseUrl(url))) {
+        exportArchive(archive, () -> false);
+      }
+      return ExitCode.SUCCESS;
     }
     if (directory == null) {
       throw new ConfigurationException("give --archive or --directory");
     }
-    return ArchivedJob.openCluster(
-        ClusterConfig.readFile(directory.resolve(ClusterConfig.FILE_NAME)), Duration.ofMinutes(1));
+    ClusterConfig config = ClusterConfig.readFile(directory.resolve(ClusterConfig.FILE_NAME));
+    NodeHttpClient client = new NodeHttpClient(config, Principal.Kind.MONITOR);
+    do {
+      String currentUrl = ArchivedJob.fetchUrl(config, CLUSTER_TIMEOUT);
+      try (ArchivedJob archive = ArchivedJob.openCluster(config, CLUSTER_TIMEOUT)) {
+        exportArchive(archive, () -> hasOtherUrl(config, client, currentUrl));
+      }
+    } while (follow);
+    return ExitCode.SUCCESS;
+  }
+
+  /** With {@code --follow}, returns once the archive has moved and its last batch is exported. */
+  private void exportArchive(ArchivedJob archive, BooleanSupplier hasMoved)
+      throws IOException, InterruptedException {
+    ParquetExporter exporter =
+        new ParquetExporter(
+            archive.store(),
+            archive.job(),
+            Math.min(MAX_BUFFER_BYTES, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR));
+    long lastIndex = new ArchiveReader(archive.store()).findLastIndex();
+    if (!follow) {
+      exporter.exportManifests(lastIndex);
+      flushFile(exporter);
+      return;
+    }
+    exporter.exportAvailableManifests(lastIndex);
+    flushFile(exporter);
+    for (boolean moved = false; !moved; ) {
+      long startNanos = System.nanoTime();
+      do {
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+        moved = hasMoved.getAsBoolean();
+        exporter.exportAvailableManifests(Long.MAX_VALUE);
+      } while (!moved && System.nanoTime() - startNanos < fileInterval.toNanos());
+      flushFile(exporter);
+    }
+  }
+
+  /** Returns false while no leader answers, because the export needs only the store. */
+  private static boolean hasOtherUrl(ClusterConfig config, NodeHttpClient client, String url) {
+    return config.spec().getNodes(Role.COORDINATOR).stream()
+        .flatMap(node -> client.fetchText(node, "/v1/archive").stream())
+        .flatMap(body -> NodeHttpClient.parseBody(body).stream())
+        .map(status -> status.path("url").asText())
+        .anyMatch(reported -> !reported.isEmpty() && !reported.equals(url));
   }
 
   private void flushFile(ParquetExporter exporter) throws IOException {

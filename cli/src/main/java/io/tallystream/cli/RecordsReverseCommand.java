@@ -88,7 +88,7 @@ final class RecordsReverseCommand implements Callable<Integer> {
       SourceStore registry = options.createSourceStore();
       return new FileReversal(config, options.getTimeout(), registry, options::printNote)
           .reverseFile(
-              SentFile.readFile(file, archive.inputSchema(), sourceName, registry),
+              SentFile.readFile(file, archive, sourceName, registry),
               reverser,
               lastBatch);
     }

@@ -29,7 +29,7 @@ public final class BatchItemizer {
   /**
    * Applies a batch to {@code states}, and returns the sum of their row digests.
    *
-   * @param consumer receives each partition's rows of {@link BilledLayout}, valid during the call
+   * @param consumer receives each partition's rows of {@link StoredColumns}, valid during the call
    */
   public long replayBatch(
       BatchPlan plan,
@@ -67,7 +67,8 @@ public final class BatchItemizer {
   private BilledRecordCollector getCollector(BatchHeader header) {
     if (collector == null || !collectorVersion.equals(header.getJobVersion())) {
       collectorVersion = header.getJobVersion();
-      collector = job.callWithProgram(header, BilledRecordCollector::new);
+      int initialFieldCount = getInitialPipeline().source().getInputSchema().getFieldCount();
+      collector = job.callWithProgram(header, program -> new BilledRecordCollector(program, initialFieldCount));
     }
     return collector;
   }

@@ -13,9 +13,11 @@ import java.util.stream.Stream;
 /**
  * The fields of a billed record: its id, its input fields, its key, its term in each sum and count,
  * its batch, and a sign that is -1 for a reversal. An output field replaces the input field of the
- * same name.
+ * same name, which {@link StoredColumns} keeps.
  */
 public final class BilledLayout {
+  private final Pipeline pipeline;
+  private final Schema inputSchema;
   private final Schema schema;
   private final List<Field> keyFields;
   private final List<Aggregate.BuiltIn> sums;
@@ -26,6 +28,8 @@ public final class BilledLayout {
 
   /** Creates the layout of a later version of {@code pipeline}, which has {@code inputSchema}. */
   public BilledLayout(Pipeline pipeline, Schema inputSchema) {
+    this.pipeline = pipeline;
+    this.inputSchema = inputSchema;
     keyFields = pipeline.keyFields();
     sums =
         pipeline.aggregates().stream()
@@ -65,6 +69,14 @@ public final class BilledLayout {
 
   public int getSignFieldIndex() {
     return schema.getFieldCount() - 1;
+  }
+
+  Pipeline getPipeline() {
+    return pipeline;
+  }
+
+  Schema getInputSchema() {
+    return inputSchema;
   }
 
   List<Aggregate.BuiltIn> getSums() {

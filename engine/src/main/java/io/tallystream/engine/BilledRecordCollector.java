@@ -20,6 +20,9 @@ final class BilledRecordCollector {
   private final BilledLayout layout;
   private final Columns records;
 
+  /** The fields of {@link #inputs} that {@link StoredColumns} copies. */
+  private final int[] copiedFields;
+
   /** The ids and input fields of all ranges. */
   private final Columns inputs;
 
@@ -31,10 +34,12 @@ final class BilledRecordCollector {
   private int[] inputRows = new int[0];
   private int[] appliedRows = new int[0];
 
-  BilledRecordCollector(Program program) {
+  BilledRecordCollector(Program program, int initialFieldCount) {
     this.program = program;
     layout = new BilledLayout(program.pipeline);
-    records = new Columns(layout.getSchema(), 0);
+    StoredColumns columns = new StoredColumns(layout);
+    copiedFields = columns.listCopiedFields(initialFieldCount);
+    records = new Columns(columns.createSchema(copiedFields), 0);
     inputs = new Columns(RecordExtractor.getRecordSchema(program.rejectSchema), 0);
   }
 
@@ -71,7 +76,20 @@ final class BilledRecordCollector {
   }
 
   void addReversal(Columns reversals, int row) {
-    records.appendRow(reversals, row);
+    int targetRow = records.addRows(1);
+    int firstCopyField = layout.getBatchFieldIndex();
+    for (int field = 0; field < reversals.getSchema().getFieldCount(); field++) {
+      int targetField = field < firstCopyField ? field : field + copiedFields.length;
+      records.copyCell(targetField, targetRow, reversals, field, row);
+    }
+    // Of the copied fields, a reversal has only the id.
+    for (int index = 0; index < copiedFields.length; index++) {
+      if (copiedFields[index] < JobSchemas.RECORD_ID_FIELDS.size()) {
+        records.copyCell(firstCopyField + index, targetRow, reversals, copiedFields[index], row);
+      } else {
+        records.setLong(firstCopyField + index, targetRow, 0);
+      }
+    }
   }
 
   /** Adds those of a reducer's {@code rows} that it has not rejected. */
@@ -106,8 +124,12 @@ final class BilledRecordCollector {
             firstRow);
       }
     }
-    fillCells(layout.getBatchFieldIndex(), firstRow, context.getHeader().getBatch());
-    fillCells(layout.getSignFieldIndex(), firstRow, 1);
+    int field = layout.getBatchFieldIndex();
+    for (int copiedField : copiedFields) {
+      gatherCells(inputs, copiedField, inputRows, field++, firstRow);
+    }
+    fillCells(field, firstRow, context.getHeader().getBatch());
+    fillCells(field + 1, firstRow, 1);
   }
 
   private void fillCells(int field, int firstRow, long value) {

@@ -38,7 +38,7 @@ public final class BilledIds {
    * Reads the archive.
    *
    * @param pipeline the job's current version
-   * @param check receives the originals, and may refuse them
+   * @param check receives the originals' ids and input values, and may refuse them
    */
   BilledIds(
       ArchivedJob archive, Pipeline pipeline, RecordIdSet ids, long batch, Consumer<Columns> check)
@@ -50,7 +50,7 @@ public final class BilledIds {
     coverage =
         archive
             .createFinder()
-            .visitByIds(ids, batch, records -> check.accept(addRecords(records, pipeline)));
+            .visitByIds(ids, batch, records -> addRecords(records, pipeline), check);
   }
 
   public long getBatch() {
@@ -112,14 +112,12 @@ public final class BilledIds {
     }
   }
 
-  /** Returns the originals among {@code records}. */
-  private Columns addRecords(Columns records, Pipeline pipeline) {
+  private void addRecords(Columns records, Pipeline pipeline) {
     Optional<KeyBound> bound = pipeline.keyBound();
     int boundField =
         bound
             .map(each -> layout.getKeyFieldIndexes()[pipeline.keyFields().indexOf(each.keyField())])
             .orElse(-1);
-    Columns originals = new Columns(records.getSchema(), 0);
     for (int row = 0; row < records.getRowCount(); row++) {
       StreamKey stream = StreamKey.fromRow(records, row);
       long sequence = getSequence(records, row);
@@ -132,10 +130,8 @@ public final class BilledIds {
       if (bound.isPresent() && records.getLong(boundField, row) <= bound.get().lastClosedValue()) {
         closedKeyIds.addIds(stream, sequence, 1);
       }
-      originals.appendRow(records, row);
       retainOriginal(records, row);
     }
-    return originals;
   }
 
   private void retainOriginal(Columns records, int row) {

@@ -1,4 +1,10 @@
 package io.tallystream.cli.send;
+import io.tallystream.cli.records.ArchivedJob;
+import io.tallystream.api.data.JobSchemas;
+import java.util.stream.IntStream;
+import java.util.TreeMap;
+import java.util.Objects;
+import java.util.List;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.Columns;
@@ -25,20 +31,24 @@ import org.jspecify.annotations.Nullable;
 public final class SentFile {
   private static final int CHUNK_ROW_COUNT = 1 << 16;
 
-  private final Schema schema;
   private final RecordIdSet ids = new RecordIdSet();
   private final RecordIdSet assignedIds = new RecordIdSet();
   private final RecordIdSet skippedIds = new RecordIdSet();
-  private final Map<StreamKey, Long2LongMap> hashesByStream = new HashMap<>();
 
-  private SentFile(Schema schema) {
-    this.schema = schema;
+  /** By the number of leading fields that they cover. A record has those of the version that billed it. */
+  private final Map<Integer, Map<StreamKey, Long2LongMap>> hashesByFieldCount = new TreeMap<>();
+
+  private SentFile(int initialFieldCount, int fieldCount) {
+    for (int count = initialFieldCount; count <= fieldCount; count++) {
+      hashesByFieldCount.put(count, new HashMap<>());
+    }
   }
 
   /** Records without an id get those of the file's entry in {@code registry}. */
   public static SentFile readFile(
-      Path path, Schema schema, @Nullable String sourceName, SourceStore registry)
+      Path path, ArchivedJob archive, @Nullable String sourceName, SourceStore registry)
       throws IOException, InterruptedException {
+    Schema schema = archive.inputSchema();
     try (ChunkSpool spool = new ChunkSpool(schema);
         FileRows rows = new FileRows(spool)) {
       try (InputFile input = new InputFile(path);
@@ -52,7 +62,7 @@ public final class SentFile {
         }
         writer.awaitWrite();
       }
-      SentFile file = new SentFile(schema);
+      SentFile file = new SentFile(archive.pipeline().source().getInputSchema().getFieldCount(), schema.getFieldCount());
       if (rows.getRowCount() > 0) {
         if (sourceName != null) {
           new ReplacementNames(registry).checkCurrentName(sourceName, "nothing was reversed");
@@ -97,21 +107,20 @@ public final class SentFile {
 
   /**
    * Throws {@link MalformedDataException} if one of the file's ids was billed with other values.
+   *
+   * @param billedRecords ids, and the input fields that each record was billed with
    */
   public void checkValues(Columns billedRecords) {
-    Columns inputs = new Columns(schema, 0);
-    RowBatch.appendProjection(
-        billedRecords,
-        schema.fields().stream()
-            .map(Field::name)
-            .mapToInt(billedRecords.getSchema()::getFieldIndex)
-            .toArray(),
-        inputs);
-    long[] hashes = hashRows(inputs);
+    List<Field> fields = billedRecords.getSchema().fields();
+    int idFieldCount = JobSchemas.RECORD_ID_FIELDS.size();
+    int fieldCount = fields.size() - idFieldCount;
+    Columns inputs = new Columns(new Schema(fields.subList(idFieldCount, fields.size())), 0);
+    RowBatch.appendProjection(billedRecords, IntStream.range(idFieldCount, fields.size()).toArray(), inputs);
+    long[] hashes = hashRows(inputs, fieldCount);
     for (int row = 0; row < hashes.length; row++) {
       StreamKey stream = StreamKey.fromRow(billedRecords, row);
       long sequence = billedRecords.getLong(RecordIdSet.SEQUENCE_FIELD, row);
-      if (getHashes(stream).get(sequence) != hashes[row]) {
+      if (getHashes(fieldCount, stream).get(sequence) != hashes[row]) {
         throw new MalformedDataException(
             "the record with site_id=%d, stream_id=%d, sequence=%d was billed with other values than the file has (nothing was reversed)"
                 .formatted(stream.siteId(), stream.streamId(), sequence));
@@ -120,24 +129,28 @@ public final class SentFile {
   }
 
   private void addChunk(RecordReader.Chunk chunk) {
-    long[] hashes = hashRows(chunk.records());
     for (RecordReader.Run run : chunk.runs()) {
-      StreamKey stream = new StreamKey(run.siteId(), run.streamId());
-      ids.addIds(stream, run.firstSequence(), run.rowCount());
-      for (int index = 0; index < run.rowCount(); index++) {
-        getHashes(stream).putIfAbsent(run.firstSequence() + index, hashes[run.firstRow() + index]);
+      ids.addIds(new StreamKey(run.siteId(), run.streamId()), run.firstSequence(), run.rowCount());
+    }
+    for (int fieldCount : hashesByFieldCount.keySet()) {
+      long[] hashes = hashRows(chunk.records(), fieldCount);
+      for (RecordReader.Run run : chunk.runs()) {
+        Long2LongMap target = getHashes(fieldCount, new StreamKey(run.siteId(), run.streamId()));
+        for (int index = 0; index < run.rowCount(); index++) {
+          target.putIfAbsent(run.firstSequence() + index, hashes[run.firstRow() + index]);
+        }
       }
     }
   }
 
-  private Long2LongMap getHashes(StreamKey stream) {
-    return hashesByStream.computeIfAbsent(stream, absent -> new Long2LongOpenHashMap());
+  private Long2LongMap getHashes(int fieldCount, StreamKey stream) {
+    return Objects.requireNonNull(hashesByFieldCount.get(fieldCount))
+        .computeIfAbsent(stream, absent -> new Long2LongOpenHashMap());
   }
 
-  private long[] hashRows(Columns records) {
+  private static long[] hashRows(Columns records, int fieldCount) {
     long[] hashes = new long[records.getRowCount()];
-    KeyHash.hashRows(
-        records, schema.getFieldCount(), 0, hashes.length, KeyHash.PARTITION_SEED, hashes);
+    KeyHash.hashRows(records, fieldCount, 0, hashes.length, KeyHash.PARTITION_SEED, hashes);
     return hashes;
   }
 }

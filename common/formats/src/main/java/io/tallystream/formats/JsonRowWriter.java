@@ -1,4 +1,6 @@
 package io.tallystream.formats;
+import io.tallystream.api.data.JobSchemas;
+import java.util.List;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -12,9 +14,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 
 /**
- * Writes one JSON object per line. Integers are numbers, and all other types are strings. In an
- * export of rejects, which is edited and sent again, so is an integer that a tool with 64-bit
- * floating-point numbers would round.
+ * Writes one JSON object per line. Integers are numbers, and all other types are strings. So is an
+ * integer that a tool with 64-bit floating-point numbers would round, if it is part of a record's
+ * id, or in an export of rejects, which is edited and sent again.
  *
  * <p>A full read of the ledger writes gigabytes, so the text between the values is precomputed
  * instead of passing through a generator; see journal/wide-workloads.md.
@@ -26,7 +28,7 @@ final class JsonRowWriter implements RowWriter {
 
   private final OutputStream output;
   private final FieldType[] types;
-  private final boolean quotesLargeIntegers;
+  private final boolean[] quotesLargeIntegers;
 
   /** The text before each value, and then the text that ends a row. */
   private final byte[][] separators;
@@ -37,10 +39,14 @@ final class JsonRowWriter implements RowWriter {
   JsonRowWriter(OutputStream output, Schema schema) {
     this.output = output;
     types = schema.fields().stream().map(Field::type).toArray(FieldType[]::new);
-    quotesLargeIntegers = schema.findFieldIndex(FormulaEscape.REJECT_EXPORT_FIELD) >= 0;
+    boolean isRejectExport = schema.findFieldIndex(FormulaEscape.REJECT_EXPORT_FIELD) >= 0;
+    List<String> idNames = JobSchemas.RECORD_ID_FIELDS.stream().map(Field::name).toList();
+    boolean hasId = idNames.stream().allMatch(name -> schema.findFieldIndex(name) >= 0);
+    quotesLargeIntegers = new boolean[types.length];
     separators = new byte[types.length + 1][];
     String quote = "";
     for (int fieldIndex = 0; fieldIndex < types.length; fieldIndex++) {
+      quotesLargeIntegers[fieldIndex] = isRejectExport || (hasId && idNames.contains(schema.getField(fieldIndex).name()));
       String prefix = fieldIndex == 0 ? "{" : quote + ",";
       quote = types[fieldIndex] == FieldType.INTEGER ? "" : "\"";
       // A field name has no character that needs an escape.
@@ -56,7 +62,7 @@ final class JsonRowWriter implements RowWriter {
       writeBytes(separators[fieldIndex]);
       long value = source.getLong(fieldIndex, rowIndex);
       switch (types[fieldIndex]) {
-        case INTEGER -> writeInteger(value);
+        case INTEGER -> writeInteger(value, quotesLargeIntegers[fieldIndex]);
         case DIGITS -> {
           // The stored form has a leading 1, which goes where the opening quote is.
           int quoteIndex = length - 1;
@@ -78,8 +84,8 @@ final class JsonRowWriter implements RowWriter {
     output.flush();
   }
 
-  private void writeInteger(long value) {
-    if (quotesLargeIntegers && (value > MAX_EXACT_DOUBLE || value < -MAX_EXACT_DOUBLE)) {
+  private void writeInteger(long value, boolean quotesIfLarge) {
+    if (quotesIfLarge && (value > MAX_EXACT_DOUBLE || value < -MAX_EXACT_DOUBLE)) {
       buffer[length] = '"';
       length = NumberOutput.outputLong(value, buffer, length + 1);
       buffer[length++] = '"';

@@ -1,4 +1,7 @@
 package io.tallystream.formats;
+import java.nio.charset.StandardCharsets;
+import io.tallystream.api.data.JobSchemas;
+import java.util.List;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -65,13 +68,32 @@ class RowWriterTest {
   }
 
   @Test
-  void onlyAnExportOfRejectsQuotesIntegersThatADoubleWouldRound() throws IOException {
+  void onlyAnExportOfRejectsQuotesValuesThatADoubleWouldRound() throws IOException {
     assertThat(formatRow(TextFormat.JSON_LINES, EXPORT, "", (1L << 53) - 1))
         .contains(":9007199254740991,");
     assertThat(formatRow(TextFormat.JSON_LINES, EXPORT, "", (1L << 53) + 1))
         .contains(":\"9007199254740993\",");
     assertThat(formatRow(TextFormat.JSON_LINES, INPUT, "", (1L << 53) + 1))
         .contains(":9007199254740993}");
+  }
+
+  @Test
+  void quotesThePartsOfARecordIdThatADoubleWouldRound() throws IOException {
+    Schema schema = new Schema(JobSchemas.RECORD_ID_FIELDS).appendFields(List.of(Field.ofInteger("amount")));
+    Columns rows = new Columns(schema, 0);
+    rows.addRows(1);
+    rows.setLong(0, 0, 17);
+    for (int field = 1; field < schema.getFieldCount(); field++) {
+      rows.setLong(field, 0, (1L << 53) + 1);
+    }
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    RowWriter writer = new JsonRowWriter(output, schema);
+    writer.writeRow(rows, 0);
+    writer.flush();
+
+    assertThat(output.toString(StandardCharsets.UTF_8))
+        .isEqualTo(
+            "{\"site_id\":17,\"stream_id\":\"9007199254740993\",\"sequence\":\"9007199254740993\",\"amount\":9007199254740993}\n");
   }
 
   @ParameterizedTest

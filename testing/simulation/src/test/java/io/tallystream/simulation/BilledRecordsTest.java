@@ -1,4 +1,12 @@
 package io.tallystream.simulation;
+import io.tallystream.runtime.store.ObjectKey;
+import io.tallystream.protocol.proto.BackupDescriptor;
+import io.tallystream.protocol.archive.BackupCatalog;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,6 +49,9 @@ class BilledRecordsTest {
   private JobModel model;
   private Pipeline pipeline;
 
+  /** Every backup that a step has seen, oldest first. */
+  private final Set<BackupDescriptor> backups = new LinkedHashSet<>();
+
   /** Every fourth seed has an archive. */
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, Long.getLong("records.seedCount", 6)).map(index -> 4 * index);
@@ -78,6 +89,7 @@ class BilledRecordsTest {
     if (manifests.isEmpty()) {
       return;
     }
+    boolean canReplay = findUnlistableBatches().isPresent();
     try {
       if (run.getSimulator().drawChance(0.5)) {
         exportRecords(run.getSimulator().drawChance(0.5));
@@ -89,7 +101,43 @@ class BilledRecordsTest {
           createFinder().findByKey(key, manifests.get(manifests.size() - 1).getBatch()).records());
     } catch (IOException failure) {
       assertThat(failure).hasMessageContaining("no backup follows that gap");
+      assertThat(canReplay).as("a backup follows every gap").isFalse();
     }
+  }
+
+  /**
+   * Returns the batches from each gap through the checkpoints of the first backup after it, or
+   * nothing if a gap has no such backup.
+   */
+  private Optional<IntervalSet> findUnlistableBatches() {
+    BackupCatalog catalog = new BackupCatalog(getStore());
+    try {
+      for (ObjectKey key : catalog.listDescriptorKeys()) {
+        backups.add(catalog.readDescriptor(key));
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    IntervalSet batches = new IntervalSet();
+    long nextBatch = 1;
+    for (ArchiveManifest manifest : run.getCluster().getArchive().listManifests()) {
+      if (!manifest.hasArchivedBatch()) {
+        continue;
+      }
+      if (manifest.getBatch() > nextBatch) {
+        Optional<List<Long>> checkpoints =
+            backups.stream()
+                .map(BackupDescriptor::getCheckpointBatchesList)
+                .filter(list -> !list.isEmpty() && Collections.min(list) >= manifest.getBatch() - 1)
+                .findFirst();
+        if (checkpoints.isEmpty()) {
+          return Optional.empty();
+        }
+        batches.addInterval(nextBatch, Collections.max(checkpoints.get()) + 1);
+      }
+      nextBatch = manifest.getBatch() + 1;
+    }
+    return Optional.of(batches);
   }
 
   /** Without {@code flushes}, the export ends as if it were killed. */
@@ -127,17 +175,22 @@ class BilledRecordsTest {
     }
   }
 
-  /** The records of each batch that the archive yields must sum to that batch's changes. */
+  /** The archive must yield every batch that it can, whose records must sum to its changes. */
   private void checkRecords() {
+    run.waitUntil("a backup after the last gap", () -> findUnlistableBatches().isPresent());
+    // These records follow that backup, so some can be listed.
+    run.finishRun();
+    IntervalSet unlistableBatches = findUnlistableBatches().orElseThrow();
     long lastBatch = run.getPublishedBatch();
     RecordFinder.Result result;
     try {
       exportRecords(false);
       result = createFinder().findByKey(new Columns(Schema.of(), 0), lastBatch);
     } catch (IOException failure) {
-      assertThat(failure).hasMessageContaining("no backup follows that gap");
-      return;
+      throw new UncheckedIOException(failure);
     }
+    assertThat(result.missingBatches()).isEqualTo(unlistableBatches.listIntervals());
+    assertThat(result.records().getRowCount()).isPositive();
     Map<List<Object>, Long> expectedSums = new HashMap<>();
     addTotals(lastBatch, 1, expectedSums);
     for (IntervalSet.Interval batches : result.missingBatches()) {

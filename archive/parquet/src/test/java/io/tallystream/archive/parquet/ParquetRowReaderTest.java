@@ -66,7 +66,7 @@ class ParquetRowReaderTest {
 
   private static List<String> readRows(RangeInputFile file, Columns key) throws IOException {
     List<String> lines = new ArrayList<>();
-    ParquetRowReader.readRows(file, SCHEMA, key, rows -> lines.addAll(formatRows(rows)));
+    ParquetRowReader.readRows(file, names -> SCHEMA, key, rows -> lines.addAll(formatRows(rows)));
     return lines;
   }
 

@@ -1,4 +1,6 @@
 package io.tallystream.archive.records;
+import org.jspecify.annotations.Nullable;
+import io.tallystream.protocol.archive.ReplayOrigins;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
@@ -33,11 +35,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,6 +60,7 @@ final class ArchiveReplay {
   private final Map<String, ByteSlice> jarsByHash = new LinkedHashMap<>(16, 0.75f, true);
 
   private ArchivePosition position = ArchivePosition.getDefaultInstance();
+  private @Nullable ArchivePosition checkpointPosition;
 
   /** The batches through this one are applied, but their records are not passed on. */
   private long skippedBatch;
@@ -86,6 +87,7 @@ final class ArchiveReplay {
     }
     if (checkpoint.isPresent()) {
       position = checkpoint.get().getPosition();
+      checkpointPosition = position;
       for (ArchivedFile file : checkpoint.get().getJarsList()) {
         addJar(ArchiveObjects.readFile(store, file));
       }
@@ -120,11 +122,22 @@ final class ArchiveReplay {
     return next;
   }
 
+  /** Returns whether {@link #prepareManifest} would fail for lack of a backup. */
+  boolean lacksBackup(ArchiveManifest manifest) throws IOException {
+    return followsGap(manifest) && findBackup(manifest).isEmpty();
+  }
+
   /** Bridges any gap before {@code manifest}, and returns whether its records will be yielded. */
   boolean prepareManifest(ArchiveManifest manifest) throws IOException {
-    if (manifest.hasArchivedBatch()
-        && states.stream().anyMatch(state -> state.getBatch() + 1 < manifest.getBatch())) {
-      loadBackup(findBackup(manifest));
+    if (followsGap(manifest)) {
+      Optional<BackupDescriptor> backup = findBackup(manifest);
+      if (backup.isEmpty()) {
+        throw createFailure(
+            manifest,
+            "follows a gap before batch=%d, and no backup follows that gap. Run 'tally backup'"
+                .formatted(manifest.getBatch()));
+      }
+      loadBackup(backup.get());
     }
     return manifest.hasArchivedBatch() && manifest.getBatch() > skippedBatch;
   }
@@ -156,45 +169,51 @@ final class ArchiveReplay {
     position = ManifestChain.getPosition(manifest);
   }
 
+  /** Returns whether the latest checkpoint that this replay has read or written is of its position. */
+  boolean isCheckpointed() {
+    return position.equals(checkpointPosition);
+  }
+
   /** The replay must cover all partitions. */
   void writeCheckpoint() throws IOException {
     new ReplayCheckpoints(store).writeCheckpoint(position, states, jarsByHash.values());
+    checkpointPosition = position;
   }
 
-  private BackupDescriptor findBackup(ArchiveManifest manifest) throws IOException {
+  private boolean followsGap(ArchiveManifest manifest) {
+    return manifest.hasArchivedBatch()
+        && states.stream().anyMatch(state -> state.getBatch() + 1 < manifest.getBatch());
+  }
+
+  private Optional<BackupDescriptor> findBackup(ArchiveManifest manifest) throws IOException {
     BackupCatalog catalog = new BackupCatalog(store);
     for (ObjectKey key : catalog.listDescriptorKeys()) {
       BackupDescriptor backup = catalog.readDescriptor(key);
-      if (backup.getCheckpointBatchesCount() > 0
-          && Collections.min(backup.getCheckpointBatchesList()) + 1 >= manifest.getBatch()) {
-        return backup;
+      if (ReplayOrigins.canBridgeGap(backup, manifest.getBatch())) {
+        return Optional.of(backup);
       }
     }
-    throw createFailure(
-        manifest,
-        "follows a gap before batch=%d, and no backup follows that gap. Run 'tally backup'"
-            .formatted(manifest.getBatch()));
+    return Optional.empty();
   }
 
   private void loadBackup(BackupDescriptor backup) throws IOException {
     BackupCatalog catalog = new BackupCatalog(store);
-    Map<Integer, NavigableMap<Integer, List<ByteString>>> pagesByPartition = new HashMap<>();
-    partitions.forEach(partition -> pagesByPartition.put(partition, new TreeMap<>()));
+    Map<Integer, BackupImages> imagesByPartition = new HashMap<>();
+    partitions.forEach(partition -> imagesByPartition.put(partition, new BackupImages()));
     states.clear();
     for (ArchivedFile file : backup.getCheckpointFilesList()) {
       for (CheckpointPage page : catalog.readFile(file).getCheckpointPagesList()) {
-        pagesByPartition
-            .getOrDefault(page.getCheckpoint().getPartition(), new TreeMap<>())
-            .put(page.getFirstChunk(), page.getContent().getItemsList());
+        BackupImages images = imagesByPartition.get(page.getCheckpoint().getPartition());
+        if (images != null) {
+          images.addPage(page);
+        }
       }
     }
     for (int partition : partitions) {
       states.add(
           job.readCheckpoint(
-              Objects.requireNonNull(pagesByPartition.remove(partition)).values().stream()
-                  .flatMap(List::stream)
-                  .map(ByteStrings::toSlice)
-                  .toList()));
+              Objects.requireNonNull(imagesByPartition.remove(partition))
+                  .listChunks(backup.getCheckpointBatches(partition))));
     }
     ReplicatedMetadata.replayPages(catalog.readLogPages(backup))
         .getMetadata()

@@ -16,8 +16,7 @@ import io.tallystream.runtime.store.ObjectStore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Base64;
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -52,7 +51,11 @@ public final class ParquetExporter {
       throws IOException {
     this.maxBufferBytes = maxBufferBytes;
     files = new RecordFiles(store);
-    exportedEnd = RecordFiles.getEnd(files.listFiles());
+    List<RecordFiles.Entry> entries = files.listCompleteFiles();
+    for (RecordFiles.Entry entry : entries) {
+      files.addChecksums(entry);
+    }
+    exportedEnd = RecordFiles.getEnd(entries);
     bufferedEnd = exportedEnd;
     replay = new ArchiveReplay(store, job, OptionalInt.empty(), exportedEnd);
     sortFieldName = new BatchItemizer(job).getInitialPipeline().keyFields().get(0).name();
@@ -72,9 +75,22 @@ public final class ParquetExporter {
    * Replays the archived manifests through {@code lastIndex}, and writes each file that is full.
    */
   public void exportManifests(long lastIndex) throws IOException {
+    exportManifests(lastIndex, /* stopsAtGap= */ false);
+  }
+
+  /** Like {@link #exportManifests}, but stops at a gap that no backup follows yet. */
+  public void exportAvailableManifests(long lastIndex) throws IOException {
+    exportManifests(lastIndex, /* stopsAtGap= */ true);
+  }
+
+  private void exportManifests(long lastIndex, boolean stopsAtGap) throws IOException {
+    // Only a checkpoint holds retention back, so the first export starts with that of no batch.
+    if (replay.getPosition().getIndex() == 0 && !replay.isCheckpointed()) {
+      writeCheckpoint();
+    }
     while (replay.getPosition().getIndex() < lastIndex) {
       Optional<ArchiveManifest> manifest = replay.findNextManifest();
-      if (manifest.isEmpty()) {
+      if (manifest.isEmpty() || (stopsAtGap && replay.lacksBackup(manifest.get()))) {
         return;
       }
       bufferManifest(manifest.get());
@@ -91,7 +107,7 @@ public final class ParquetExporter {
   /** Writes the buffered batches, and the checkpoint from which a later replay starts. */
   public void flushFile() throws IOException {
     writeFile();
-    if (exportedRowCount > checkpointRowCount && replay.getPosition().equals(exportedEnd)) {
+    if (!replay.isCheckpointed() && replay.getPosition().equals(exportedEnd)) {
       writeCheckpoint();
     }
   }
@@ -174,9 +190,7 @@ public final class ParquetExporter {
         ParquetRowWriter.createSortedWriter(
             schema,
             sortFieldName,
-            Map.of(
-                RecordFiles.DESCRIPTOR_PROPERTY,
-                Base64.getEncoder().encodeToString(descriptor.toByteArray())),
+            RecordFiles.formatProperties(descriptor),
             output);
     Columns chunk = new Columns(schema, CHUNK_ROW_COUNT);
     for (int start = 0; start < order.length; start += CHUNK_ROW_COUNT) {

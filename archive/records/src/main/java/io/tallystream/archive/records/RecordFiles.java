@@ -1,4 +1,12 @@
 package io.tallystream.archive.records;
+import io.tallystream.engine.StoredColumns;
+import io.tallystream.archive.parquet.RangeInputFile.RangeSource;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.runtime.Checksums;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.TreeMap;
+import java.util.Map;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
@@ -24,7 +32,10 @@ import java.util.function.Consumer;
  * predecessor's last one and is created atomically, only if absent, so no two files overlap.
  */
 record RecordFiles(ObjectStore store) {
-  static final String DESCRIPTOR_PROPERTY = "tallystream.descriptor";
+  private static final String DESCRIPTOR_PROPERTY = "tallystream.descriptor";
+
+  /** Absent in the files of release 0.4.0. */
+  private static final String CHECKSUM_PROPERTY = "tallystream.descriptor_checksum";
 
   private static final ObjectKey FILES = new ObjectKey("records");
   private static final ObjectKey DESCRIPTORS = new ObjectKey("record-descriptors");
@@ -56,26 +67,100 @@ record RecordFiles(ObjectStore store) {
     return entries;
   }
 
+  /** Returns the footer's properties, from which a missing descriptor is recovered. */
+  static Map<String, String> formatProperties(RecordFile descriptor) {
+    String encoded = Base64.getEncoder().encodeToString(descriptor.toByteArray());
+    return new TreeMap<>(
+        Map.of(DESCRIPTOR_PROPERTY, encoded, CHECKSUM_PROPERTY, computeChecksum(encoded)));
+  }
+
+  /** Like {@link #listFiles}, but also throws if the last files are lost. */
+  List<Entry> listCompleteFiles() throws IOException {
+    // A concurrent export creates each file before its descriptor.
+    List<ObjectKey> descriptorKeys = store.listObjects(DESCRIPTORS);
+    List<Entry> entries = listFiles();
+    long lastBatch = getEnd(entries).getBatch();
+    for (ObjectKey key : descriptorKeys) {
+      long batch = ArchiveLayout.parseNumber(key).orElse(0);
+      if (batch > lastBatch) {
+        throw new InvalidArchiveException(
+            store,
+            getFileKey(batch),
+            "is missing. Restore it from a copy, or delete %s to export its batches again"
+                .formatted(key.path()));
+      }
+    }
+    return entries;
+  }
+
   void createFile(long previousBatch, RecordFile descriptor, byte[] content) throws IOException {
     ObjectKey key = getFileKey(previousBatch + 1);
     if (!store.createObject(key, content)) {
       throw new InvalidArchiveException(
           store, key, "was created by a concurrent export, and is valid. Run one export at a time");
     }
-    ArchiveObjects.createMessage(
-        store, getDescriptorKey(key), descriptor.toBuilder().setByteCount(content.length).build());
+    createDescriptor(key, descriptor, content);
   }
 
-  void readRows(Entry entry, Schema schema, Columns key, Consumer<Columns> consumer)
-      throws IOException {
-    RangeInputFile file =
-        new RangeInputFile(
-            entry.descriptor().getByteCount(),
-            (offset, byteCount) -> store.readRange(entry.key(), new ByteRange(offset, byteCount)));
+  /**
+   * Verifies a file of release 0.4.0 or of an interrupted export as far as it can be, and stores its
+   * checksums. Does nothing for any other file.
+   */
+  void addChecksums(Entry entry) throws IOException {
+    if (entry.descriptor().getRangeChecksumsCount() > 0) {
+      return;
+    }
+    byte[] content = readContent(entry.key());
     try {
-      ParquetRowReader.readRows(file, schema, key, consumer);
+      checkCount("bytes", content.length, entry.descriptor().getByteCount());
+      checkCount(
+          "rows",
+          ParquetRowReader.verifyPages(wrapContent(content)),
+          entry.descriptor().getRowCount());
     } catch (IOException | RuntimeException failure) {
-      throw new InvalidArchiveException(store, entry.key(), "cannot be read: " + failure);
+      throw createReadFailure(entry.key(), failure);
+    }
+    store.deleteObject(getDescriptorKey(entry.key()));
+    createDescriptor(entry.key(), entry.descriptor(), content);
+  }
+
+  /** Passes on at least the rows with the first field of {@code key}, and throws for damage. */
+  void readRows(Entry entry, StoredColumns columns, Columns key, Consumer<Columns> consumer)
+      throws IOException {
+    RecordFile descriptor = entry.descriptor();
+    RangeSource source =
+        (offset, byteCount) -> store.readRange(entry.key(), new ByteRange(offset, byteCount));
+    long byteCount = descriptor.getByteCount();
+    try {
+      if (descriptor.getRangeChecksumsCount() > 0) {
+        RangeSource verified =
+            RangeChecksums.wrapSource(source, byteCount, descriptor.getRangeChecksumsList());
+        ParquetRowReader.readRows(new RangeInputFile(byteCount, verified), columns::describeColumns, key, consumer);
+        return;
+      }
+      // Without checksums, the statistics and indexes that would skip pages cannot be trusted.
+      LongAdder rowCount = new LongAdder();
+      ParquetRowReader.readRows(
+          new RangeInputFile(byteCount, source),
+          columns::describeColumns,
+          new Columns(Schema.of(), 0),
+          consumer.andThen(rows -> rowCount.add(rows.getRowCount())));
+      checkCount("rows", rowCount.sum(), descriptor.getRowCount());
+    } catch (IOException | RuntimeException failure) {
+      throw createReadFailure(entry.key(), failure);
+    }
+  }
+
+  private void createDescriptor(ObjectKey key, RecordFile descriptor, byte[] content)
+      throws IOException {
+    RecordFile complete =
+        descriptor.toBuilder()
+            .setByteCount(content.length)
+            .addAllRangeChecksums(RangeChecksums.computeChecksums(content))
+            .build();
+    if (!ArchiveObjects.createMessage(store, getDescriptorKey(key), complete)) {
+      throw new InvalidArchiveException(
+          store, getDescriptorKey(key), "describes another file. Delete it");
     }
   }
 
@@ -86,22 +171,47 @@ record RecordFiles(ObjectStore store) {
       return stored.get();
     }
     // The export was interrupted between the two objects.
-    byte[] content =
-        store
-            .findObject(key)
-            .orElseThrow(() -> new InvalidArchiveException(store, key, "is missing"));
-    RangeInputFile file =
-        new RangeInputFile(
-            content.length,
-            (offset, byteCount) ->
-                Arrays.copyOfRange(content, (int) offset, (int) offset + byteCount));
-    String encoded = ParquetRowReader.readMetadata(file).get(DESCRIPTOR_PROPERTY);
-    if (encoded == null) {
-      throw new InvalidArchiveException(store, key, "lacks the property " + DESCRIPTOR_PROPERTY);
+    byte[] content = readContent(key);
+    try {
+      Map<String, String> properties = ParquetRowReader.readMetadata(wrapContent(content));
+      String encoded = properties.get(DESCRIPTOR_PROPERTY);
+      String checksum = properties.get(CHECKSUM_PROPERTY);
+      if (encoded == null || (checksum != null && !checksum.equals(computeChecksum(encoded)))) {
+        throw new IOException("the property %s is missing or damaged".formatted(DESCRIPTOR_PROPERTY));
+      }
+      return RecordFile.parseFrom(Base64.getDecoder().decode(encoded)).toBuilder()
+          .setByteCount(content.length)
+          .build();
+    } catch (IOException | RuntimeException failure) {
+      throw createReadFailure(key, failure);
     }
-    return RecordFile.parseFrom(Base64.getDecoder().decode(encoded)).toBuilder()
-        .setByteCount(content.length)
-        .build();
+  }
+
+  private byte[] readContent(ObjectKey key) throws IOException {
+    return store
+        .findObject(key)
+        .orElseThrow(() -> new InvalidArchiveException(store, key, "is missing"));
+  }
+
+  private InvalidArchiveException createReadFailure(ObjectKey key, Exception cause) {
+    return new InvalidArchiveException(store, key, "cannot be read: " + cause);
+  }
+
+  private static void checkCount(String unit, long count, long expectedCount) throws IOException {
+    if (count != expectedCount) {
+      throw new IOException("it has %d %s, expected %d".formatted(count, unit, expectedCount));
+    }
+  }
+
+  private static RangeInputFile wrapContent(byte[] content) {
+    return new RangeInputFile(
+        content.length,
+        (offset, byteCount) -> Arrays.copyOfRange(content, (int) offset, (int) offset + byteCount));
+  }
+
+  private static String computeChecksum(String text) {
+    return Integer.toHexString(
+        Checksums.computeCrc32c(ByteSlice.wrap(text.getBytes(StandardCharsets.UTF_8))));
   }
 
   private static ObjectKey getFileKey(long batch) {

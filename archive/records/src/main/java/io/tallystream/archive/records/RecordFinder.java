@@ -8,7 +8,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.engine.BilledLayout;
 import io.tallystream.engine.CompiledJob;
-import io.tallystream.engine.operator.RowBatch;
+import io.tallystream.engine.StoredColumns;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.RunList;
@@ -48,7 +48,7 @@ public final class RecordFinder {
   private final ObjectStore store;
   private final CompiledJob job;
   private final Pipeline pipeline;
-  private final BilledLayout layout;
+  private final StoredColumns storedColumns;
   private final Schema schema;
 
   /** {@code pipeline} is any version of {@code job}, and the results have {@code layout}. */
@@ -56,7 +56,7 @@ public final class RecordFinder {
     this.store = store;
     this.job = job;
     this.pipeline = pipeline;
-    this.layout = layout;
+    storedColumns = new StoredColumns(layout);
     schema = layout.getSchema();
   }
 
@@ -84,7 +84,7 @@ public final class RecordFinder {
             entries,
             entry -> {
               Columns matches = new Columns(schema, 0);
-              readFile(entry, key, lastBatch, rows -> appendMatches(rows, hasKey, matches));
+              readFile(entry, key, lastBatch, rows -> appendMatches(storedColumns.convertRecords(rows), hasKey, matches));
               return matches;
             })
         .forEach(matches -> appendMatches(matches, matchesAll, records));
@@ -94,7 +94,7 @@ public final class RecordFinder {
             entries,
             partition,
             lastBatch,
-            rows -> appendMatches(rows, hasKey, records),
+            rows -> appendMatches(storedColumns.convertRecords(rows), hasKey, records),
             acceptedRuns -> {}));
   }
 
@@ -104,21 +104,38 @@ public final class RecordFinder {
    */
   public Coverage visitByIds(RecordIdSet ids, long lastBatch, Consumer<Columns> consumer)
       throws IOException {
+    return visitByIds(ids, lastBatch, consumer, inputs -> {});
+  }
+
+  /** Also passes the originals' {@link StoredColumns#selectInputs inputs} to {@code inputConsumer}. */
+  public Coverage visitByIds(
+      RecordIdSet ids, long lastBatch, Consumer<Columns> consumer, Consumer<Columns> inputConsumer)
+      throws IOException {
     // An exception within the read of a file would be reported as damage of that file.
     List<RuntimeException> consumerFailures = new ArrayList<>();
-    Consumer<Columns> guardedConsumer =
-        matches -> {
+    Consumer<Runnable> runGuarded =
+        action -> {
           synchronized (consumerFailures) {
             try {
               if (consumerFailures.isEmpty()) {
-                consumer.accept(matches);
+                action.run();
               }
             } catch (RuntimeException failure) {
               consumerFailures.add(failure);
             }
           }
         };
-    Consumer<Columns> filter = rows -> visitMatches(rows, ids, guardedConsumer);
+    Consumer<Columns> pageConsumer =
+        page -> {
+          inputConsumer.accept(storedColumns.selectInputs(page));
+          consumer.accept(storedColumns.convertRecords(page));
+        };
+    Consumer<Columns> filter =
+        rows -> {
+          // A requested record whose id is replaced is not among the matches.
+          runGuarded.accept(() -> storedColumns.checkIds(rows));
+          visitMatches(rows, ids, page -> runGuarded.accept(() -> pageConsumer.accept(page)));
+        };
     RecordIdSet acceptedIds = new RecordIdSet();
     List<RecordFiles.Entry> entries = new RecordFiles(store).listFiles();
     List<RecordFiles.Entry> matchingEntries = new ArrayList<>();
@@ -146,8 +163,8 @@ public final class RecordFinder {
     return new Coverage(acceptedIds, missingBatches);
   }
 
-  private void visitMatches(Columns rows, RecordIdSet ids, Consumer<Columns> consumer) {
-    Columns page = new Columns(schema, 0);
+  private static void visitMatches(Columns rows, RecordIdSet ids, Consumer<Columns> consumer) {
+    Columns page = new Columns(rows.getSchema(), 0);
     for (int row = 0; row < rows.getRowCount(); row++) {
       if (ids.containsId(
           StreamKey.fromRow(rows, row), rows.getLong(RecordIdSet.SEQUENCE_FIELD, row))) {
@@ -161,19 +178,20 @@ public final class RecordFinder {
     }
   }
 
+  /** Like {@link #replayBatches}, this passes on rows of {@link StoredColumns}. */
   private void readFile(
       RecordFiles.Entry entry, Columns key, long lastBatch, Consumer<Columns> consumer)
       throws IOException {
-    int batchField = layout.getBatchFieldIndex();
     new RecordFiles(store)
         .readRows(
             entry,
-            schema,
+            storedColumns,
             key,
             rows -> {
               Columns visible = rows;
               if (entry.descriptor().getEnd().getBatch() > lastBatch) {
-                visible = new Columns(schema, 0);
+                int batchField = rows.getSchema().getFieldCount() - 2;
+                visible = new Columns(rows.getSchema(), 0);
                 appendMatches(
                     rows, (source, row) -> source.getLong(batchField, row) <= lastBatch, visible);
               }
@@ -205,26 +223,10 @@ public final class RecordFinder {
           acceptedRunsConsumer.accept(
               next.get().getArchivedBatch().getPlan().getManifest().getAcceptedRuns());
         }
-        replay.applyManifest(next.get(), rows -> recordConsumer.accept(convertRows(rows)));
+        replay.applyManifest(next.get(), recordConsumer);
       }
     }
     return missingBatches.listIntervals();
-  }
-
-  /** Gives the rows of another job version the fields of {@link #schema}. */
-  private Columns convertRows(Columns rows) {
-    if (rows.getSchema().equals(schema)) {
-      return rows;
-    }
-    Columns converted = new Columns(schema, rows.getRowCount());
-    converted.addRows(rows.getRowCount());
-    for (int field = 0; field < schema.getFieldCount(); field++) {
-      int sourceField = rows.getSchema().findFieldIndex(schema.getField(field).name());
-      if (sourceField >= 0) {
-        RowBatch.copyColumn(rows, sourceField, converted, field, 0, rows.getRowCount());
-      }
-    }
-    return converted;
   }
 
   private static void appendMatches(Columns rows, RowPredicate predicate, Columns target) {

@@ -1,4 +1,6 @@
 package io.tallystream.protocol.archive;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.ArchivedFile;
@@ -71,7 +73,7 @@ public record BackupCatalog(ObjectStore store) {
   }
 
   /**
-   * Deletes all but the latest backups, and the files that no backup names. Files from {@code
+   * Deletes all but the latest backups and the {@link ReplayOrigins}, and the files that no backup names. Files from {@code
    * finishedId} on stay, since a later leader may be writing them. A damaged descriptor is deleted
    * once enough intact ones follow it.
    *
@@ -89,6 +91,7 @@ public record BackupCatalog(ObjectStore store) {
     Set<Long> coveredIntervals = new HashSet<>();
     Set<String> namedPaths = new HashSet<>();
     List<ObjectKey> obsoleteKeys = new ArrayList<>();
+    Map<ObjectKey, BackupDescriptor> backupsByKey = new LinkedHashMap<>();
     for (int index = 0; index < keys.size(); index++) {
       boolean isRecent = index >= keys.size() - RETAINED_BACKUP_COUNT;
       BackupDescriptor backup;
@@ -101,6 +104,7 @@ public record BackupCatalog(ObjectStore store) {
         obsoleteKeys.add(keys.get(index));
         continue;
       }
+      backupsByKey.put(keys.get(index), backup);
       if (isRecent
           || (retentionMillis > 0
               && backup.getFirstManifest().getIndex() >= firstIndex
@@ -110,8 +114,15 @@ public record BackupCatalog(ObjectStore store) {
         obsoleteKeys.add(keys.get(index));
       }
     }
+    List<BackupDescriptor> origins =
+        new ReplayOrigins(new ArchiveReader(store)).selectBackups(List.copyOf(backupsByKey.values()));
     for (ObjectKey key : obsoleteKeys) {
-      store.deleteObject(key);
+      BackupDescriptor backup = backupsByKey.get(key);
+      if (backup != null && origins.contains(backup)) {
+        listFiles(backup).forEach(file -> namedPaths.add(file.getKey()));
+      } else {
+        store.deleteObject(key);
+      }
     }
     for (ObjectKey key : store.listObjects(FILES)) {
       if (key.path().compareTo(finishedId.getFilePrefix().path()) < 0

@@ -1,0 +1,15 @@
+# The wrong record was credited
+
+**Found by** independent, model-run tests of disputes and of clients' histories.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With a computed key named `site_id`, `records reverse` credited another site's record. | The key replaced the id's column. | The replay keeps the id in a column of its own, and a lookup refuses rows in which the two differ. |
+| `records reverse --file` refused the sent file, and accepted one with the rounded values. | It compared the file with the sum that had replaced the input's column. | The replay keeps a copy of each replaced input, which the command compares. |
+| `jq` rounded a printed id, which then named another record. | Only exports of rejects quoted large integers. | Every JSON row with a record id quotes its large parts. |
+
+**Not chosen.** To credit a job with such a key, a reversal needs a column for each of the two values, which is a new format of the command. The refusal loses nothing, and the export keeps both.
+
+**Tests.** `StoredColumnsTest`, `RowWriterTest` and `regressions/reversal_compares_file_with_terms.py`.
+
+**Cost.** A job with a `map` gets further columns in its Parquet files, which release 0.4.0 ignores. That release's files have no copies: a file is compared with their terms, and their ids are refused only if the job does not call `withRecordId`.

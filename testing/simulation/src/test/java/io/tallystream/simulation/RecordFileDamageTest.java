@@ -1,0 +1,120 @@
+package io.tallystream.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.archive.records.ParquetExporter;
+import io.tallystream.archive.records.RecordFinder;
+import io.tallystream.engine.BilledLayout;
+import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.JobCompiler;
+import io.tallystream.protocol.archive.ArchiveObjects;
+import io.tallystream.protocol.proto.RecordFile;
+import io.tallystream.runtime.store.ObjectKey;
+import io.tallystream.runtime.store.ObjectStore;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An export of one Parquet file, which is then damaged or lost. */
+class RecordFileDamageTest extends ScenarioTestBase {
+  private static final ObjectKey FILE = new ObjectKey("records/000000000001-records.parquet");
+  private static final ObjectKey DESCRIPTOR = new ObjectKey("record-descriptors/000000000001");
+
+  private ObjectStore store;
+  private RecordFile descriptor;
+  private byte[] content;
+
+  @BeforeEach
+  void exportOneFile() throws IOException {
+    shape.setPartitionCount(2);
+    createCluster(1);
+    cluster.getArchive().configureArchive();
+    run.waitForBatches(10);
+    store = cluster.getArchive().getStore();
+    exportRecords();
+    content = store.findObject(FILE).orElseThrow();
+    descriptor = readDescriptor();
+    assertThat(countRecords()).isPositive().isEqualTo(descriptor.getRowCount());
+  }
+
+  @Test
+  void refusesAFlippedBitAnywhere() throws IOException {
+    for (int index = 0; index < content.length; index += 7) {
+      byte[] damaged = content.clone();
+      damaged[index] ^= 8;
+      store.deleteObject(FILE);
+      store.createObject(FILE, damaged);
+
+      assertThatIOException().isThrownBy(this::countRecords).withMessageContaining(FILE.path());
+    }
+  }
+
+  @Test
+  void comparesTheRowCountOfAFileWithoutChecksums() throws IOException {
+    replaceDescriptor(
+        descriptor.toBuilder().clearRangeChecksums().setRowCount(descriptor.getRowCount() + 1));
+
+    assertThatIOException().isThrownBy(this::countRecords).withMessageContaining("rows, expected");
+    assertThatIOException().isThrownBy(this::exportRecords).withMessageContaining("rows, expected");
+  }
+
+  @Test
+  void addsMissingChecksumsAndDescriptors() throws IOException {
+    replaceDescriptor(descriptor.toBuilder().clearRangeChecksums());
+    assertThat(countRecords()).isEqualTo(descriptor.getRowCount());
+    exportRecords();
+    assertThat(readDescriptor()).isEqualTo(descriptor);
+
+    store.deleteObject(DESCRIPTOR);
+    exportRecords();
+    assertThat(readDescriptor()).isEqualTo(descriptor);
+  }
+
+  @Test
+  void exportsALostFileAgainOnlyWithoutItsDescriptor() throws IOException {
+    store.deleteObject(FILE);
+    run.waitForBatches(5);
+
+    assertThat(countRecords()).isEqualTo(descriptor.getRowCount());
+    assertThatIOException()
+        .isThrownBy(this::exportRecords)
+        .withMessageContaining(DESCRIPTOR.path());
+    store.deleteObject(DESCRIPTOR);
+    exportRecords();
+    assertThat(readDescriptor().getRowCount()).isGreaterThan(descriptor.getRowCount());
+    assertThat(countRecords()).isEqualTo(descriptor.getRowCount());
+  }
+
+  private RecordFile readDescriptor() throws IOException {
+    return ArchiveObjects.findMessage(store, DESCRIPTOR, RecordFile.parser()).orElseThrow();
+  }
+
+  private void replaceDescriptor(RecordFile.Builder replacement) throws IOException {
+    store.deleteObject(DESCRIPTOR);
+    ArchiveObjects.createMessage(store, DESCRIPTOR, replacement.build());
+  }
+
+  private void exportRecords() throws IOException {
+    ParquetExporter exporter = new ParquetExporter(store, compileJob(), Long.MAX_VALUE);
+    exporter.exportManifests(Long.MAX_VALUE);
+    exporter.flushFile();
+  }
+
+  /** Counts the records of the first export's batches. */
+  private long countRecords() throws IOException {
+    Pipeline pipeline = model.getJob().definePipeline(JobParameters.EMPTY);
+    return new RecordFinder(store, compileJob(), pipeline, new BilledLayout(pipeline))
+        .findByKey(new Columns(Schema.of(), 0), descriptor.getEnd().getBatch())
+        .records()
+        .getRowCount();
+  }
+
+  private CompiledJob compileJob() {
+    return JobCompiler.compileJob(model.getJob(), shape.getPartitionCount());
+  }
+}
