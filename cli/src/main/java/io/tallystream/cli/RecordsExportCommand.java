@@ -1,21 +1,21 @@
 package io.tallystream.cli;
-import java.util.function.BooleanSupplier;
-import io.tallystream.protocol.config.Role;
-import io.tallystream.runtime.Principal;
-import io.tallystream.cluster.admin.NodeHttpClient;
 
 import io.tallystream.archive.records.ParquetExporter;
 import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cli.records.ArchivedJob;
+import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.protocol.archive.ArchiveReader;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.Principal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;

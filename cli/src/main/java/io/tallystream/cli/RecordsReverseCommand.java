@@ -87,10 +87,7 @@ final class RecordsReverseCommand implements Callable<Integer> {
     if (file != null) {
       SourceStore registry = options.createSourceStore();
       return new FileReversal(config, options.getTimeout(), registry, options::printNote)
-          .reverseFile(
-              SentFile.readFile(file, archive, sourceName, registry),
-              reverser,
-              lastBatch);
+          .reverseFile(SentFile.readFile(file, archive, sourceName, registry), reverser, lastBatch);
     }
     RecordIdSet ids = new RecordIdSet();
     ids.addIds(new StreamKey(id.get(0), id.get(1)), id.get(2), 1);

@@ -68,7 +68,9 @@ public final class BatchItemizer {
     if (collector == null || !collectorVersion.equals(header.getJobVersion())) {
       collectorVersion = header.getJobVersion();
       int initialFieldCount = getInitialPipeline().source().getInputSchema().getFieldCount();
-      collector = job.callWithProgram(header, program -> new BilledRecordCollector(program, initialFieldCount));
+      collector =
+          job.callWithProgram(
+              header, program -> new BilledRecordCollector(program, initialFieldCount));
     }
     return collector;
   }

@@ -76,13 +76,15 @@ public final class StoredColumns {
     return new Schema(
         Stream.concat(
                 names.subList(0, trailingIndex).stream()
-                    .flatMap(name -> knownFields.stream().filter(field -> field.name().equals(name))),
+                    .flatMap(
+                        name -> knownFields.stream().filter(field -> field.name().equals(name))),
                 names.subList(trailingIndex, names.size()).stream().map(Field::ofInteger))
             .toList());
   }
 
   /**
-   * Returns stored rows of any job version as rows of the layout, after {@link #checkIds}. A field that they lack is 0.
+   * Returns stored rows of any job version as rows of the layout, after {@link #checkIds}. A field
+   * that they lack is 0.
    */
   public Columns convertRecords(Columns rows) {
     checkIds(rows);
@@ -135,8 +137,8 @@ public final class StoredColumns {
   }
 
   /**
-   * Throws {@link MalformedDataException} if an output field has replaced a part of a record's id. A
-   * reversal has one column for both values, so it would name another record or another key.
+   * Throws {@link MalformedDataException} if an output field has replaced a part of a record's id.
+   * A reversal has one column for both values, so it would name another record or another key.
    */
   public void checkIds(Columns rows) {
     for (int index = 0; index < ID_FIELD_COUNT && rows.getRowCount() > 0; index++) {

@@ -33,7 +33,8 @@ class StoredColumnsTest {
 
   @Test
   void copiesNoUnchangedField() {
-    Pipeline bySite = INPUT.withRecordId().keyBy(JobSchemas.SITE_ID).aggregate(Aggregate.sum(AMOUNT));
+    Pipeline bySite =
+        INPUT.withRecordId().keyBy(JobSchemas.SITE_ID).aggregate(Aggregate.sum(AMOUNT));
 
     for (Pipeline pipeline : List.of(TOTALS, bySite)) {
       Columns stored = replayRecord(pipeline);
@@ -88,7 +89,8 @@ class StoredColumnsTest {
     StoredColumns columns = new StoredColumns(new BilledLayout(TOTALS, appended));
     Columns stored = replayRecord(TOTALS);
 
-    assertThat(columns.describeColumns(stored.getSchema().fields().stream().map(Field::name).toList()))
+    assertThat(
+            columns.describeColumns(stored.getSchema().fields().stream().map(Field::name).toList()))
         .isEqualTo(stored.getSchema());
     assertThat(formatRow(columns.convertRecords(stored)))
         .isEqualTo(ID + "account=20 amount=1234 batch=0 sign=0 batch_=1 sign_=1");
@@ -107,8 +109,11 @@ class StoredColumnsTest {
     runs.addRun(3, 4, 5, 1, 0);
     ByteWriter body = new ByteWriter(0);
     record.writeRows(0, 1, body);
-    BatchPlan.Builder plan = BatchPlan.newBuilder().addRanges(PlanRange.newBuilder().setRecordCount(1));
-    plan.setManifest(plan.getManifest().toBuilder().setHeader(BatchHeader.newBuilder().setBatch(1).setRangeCount(1).setPlanVersion(4)));
+    BatchPlan.Builder plan =
+        BatchPlan.newBuilder().addRanges(PlanRange.newBuilder().setRecordCount(1));
+    plan.setManifest(
+        plan.getManifest().toBuilder()
+            .setHeader(BatchHeader.newBuilder().setBatch(1).setRangeCount(1).setPlanVersion(4)));
     Block block = new Block(ByteStrings.toSlice(runs.encodeRuns()), body.asSlice());
     CompiledJob job = JobCompiler.compileVersions(pipeline, (version, jar) -> pipeline, 1);
     List<Columns> results = new ArrayList<>();

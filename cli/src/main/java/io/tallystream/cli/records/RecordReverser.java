@@ -70,7 +70,9 @@ public final class RecordReverser {
     /** Returns their ids. A later call may return more. */
     RecordIdSet listIds();
 
-    /** Receives the ids and input values of originals before they are reversed, and may refuse them. */
+    /**
+     * Receives the ids and input values of originals before they are reversed, and may refuse them.
+     */
     default void checkOriginals(Columns originals) {}
 
     /**

@@ -1,17 +1,13 @@
 package io.tallystream.cli.send;
-import io.tallystream.cli.records.ArchivedJob;
-import io.tallystream.api.data.JobSchemas;
-import java.util.stream.IntStream;
-import java.util.TreeMap;
-import java.util.Objects;
-import java.util.List;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
+import io.tallystream.cli.records.ArchivedJob;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.protocol.RecordIdSet;
@@ -24,7 +20,11 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The ids under which {@code tally send} bills a file, with a hash of each record's values. */
@@ -35,7 +35,10 @@ public final class SentFile {
   private final RecordIdSet assignedIds = new RecordIdSet();
   private final RecordIdSet skippedIds = new RecordIdSet();
 
-  /** By the number of leading fields that they cover. A record has those of the version that billed it. */
+  /**
+   * By the number of leading fields that they cover. A record has those of the version that billed
+   * it.
+   */
   private final Map<Integer, Map<StreamKey, Long2LongMap>> hashesByFieldCount = new TreeMap<>();
 
   private SentFile(int initialFieldCount, int fieldCount) {
@@ -62,7 +65,9 @@ public final class SentFile {
         }
         writer.awaitWrite();
       }
-      SentFile file = new SentFile(archive.pipeline().source().getInputSchema().getFieldCount(), schema.getFieldCount());
+      SentFile file =
+          new SentFile(
+              archive.pipeline().source().getInputSchema().getFieldCount(), schema.getFieldCount());
       if (rows.getRowCount() > 0) {
         if (sourceName != null) {
           new ReplacementNames(registry).checkCurrentName(sourceName, "nothing was reversed");
@@ -115,7 +120,8 @@ public final class SentFile {
     int idFieldCount = JobSchemas.RECORD_ID_FIELDS.size();
     int fieldCount = fields.size() - idFieldCount;
     Columns inputs = new Columns(new Schema(fields.subList(idFieldCount, fields.size())), 0);
-    RowBatch.appendProjection(billedRecords, IntStream.range(idFieldCount, fields.size()).toArray(), inputs);
+    RowBatch.appendProjection(
+        billedRecords, IntStream.range(idFieldCount, fields.size()).toArray(), inputs);
     long[] hashes = hashRows(inputs, fieldCount);
     for (int row = 0; row < hashes.length; row++) {
       StreamKey stream = StreamKey.fromRow(billedRecords, row);

@@ -1,6 +1,4 @@
 package io.tallystream.formats;
-import io.tallystream.api.data.JobSchemas;
-import java.util.List;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,9 +7,11 @@ import com.fasterxml.jackson.core.io.NumberOutput;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 
 /**
  * Writes one JSON object per line. Integers are numbers, and all other types are strings. So is an
@@ -46,7 +46,8 @@ final class JsonRowWriter implements RowWriter {
     separators = new byte[types.length + 1][];
     String quote = "";
     for (int fieldIndex = 0; fieldIndex < types.length; fieldIndex++) {
-      quotesLargeIntegers[fieldIndex] = isRejectExport || (hasId && idNames.contains(schema.getField(fieldIndex).name()));
+      quotesLargeIntegers[fieldIndex] =
+          isRejectExport || (hasId && idNames.contains(schema.getField(fieldIndex).name()));
       String prefix = fieldIndex == 0 ? "{" : quote + ",";
       quote = types[fieldIndex] == FieldType.INTEGER ? "" : "\"";
       // A field name has no character that needs an escape.

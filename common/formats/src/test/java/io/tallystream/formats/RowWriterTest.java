@@ -1,7 +1,4 @@
 package io.tallystream.formats;
-import java.nio.charset.StandardCharsets;
-import io.tallystream.api.data.JobSchemas;
-import java.util.List;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import de.siegmar.fastcsv.reader.CsvReader;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
@@ -79,7 +79,8 @@ class RowWriterTest {
 
   @Test
   void quotesThePartsOfARecordIdThatADoubleWouldRound() throws IOException {
-    Schema schema = new Schema(JobSchemas.RECORD_ID_FIELDS).appendFields(List.of(Field.ofInteger("amount")));
+    Schema schema =
+        new Schema(JobSchemas.RECORD_ID_FIELDS).appendFields(List.of(Field.ofInteger("amount")));
     Columns rows = new Columns(schema, 0);
     rows.addRows(1);
     rows.setLong(0, 0, 17);

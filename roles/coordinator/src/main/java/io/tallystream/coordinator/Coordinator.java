@@ -169,6 +169,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
   }
 
   /** Returns the applied metadata, which the caller must not modify. */
+  /** Returns the latest batch that is published and that a restore would keep, or 0. */
+  public long getArchivedBatch() {
+    return getLeader().map(Leader::getArchivedBatch).orElse(0L);
+  }
+
   public Metadata getMetadata() {
     return state.getMetadata();
   }

@@ -1,6 +1,4 @@
 package io.tallystream.archive.records;
-import org.jspecify.annotations.Nullable;
-import io.tallystream.protocol.archive.ReplayOrigins;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
@@ -17,6 +15,7 @@ import io.tallystream.protocol.archive.ArchiveReader;
 import io.tallystream.protocol.archive.BackupCatalog;
 import io.tallystream.protocol.archive.InvalidArchiveException;
 import io.tallystream.protocol.archive.ManifestChain;
+import io.tallystream.protocol.archive.ReplayOrigins;
 import io.tallystream.protocol.proto.ArchiveManifest;
 import io.tallystream.protocol.proto.ArchivePosition;
 import io.tallystream.protocol.proto.ArchivedBatch;
@@ -41,6 +40,7 @@ import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the job on an archive's batches, for one partition or all. After a gap it continues from the
@@ -169,7 +169,9 @@ final class ArchiveReplay {
     position = ManifestChain.getPosition(manifest);
   }
 
-  /** Returns whether the latest checkpoint that this replay has read or written is of its position. */
+  /**
+   * Returns whether the latest checkpoint that this replay has read or written is of its position.
+   */
   boolean isCheckpointed() {
     return position.equals(checkpointPosition);
   }

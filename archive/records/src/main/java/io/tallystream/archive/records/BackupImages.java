@@ -38,7 +38,9 @@ final class BackupImages {
     page.getContent().getItemsList().forEach(item -> image.chunks().add(ByteStrings.toSlice(item)));
   }
 
-  /** Returns the chunks of the image of {@code batch}, after those of the images that it extends. */
+  /**
+   * Returns the chunks of the image of {@code batch}, after those of the images that it extends.
+   */
   List<ByteSlice> listChunks(long batch) {
     Image image = imagesByBatch.get(batch);
     if (image == null

@@ -188,10 +188,7 @@ public final class ParquetExporter {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     ParquetRowWriter writer =
         ParquetRowWriter.createSortedWriter(
-            schema,
-            sortFieldName,
-            RecordFiles.formatProperties(descriptor),
-            output);
+            schema, sortFieldName, RecordFiles.formatProperties(descriptor), output);
     Columns chunk = new Columns(schema, CHUNK_ROW_COUNT);
     for (int start = 0; start < order.length; start += CHUNK_ROW_COUNT) {
       chunk.clear();

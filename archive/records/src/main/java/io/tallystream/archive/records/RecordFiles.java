@@ -1,30 +1,30 @@
 package io.tallystream.archive.records;
-import io.tallystream.engine.StoredColumns;
-import io.tallystream.archive.parquet.RangeInputFile.RangeSource;
-import io.tallystream.api.data.ByteSlice;
-import io.tallystream.runtime.Checksums;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.TreeMap;
-import java.util.Map;
 
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.archive.parquet.ParquetRowReader;
 import io.tallystream.archive.parquet.RangeInputFile;
+import io.tallystream.archive.parquet.RangeInputFile.RangeSource;
+import io.tallystream.engine.StoredColumns;
 import io.tallystream.protocol.archive.ArchiveLayout;
 import io.tallystream.protocol.archive.ArchiveObjects;
 import io.tallystream.protocol.archive.InvalidArchiveException;
 import io.tallystream.protocol.proto.ArchivePosition;
 import io.tallystream.protocol.proto.RecordFile;
+import io.tallystream.runtime.Checksums;
 import io.tallystream.runtime.store.ByteRange;
 import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
@@ -103,8 +103,8 @@ record RecordFiles(ObjectStore store) {
   }
 
   /**
-   * Verifies a file of release 0.4.0 or of an interrupted export as far as it can be, and stores its
-   * checksums. Does nothing for any other file.
+   * Verifies a file of release 0.4.0 or of an interrupted export as far as it can be, and stores
+   * its checksums. Does nothing for any other file.
    */
   void addChecksums(Entry entry) throws IOException {
     if (entry.descriptor().getRangeChecksumsCount() > 0) {
@@ -135,7 +135,8 @@ record RecordFiles(ObjectStore store) {
       if (descriptor.getRangeChecksumsCount() > 0) {
         RangeSource verified =
             RangeChecksums.wrapSource(source, byteCount, descriptor.getRangeChecksumsList());
-        ParquetRowReader.readRows(new RangeInputFile(byteCount, verified), columns::describeColumns, key, consumer);
+        ParquetRowReader.readRows(
+            new RangeInputFile(byteCount, verified), columns::describeColumns, key, consumer);
         return;
       }
       // Without checksums, the statistics and indexes that would skip pages cannot be trusted.
@@ -177,7 +178,8 @@ record RecordFiles(ObjectStore store) {
       String encoded = properties.get(DESCRIPTOR_PROPERTY);
       String checksum = properties.get(CHECKSUM_PROPERTY);
       if (encoded == null || (checksum != null && !checksum.equals(computeChecksum(encoded)))) {
-        throw new IOException("the property %s is missing or damaged".formatted(DESCRIPTOR_PROPERTY));
+        throw new IOException(
+            "the property %s is missing or damaged".formatted(DESCRIPTOR_PROPERTY));
       }
       return RecordFile.parseFrom(Base64.getDecoder().decode(encoded)).toBuilder()
           .setByteCount(content.length)

@@ -84,7 +84,11 @@ public final class RecordFinder {
             entries,
             entry -> {
               Columns matches = new Columns(schema, 0);
-              readFile(entry, key, lastBatch, rows -> appendMatches(storedColumns.convertRecords(rows), hasKey, matches));
+              readFile(
+                  entry,
+                  key,
+                  lastBatch,
+                  rows -> appendMatches(storedColumns.convertRecords(rows), hasKey, matches));
               return matches;
             })
         .forEach(matches -> appendMatches(matches, matchesAll, records));
@@ -107,7 +111,9 @@ public final class RecordFinder {
     return visitByIds(ids, lastBatch, consumer, inputs -> {});
   }
 
-  /** Also passes the originals' {@link StoredColumns#selectInputs inputs} to {@code inputConsumer}. */
+  /**
+   * Also passes the originals' {@link StoredColumns#selectInputs inputs} to {@code inputConsumer}.
+   */
   public Coverage visitByIds(
       RecordIdSet ids, long lastBatch, Consumer<Columns> consumer, Consumer<Columns> inputConsumer)
       throws IOException {

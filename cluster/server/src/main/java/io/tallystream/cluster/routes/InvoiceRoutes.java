@@ -6,7 +6,6 @@ import io.tallystream.api.job.KeyBound;
 import io.tallystream.cluster.context.NodeContext;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.Coordinator;
-import io.tallystream.coordinator.leader.archive.ArchiveController;
 import io.tallystream.coordinator.leader.sources.SourceController;
 import io.tallystream.coordinator.metadata.jobs.JobRegistry;
 import io.tallystream.engine.JobVersions;
@@ -196,11 +195,7 @@ public final class InvoiceRoutes {
     long logBatch = log.getEntriesList().stream().mapToLong(SourceEntry::getBatch).max().orElse(0);
     return new Status(
         log.getEntriesList().stream().map(entry -> parseInvoice(entry.getValue())).toList(),
-        coordinator
-            .findArchive()
-            .map(ArchiveController::getStatus)
-            .filter(archive -> archive.url().isEmpty() || logBatch <= archive.archivedBatch())
-            .isPresent(),
+        logBatch <= coordinator.getArchivedBatch(),
         coordinator.getMetadata().getArchive().isPaused(),
         (isInitial ? initialOptions : JobVersions.getParameters(version).values())
             .getOrDefault(KeyBound.CLOSED_THROUGH, ""),

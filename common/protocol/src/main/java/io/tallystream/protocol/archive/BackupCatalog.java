@@ -1,6 +1,4 @@
 package io.tallystream.protocol.archive;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.ArchivedFile;
@@ -13,7 +11,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -73,9 +73,9 @@ public record BackupCatalog(ObjectStore store) {
   }
 
   /**
-   * Deletes all but the latest backups and the {@link ReplayOrigins}, and the files that no backup names. Files from {@code
-   * finishedId} on stay, since a later leader may be writing them. A damaged descriptor is deleted
-   * once enough intact ones follow it.
+   * Deletes all but the latest backups and the {@link ReplayOrigins}, and the files that no backup
+   * names. Files from {@code finishedId} on stay, since a later leader may be writing them. A
+   * damaged descriptor is deleted once enough intact ones follow it.
    *
    * @param retentionMillis unless 0, some older backups stay too, because retention deletes batches
    *     only up to a backup of that age
@@ -115,7 +115,8 @@ public record BackupCatalog(ObjectStore store) {
       }
     }
     List<BackupDescriptor> origins =
-        new ReplayOrigins(new ArchiveReader(store)).selectBackups(List.copyOf(backupsByKey.values()));
+        new ReplayOrigins(new ArchiveReader(store))
+            .selectBackups(List.copyOf(backupsByKey.values()));
     for (ObjectKey key : obsoleteKeys) {
       BackupDescriptor backup = backupsByKey.get(key);
       if (backup != null && origins.contains(backup)) {

@@ -37,7 +37,9 @@ public record ReplayOrigins(ArchiveReader reader) {
     long lastIndex = backups.get(backups.size() - 1).getFirstManifest().getIndex();
     if (lastIndex >= start.getIndex()) {
       addGapEnds(
-          start, reader.findManifest(lastIndex + 1).orElse(reader.readManifest(lastIndex)), gapEnds);
+          start,
+          reader.findManifest(lastIndex + 1).orElse(reader.readManifest(lastIndex)),
+          gapEnds);
     }
     return gapEnds.stream()
         .flatMap(batch -> backups.stream().filter(backup -> canBridgeGap(backup, batch)).limit(1))
