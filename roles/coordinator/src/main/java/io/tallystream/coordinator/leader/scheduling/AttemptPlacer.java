@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader.scheduling;
 
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
+import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.CheckpointDirectory.Copy;
 import io.tallystream.coordinator.leader.state.ClusterState;
@@ -177,6 +179,8 @@ public final class AttemptPlacer {
 
   private Comparator<Copy> getPreference(int partition, List<StateSource> sources) {
     return Comparator.comparing((Copy copy) -> !copy.replica().isEligible())
+        .thenComparing(copy -> state.attempts.isFailingOn(copy.replica(), partition, nowMillis))
+        .thenComparing(copy -> lacksSpillSpace(copy.replica(), partition))
         .thenComparing(copy -> copy.replica().getDiskWaitMillis() >= BUSY_DISK_MILLIS)
         .thenComparing(copy -> !hasRoom(copy.replica(), partition))
         .thenComparingLong(copy -> -copy.getBatch())
@@ -186,6 +190,11 @@ public final class AttemptPlacer {
                     ? rankDistance(copy.replica(), partition, sources)
                     : 0)
         .thenComparingInt(copy -> countAttempts(copy.replica()));
+  }
+
+  private boolean lacksSpillSpace(WorkerView worker, int partition) {
+    return !hasRoom(worker, partition)
+        && !WorkerRegistry.isDiskBelow(worker, DiskLevel.DISK_LEVEL_NO_SPARE_COPIES);
   }
 
   private boolean hasRoom(WorkerView worker, int partition) {

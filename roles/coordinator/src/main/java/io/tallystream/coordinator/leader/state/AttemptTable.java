@@ -25,6 +25,7 @@ public final class AttemptTable {
   private final List<List<Attempt>> attemptsByPartition = new ArrayList<>();
   private final int[] failureCounts;
   private final long[] failureMillis;
+  private final String[] failedWorkerNames;
 
   /** By partition, the attempts in a row that could not load their state from the ledger. */
   private final int[] sourceFailureCounts;
@@ -42,6 +43,7 @@ public final class AttemptTable {
     failureCounts = new int[partitionCount];
     sourceFailureCounts = new int[partitionCount];
     failureMillis = new long[failureCounts.length];
+    failedWorkerNames = new String[failureCounts.length];
     for (int partition = 0; partition < failureCounts.length; partition++) {
       attemptsByPartition.add(new ArrayList<>());
     }
@@ -60,6 +62,13 @@ public final class AttemptTable {
   public boolean isBackingOff(int partition, long nowMillis) {
     long backoffMillis = Math.min(Timeouts.RESTART_MILLIS, 250L * (failureCounts[partition] - 1));
     return backoffMillis > 0 && nowMillis - failureMillis[partition] < backoffMillis;
+  }
+
+  /** Returns whether the partition's attempts keep failing, most recently on {@code worker}. */
+  public boolean isFailingOn(WorkerView worker, int partition, long nowMillis) {
+    return failureCounts[partition] > 1
+        && nowMillis - failureMillis[partition] < 2 * Timeouts.RESTART_MILLIS
+        && worker.name.equals(failedWorkerNames[partition]);
   }
 
   public int getSourceFailureCount(int partition) {
@@ -182,6 +191,7 @@ public final class AttemptTable {
             nowMillis - failureMillis[attempt.partition] < 2 * Timeouts.RESTART_MILLIS;
         failureCounts[attempt.partition] = repeated ? failureCounts[attempt.partition] + 1 : 1;
         failureMillis[attempt.partition] = nowMillis;
+        failedWorkerNames[attempt.partition] = worker.name;
       }
     }
   }

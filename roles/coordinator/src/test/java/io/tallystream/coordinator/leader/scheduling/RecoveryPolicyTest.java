@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.scheduling;
 
+import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.PolicyTable;
 import io.tallystream.coordinator.leader.TestCluster;
@@ -106,6 +107,31 @@ class RecoveryPolicyTest {
             "checkpoint on no worker",
             cluster -> cluster.releaseBatches(4).report(0, WorkerReport.Builder::clearAttempts),
             "raise checkpoint_missing"),
+        table.createRow(
+            "replicas without room, of which one has a full disk",
+            cluster ->
+                cluster
+                    .reportProgress(0, progress -> progress.setStateBytes(100 << 20))
+                    .report(2, report -> report.setMaxHeapBytes(128 << 20))
+                    .report(
+                        1,
+                        report ->
+                            report
+                                .setMaxHeapBytes(128 << 20)
+                                .setStorage(
+                                    report.getStorage().toBuilder()
+                                        .setDiskLevel(DiskLevel.DISK_LEVEL_NO_CHECKPOINTS)))
+                    .disconnectWorker(0),
+            "start p0 on w2 from 2, committing after 5: RECOVERY"),
+        table.createRow(
+            "repeated failure of a task, after the backoff",
+            cluster ->
+                cluster
+                    .report(0, WorkerReport.Builder::clearAttempts)
+                    .runAttempt(0, 0, 2)
+                    .report(0, WorkerReport.Builder::clearAttempts)
+                    .advanceTime(250),
+            "start p0 on w1 from 2, committing after 5: RECOVERY"),
         table.createRow(
             "first failure of a task",
             cluster -> cluster.report(0, WorkerReport.Builder::clearAttempts),
