@@ -15,7 +15,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "scrub",
     description =
-        "Have every worker reread its unreleased data, and wait until any damage is repaired. Run it before you discard a disk.",
+        "Reread the workers' unreleased data, the ledger's totals and every copy of the audit trail, and wait until any damage is repaired. Run it before you discard a disk.",
     footer = "  tally cluster scrub --directory my-cluster")
 final class ClusterScrubCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
@@ -33,7 +33,7 @@ final class ClusterScrubCommand implements Callable<Integer> {
     command
         .commandLine()
         .getErr()
-        .println("The workers have verified their data, and the cluster is fully replicated.");
+        .println("The nodes have verified their data, and the cluster is fully replicated.");
     return ExitCode.SUCCESS;
   }
 }

@@ -84,9 +84,13 @@ final class StatusText {
     return String.join("\n", lines);
   }
 
-  /** Describes the oldest of the workers' last complete scrubs. */
+  /** Describes the oldest of the nodes' last complete scrubs. */
   private static Optional<String> formatScrubAge(JsonNode leader) {
-    long maxAgeMillis = -1;
+    JsonNode auditAgeMillis = leader.path("audit_scrub_age_millis");
+    if (auditAgeMillis.isNull()) {
+      return Optional.of("none is known for the audit trail");
+    }
+    long maxAgeMillis = auditAgeMillis.asLong(-1);
     for (JsonNode worker : leader.path("workers")) {
       JsonNode ageMillis = worker.path("scrub_age_millis");
       if (!ageMillis.isNumber()) {

@@ -64,7 +64,8 @@ class DashboardIT {
             workers,
             List.of(running),
             List.of(),
-            RecordFlow.UNKNOWN);
+            RecordFlow.UNKNOWN,
+            Optional.empty());
 
     assertThat(renderReport(Optional.of(leader)))
         .contains("999 of 1,000 live", "worker-987</td>", "and 992 more", "reduce: 960 ms so far")
@@ -125,7 +126,8 @@ class DashboardIT {
             List.of(worker),
             List.of(),
             List.of("The note."),
-            flow));
+            flow,
+            Optional.empty()));
   }
 
   private String renderReport(Optional<LeaderStatus> leader) {

@@ -48,6 +48,11 @@ class StatusTextTest {
         .containsPattern("Last scrub: +started 42 s ago");
     assertThat(formatStatus(node, Json.parseJson(report.formatted("null"))))
         .containsPattern("Last scrub: +none is known for w1");
+    String auditReport = "{\"leader_status\": {\"audit_scrub_age_millis\": %s}}";
+    assertThat(formatStatus(node, Json.parseJson(auditReport.formatted("90000"))))
+        .containsPattern("Last scrub: +started 90 s ago");
+    assertThat(formatStatus(node, Json.parseJson(auditReport.formatted("null"))))
+        .containsPattern("Last scrub: +none is known for the audit trail");
   }
 
   private static String formatStatus(Node node, JsonNode leaderReport) {

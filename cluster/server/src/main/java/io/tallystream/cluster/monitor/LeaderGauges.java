@@ -13,6 +13,7 @@ import io.tallystream.coordinator.status.ClusterStatus.WorkerStatus;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.Metrics.LabelledGauge;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 
 /** Copies a coordinator's status into gauges. The leader's gauges are 0 on a follower. */
@@ -31,7 +32,8 @@ final class LeaderGauges {
           List.of(),
           List.of(),
           List.of(),
-          RecordFlow.UNKNOWN);
+          RecordFlow.UNKNOWN,
+          Optional.empty());
 
   private final Metrics metrics;
 

@@ -58,7 +58,8 @@ class SampleHistoryTest {
             List.of(),
             batches,
             List.of(),
-            flow));
+            flow,
+            Optional.empty()));
     List<Sample> samples = history.listSamples();
     return samples.get(samples.size() - 1);
   }

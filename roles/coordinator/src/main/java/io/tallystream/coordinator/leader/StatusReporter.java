@@ -60,6 +60,7 @@ record StatusReporter(
             && isAuditFullyReplicated()
             && !new ReleasePolicy(state, metadata, context.getMonotonicMillis()).isReleaseOverdue()
             && state.shards.hasAllCopies()
+            && state.shards.hasFinishedScrub(state.repair.getScrubId())
             && context.getLogStatus().laggingMembers().isEmpty()
             && state.workers.getWorkers().stream().allMatch(WorkerView::isReconciled)
             && state.workers.getWorkers().stream().noneMatch(WorkerView::hasBadSector)
@@ -104,7 +105,8 @@ record StatusReporter(
         workerStatuses,
         state.timings.listTimings(),
         listNotes(),
-        getRecordFlow());
+        getRecordFlow(),
+        state.shards.findScrubAgeMillis(context.getMonotonicMillis()));
   }
 
   private Optional<Long> findScrubAgeMillis(WorkerView worker) {

@@ -26,6 +26,8 @@ public record ClusterStatus(
    * @param alarms the cause and next step of each of {@code alarmDetails}, as text
    * @param batches the latest batches of this epoch, oldest first
    * @param notes sentences about refused input and missing coordinators
+   * @param auditScrubAgeMillis the time since the oldest of the last complete passes over the
+   *     copies of the audit trail started; empty while a copy has had none
    */
   public record LeaderStatus(
       long epoch,
@@ -40,7 +42,8 @@ public record ClusterStatus(
       List<WorkerStatus> workers,
       List<BatchTiming> batches,
       List<String> notes,
-      RecordFlow flow) {}
+      RecordFlow flow,
+      Optional<Long> auditScrubAgeMillis) {}
 
   /**
    * The records that enter and leave the cluster.

@@ -25,7 +25,7 @@ public final class DiskClient {
     client = new NodeHttpClient(config, Principal.Kind.ADMIN);
   }
 
-  /** Returns once every worker has reread its unreleased data, and repair has finished. */
+  /** Returns once the nodes have reread their data, and repair has finished. */
   public void scrubWorkers(Duration timeout) {
     if (cluster.getSetting(StorageSettings.SCRUB_BYTES_PER_SECOND) == 0) {
       throw new ConfigurationException("scrub_bytes_per_second=0 disables the scrub");

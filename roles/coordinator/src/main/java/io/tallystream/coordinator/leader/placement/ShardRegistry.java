@@ -3,6 +3,7 @@ package io.tallystream.coordinator.leader.placement;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.BackgroundBudget;
 import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.RepairProgress;
 import io.tallystream.coordinator.leader.state.ShardReplicas;
 import io.tallystream.coordinator.leader.state.ShardTable;
 import io.tallystream.coordinator.leader.state.ShardView;
@@ -47,6 +48,7 @@ public final class ShardRegistry {
   private final WorkerRegistry workers;
   private final ShardTable shards;
   private final BackgroundBudget budget;
+  private final RepairProgress repair;
   private final List<ShardReplicas> replicaSets;
 
   private final RefusedSiteUnion refusedSites;
@@ -67,6 +69,7 @@ public final class ShardRegistry {
     workers = state.workers;
     shards = state.shards;
     budget = state.budget;
+    repair = state.repair;
     replicaSets = shards.getReplicaSets();
 
     refusedSites = new RefusedSiteUnion(replicaSets.size());
@@ -110,6 +113,7 @@ public final class ShardRegistry {
     boolean loaded = !budget.hasCapacityFor(BackgroundBudget.Work.PROMPT_SHARD_MOVE);
     replicaSets.forEach(replicas -> replicas.setLoaded(loaded));
     shards.startRound();
+    shards.updateScrub(repair.getScrubId(), context.getMonotonicMillis());
     markIsolatedNodes();
     for (ShardReplicas replicas : replicaSets) {
       if (!forks.isHalted()) {
@@ -194,6 +198,7 @@ public final class ShardRegistry {
     if (claim.getProcess().getStartNumber() < loggedStartNumber) {
       return false; // It was replaced, or has yet to receive a fence.
     }
+    shards.recordAnswer(name, context.getMonotonicMillis());
     links.recordReport(name, status.getUptimeMillis(), status.getSilentNodesList());
     boolean newlyFenced = applyStatus(name, status);
     if (claim.getProcess().getStartNumber() > loggedStartNumber
@@ -304,6 +309,7 @@ public final class ShardRegistry {
             .setEpoch(shards.getShards().get(shard.index).getEpoch(context.epoch))
             .setPrimary(replicaSets.get(shard.index).getAssignment())
             .setRole(role)
+            .setScrubId(shards.hasFinishedScrub(repair.getScrubId()) ? 0 : repair.getScrubId())
             .setLoggedProcess(getLoggedProcess(shard.name))
             .setLoggedBatch(context.metadata.getIntentBatch())
             .setRequestNumber(shards.takeRequestNumber());

@@ -1,17 +1,17 @@
 package io.tallystream.coordinator.leader.scheduling;
 
-import io.tallystream.coordinator.leader.state.WorkerRegistry;
-import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.state.CheckpointDirectory.Copy;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.Command.StartAttempt;
 import io.tallystream.coordinator.leader.state.Command.StartReason;
 import io.tallystream.coordinator.leader.state.ShardView;
+import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.CheckpointRef;
+import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.protocol.proto.StateSource;
 import java.util.Comparator;
 import java.util.HashMap;

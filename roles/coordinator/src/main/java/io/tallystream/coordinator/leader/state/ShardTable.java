@@ -6,6 +6,7 @@ import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.LedgerMembers;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.ShardPrimary;
 import io.tallystream.protocol.proto.WorkerMember;
 import java.util.ArrayList;
@@ -24,7 +25,9 @@ public final class ShardTable {
   private List<WorkerMember> members = List.of();
   private List<NodeSpec> nodes = List.of();
   private final Map<String, Long> copiedIntentBatchesByNode = new HashMap<>();
+  private final Map<String, Long> answerMillisByNode = new HashMap<>();
   private long requestNumber;
+  private long finishedScrubId;
 
   ShardTable(ClusterSpec cluster, Metadata metadata) {
     this.cluster = cluster;
@@ -103,6 +106,58 @@ public final class ShardTable {
   /** Returns whether every shard has a standby that could take over, or there is only one node. */
   public boolean hasAllCopies() {
     return replicaSets.stream().allMatch(ShardReplicas::hasCurrentStandby);
+  }
+
+  public void recordAnswer(String nodeName, long nowMillis) {
+    answerMillisByNode.put(nodeName, nowMillis);
+  }
+
+  /**
+   * Finishes the scrub once every replica has, and every ledger node answers. It then stays
+   * finished, so that a node that restarts later need not repeat hours of reads.
+   */
+  public void updateScrub(long scrubId, long nowMillis) {
+    if (!hasFinishedScrub(scrubId)
+        && nodes.stream()
+            .map(node -> answerMillisByNode.get(node.name()))
+            .allMatch(millis -> millis != null && nowMillis - millis < Timeouts.SETTLE_MILLIS)
+        && listStoringReplicas().stream().allMatch(replica -> isScrubbed(replica, scrubId))) {
+      finishedScrubId = scrubId;
+    }
+  }
+
+  /** A node of release 0.4.0 reports no scrub. */
+  private static boolean isScrubbed(ShardView replica, long scrubId) {
+    return replica.status.hasScrub()
+        ? replica.status.getScrub().getFinishedId() == scrubId
+        : replica.hasAnswered();
+  }
+
+  /** A standby that shares its primary's sink has no open storage, and at most a former status. */
+  private List<ShardView> listStoringReplicas() {
+    return listReplicas().stream()
+        .filter(replica -> !replica.sharesSink || shards.contains(replica))
+        .toList();
+  }
+
+  /** {@code scrubId} is that of the latest request, or 0. */
+  public boolean hasFinishedScrub(long scrubId) {
+    return scrubId == finishedScrubId;
+  }
+
+  /** Returns the time since the oldest of the last complete passes over an audit trail started. */
+  public Optional<Long> findScrubAgeMillis(long nowMillis) {
+    long maxAgeMillis = 0;
+    for (ShardView replica : listStoringReplicas()) {
+      if (replica.status.getScrub().hasAgeMillis()) {
+        long statusAgeMillis = nowMillis - answerMillisByNode.getOrDefault(replica.name, nowMillis);
+        maxAgeMillis =
+            Math.max(maxAgeMillis, replica.status.getScrub().getAgeMillis() + statusAgeMillis);
+      } else {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(maxAgeMillis);
   }
 
   /** Returns the last batch that every standby has, or {@link Long#MAX_VALUE} if there is none. */

@@ -1,9 +1,9 @@
 package io.tallystream.coordinator.leader.scheduling;
 
-import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.coordinator.config.CoordinatorSettings;
 import io.tallystream.coordinator.leader.PolicyTable;
 import io.tallystream.coordinator.leader.TestCluster;
+import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.Map;
 import java.util.stream.Stream;
