@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import io.tallystream.archive.records.ExportVerifier;
 import io.tallystream.archive.restore.ArchiveRestorer;
 import io.tallystream.archive.store.ObjectStores;
 import io.tallystream.cli.common.DirectoryOption;
@@ -10,9 +11,11 @@ import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.security.RevocationArchiver;
 import io.tallystream.coordinator.status.ArchiveStatus;
+import io.tallystream.protocol.archive.ArchiveLayout;
 import io.tallystream.protocol.archive.ArchiveReader;
 import io.tallystream.protocol.archive.ArchiveVerifier;
 import io.tallystream.protocol.archive.BackupCatalog;
+import io.tallystream.protocol.archive.InvalidArchiveException;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -201,8 +204,14 @@ final class ArchiveCommand {
                     backupIndex.orElse(0L), status.map(ArchiveStatus::manifestIndex).orElse(0L)));
         new BackupCatalog(store).verifyPreviousBackup();
         RevocationArchiver.verifyLists(store);
+        ExportVerifier.verifyExport(store);
         if (backupIndex.isPresent()) {
           ArchiveRestorer.checkRestorable(store, storeUrl);
+        } else if (!report.batchRanges().isEmpty()) {
+          throw new InvalidArchiveException(
+              store,
+              ArchiveLayout.BACKUPS,
+              "lists no backup, so no batch can be restored. Run 'tally backup'");
         } else {
           command
               .commandLine()

@@ -59,6 +59,10 @@ class ArchiveIT {
             Ports.findFreeRange(20))
         .requireSuccess();
     billRecord(1);
+    runCommand("backup").requireSuccess();
+    Files.move(directory.resolve("archive/backups"), directory.resolve("backups"));
+    assertThat(runCommand("archive", "verify").errors()).contains("lists no backup");
+    runCommand("backup").requireSuccess();
     assertThat(runCommand("archive", "verify").requireSuccess())
         .contains("batches 1 to", "with 1 records");
     assertThat(runCommand("archive", "enable", URL).errors()).contains("tally archive pause");
@@ -75,6 +79,7 @@ class ArchiveIT {
     billRecord(3);
     runCommand("archive", "resume").requireSuccess();
     billRecord(4);
+    runCommand("backup").requireSuccess();
     assertThat(runCommand("archive", "verify").requireSuccess())
         .contains("with 3 records")
         .doesNotContain("gap");

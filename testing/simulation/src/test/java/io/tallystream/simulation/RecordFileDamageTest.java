@@ -7,16 +7,20 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.archive.records.ExportVerifier;
 import io.tallystream.archive.records.ParquetExporter;
 import io.tallystream.archive.records.RecordFinder;
 import io.tallystream.engine.BilledLayout;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobCompiler;
+import io.tallystream.protocol.archive.ArchiveLayout;
 import io.tallystream.protocol.archive.ArchiveObjects;
 import io.tallystream.protocol.proto.RecordFile;
+import io.tallystream.protocol.proto.ReplayCheckpoint;
 import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +92,34 @@ class RecordFileDamageTest extends ScenarioTestBase {
     exportRecords();
     assertThat(readDescriptor().getRowCount()).isGreaterThan(descriptor.getRowCount());
     assertThat(countRecords()).isEqualTo(descriptor.getRowCount());
+  }
+
+  @Test
+  void verificationNamesEachDamagedOrMissingObject() throws IOException {
+    ReplayCheckpoint checkpoint =
+        ArchiveObjects.findMessage(
+                store,
+                ArchiveLayout.RECORD_CHECKPOINTS.resolveChild(
+                    ArchiveLayout.formatNumber(descriptor.getEnd().getIndex())),
+                ReplayCheckpoint.parser())
+            .orElseThrow();
+    for (ObjectKey key :
+        List.of(FILE, new ObjectKey(checkpoint.getPartitions(1).getFiles(0).getKey()))) {
+      byte[] intact = store.findObject(key).orElseThrow();
+      byte[] damaged = intact.clone();
+      damaged[0] ^= 8;
+      store.deleteObject(key);
+      assertThatIOException()
+          .isThrownBy(() -> ExportVerifier.verifyExport(store))
+          .withMessageContaining(key.path());
+      store.createObject(key, damaged);
+      assertThatIOException()
+          .isThrownBy(() -> ExportVerifier.verifyExport(store))
+          .withMessageContaining(key.path());
+      store.deleteObject(key);
+      store.createObject(key, intact);
+      ExportVerifier.verifyExport(store);
+    }
   }
 
   private RecordFile readDescriptor() throws IOException {

@@ -110,6 +110,13 @@ record RecordFiles(ObjectStore store) {
     if (entry.descriptor().getRangeChecksumsCount() > 0) {
       return;
     }
+    byte[] content = readVerifiedContent(entry);
+    store.deleteObject(getDescriptorKey(entry.key()));
+    createDescriptor(entry.key(), entry.descriptor(), content);
+  }
+
+  /** Reads a whole file, and throws if it differs from its descriptor or has a damaged page. */
+  byte[] readVerifiedContent(Entry entry) throws IOException {
     byte[] content = readContent(entry.key());
     try {
       checkCount("bytes", content.length, entry.descriptor().getByteCount());
@@ -117,11 +124,14 @@ record RecordFiles(ObjectStore store) {
           "rows",
           ParquetRowReader.verifyPages(wrapContent(content)),
           entry.descriptor().getRowCount());
+      List<Integer> checksums = entry.descriptor().getRangeChecksumsList();
+      if (!checksums.isEmpty() && !checksums.equals(RangeChecksums.computeChecksums(content))) {
+        throw new IOException("it does not match its checksums");
+      }
     } catch (IOException | RuntimeException failure) {
       throw createReadFailure(entry.key(), failure);
     }
-    store.deleteObject(getDescriptorKey(entry.key()));
-    createDescriptor(entry.key(), entry.descriptor(), content);
+    return content;
   }
 
   /** Passes on at least the rows with the first field of {@code key}, and throws for damage. */
