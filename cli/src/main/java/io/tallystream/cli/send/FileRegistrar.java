@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cli.send.ChunkSpool.AssignedIds;
 import io.tallystream.cli.send.EarlierFiles.SentPrefixes;
+import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.FileEntry;
@@ -95,8 +96,7 @@ final class FileRegistrar {
       }
       return new Registration(AssignedIds.NONE);
     }
-    StreamKey source =
-        sourceName == null ? rows.deriveFirstRowStream() : FileRows.deriveNameStream(sourceName);
+    StreamKey source = deriveSource();
     String entryKey = FileKeys.formatEntryKey(source.siteId());
     while (true) {
       ByteString value = registry.readValue(entryKey);
@@ -109,6 +109,30 @@ final class FileRegistrar {
         }
       }
     }
+  }
+
+  /**
+   * Returns the ids under which to send the file again, if the cluster has lost a row that {@code
+   * sentIds} skipped. Such a row had a plan, which a restore discards unless it was published.
+   */
+  Optional<AssignedIds> findLostRows(AssignedIds sentIds) throws IOException {
+    if (sentIds.skippedCount() == 0) {
+      return Optional.empty();
+    }
+    ByteString value = registry.readValue(FileKeys.formatEntryKey(deriveSource().siteId()));
+    FileEntry entry = FileKeys.parseEntry(value);
+    if (FileKeys.getRowCount(entry) < sentIds.skippedCount()) {
+      throw new ClusterException(
+          "the cluster has lost the file's registration during this send; send the file again");
+    }
+    long unusedSequence = findUnusedSequence(entry, sentIds.skippedCount());
+    return unusedSequence < sentIds.skippedCount()
+        ? Optional.of(new AssignedIds(sentIds.stream(), unusedSequence))
+        : Optional.empty();
+  }
+
+  private StreamKey deriveSource() throws IOException {
+    return sourceName == null ? rows.deriveFirstRowStream() : FileRows.deriveNameStream(sourceName);
   }
 
   /** The ids that a writer adds to registered rows would bill those again. */

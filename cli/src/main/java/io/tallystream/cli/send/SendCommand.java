@@ -348,9 +348,14 @@ public final class SendCommand implements Callable<Integer> {
       AssignedIds assignedIds = registration.ids();
       spool.startReading(assignedIds);
       OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
-      spool.startReading(assignedIds);
-      boolean published =
-          sender.sendRecords(job.pipeline().window().isPresent(), holdPlan, publicationTimeout);
+      FileRegistrar registrar = new FileRegistrar(registry, ids, fileRows, declaration);
+      boolean published = false;
+      for (Optional<AssignedIds> unsentIds = Optional.of(assignedIds); unsentIds.isPresent(); ) {
+        spool.startReading(unsentIds.get());
+        published =
+            sender.sendRecords(job.pipeline().window().isPresent(), holdPlan, publicationTimeout);
+        unsentIds = published ? registrar.findLostRows(unsentIds.get()) : Optional.empty();
+      }
       String sentName = fileRows.getRowCount() > 0 ? declaration.sourceName() : null;
       checkNotReplaced(
           sentName,
