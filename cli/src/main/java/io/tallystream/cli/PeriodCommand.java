@@ -2,6 +2,7 @@ package io.tallystream.cli;
 
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.cli.common.ExitCode;
+import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.job.command.JobStatus;
@@ -75,6 +76,12 @@ final class PeriodCommand {
       }
       if (status.version() > 0 || batch != status.firstBatch()) {
         client.waitUntilVisible(batch);
+        // The close may be that of an earlier command, whose batch this client cannot check.
+        if (PeriodTotalsJob.getLastClosedDay(new JobParameters(client.getStatus().parameters()))
+            < lastClosedDay) {
+          throw new ClusterException(
+              "a restore or a fork has dropped the close; run the command again");
+        }
       }
       CloseResult result = new CloseResult(LocalDate.ofEpochDay(lastClosedDay).toString(), batch);
       options.printResult(

@@ -62,23 +62,38 @@ final class RestoreCommand implements Callable<Integer> {
           "Fence the former cluster before the copy. It then stays fenced if the restore fails.")
   private boolean fencesFirst;
 
+  @Option(
+      names = "--rehearse",
+      description =
+          "Restore into a cluster with a new id and no archive. The archive is only read, and its cluster keeps running.")
+  private boolean rehearses;
+
   @Override
   public Integer call() throws IOException {
     ParseResult given = command.commandLine().getParseResult();
     if (!given.hasMatchedOption("--archive")) {
       throw new ConfigurationException("give --archive URL");
     }
+    if (rehearses && (fencesFirst || savedCredentials != null)) {
+      throw new ConfigurationException("--rehearse excludes --fence-first and --credentials");
+    }
     String url = clusterOptions.getArchiveUrl();
     PrintWriter out = command.commandLine().getOut();
     try (ObjectStore store = ObjectStores.openStore(url);
         RestoreStaging staging = new RestoreStaging(directoryOption.directory)) {
       ClusterRestorer restorer = new ClusterRestorer(store, url, staging);
+      if (rehearses) {
+        restorer.enableRehearsal();
+      }
       if (!ignoresMove) {
         restorer.checkCurrentStore();
       }
       ClusterTemplate template = createTemplate(restorer, given);
       ClusterConfig planned = restorer.createConfig(template);
       checkOptions(planned, given);
+      if (rehearses) {
+        template.setArchiveUrl("");
+      }
       if (savedCredentials != null) {
         restorer.adoptAuthority(planned, savedCredentials);
       }

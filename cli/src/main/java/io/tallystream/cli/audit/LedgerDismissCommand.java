@@ -53,12 +53,13 @@ final class LedgerDismissCommand extends ReadCommand {
     }
     long batch = lastBatch;
     if (count > 0) {
-      batch =
+      JobClient client =
           new JobClient(
-                  ledger.getConfig(),
-                  getTimeout().plusMillis(ledger.getConfig().spec().batchIntervalMillis()))
-              .dismissRejects(filter.toBuilder().setLastBatch(lastBatch).build());
+              ledger.getConfig(),
+              getTimeout().plusMillis(ledger.getConfig().spec().batchIntervalMillis()));
+      batch = client.dismissRejects(filter.toBuilder().setLastBatch(lastBatch).build());
       ledger.waitUntilVisible(batch);
+      client.checkCommandsKept(batch);
     }
     Columns result =
         new Columns(Schema.of(Field.ofInteger("dismissed"), Field.ofInteger("to_batch")), 1);

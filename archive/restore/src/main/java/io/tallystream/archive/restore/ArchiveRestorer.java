@@ -18,6 +18,7 @@ import io.tallystream.protocol.archive.BackupCatalog;
 import io.tallystream.protocol.archive.InvalidArchiveException;
 import io.tallystream.protocol.archive.ManifestChain;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ArchiveClaim;
@@ -72,10 +73,12 @@ public final class ArchiveRestorer {
   private final ObjectKey backupKey;
   private final MetadataReplay replay;
   private final int ledgerNodeCount;
+  private final int featureLevel;
   private final Map<Integer, Long> lastBatchesByTimeline = new HashMap<>();
   private ArchiveManifest lastManifest;
   private int maxTimeline;
   private boolean claimed;
+  private boolean rehearsal;
 
   /**
    * Selects the latest backup, and replays the metadata of the later manifests. It changes nothing.
@@ -129,6 +132,7 @@ public final class ArchiveRestorer {
     // The outcome depends on the last batch, which is final only after the claim.
     Metadata trial = ReplicatedMetadata.replayPages(pages).getMetadata();
     replayManifests(new MetadataReplay(store, url, trial));
+    featureLevel = Members.getFeatureLevel(trial.getMembership());
     ledgerNodeCount =
         (int)
             trial.getMembership().getOtherNodesList().stream()
@@ -176,6 +180,15 @@ public final class ArchiveRestorer {
   /** Returns the number of the former cluster's ledger nodes. */
   public int getLedgerNodeCount() {
     return ledgerNodeCount;
+  }
+
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  /** Keeps the claim out of the store, and the archive out of the restored metadata. */
+  public void enableRehearsal() {
+    rehearsal = true;
   }
 
   /** Returns the claim with the cluster's definition and its configured JAR files. */
@@ -234,8 +247,12 @@ public final class ArchiveRestorer {
       workers.syncLogs();
     }
     replayManifests(replay);
+    if (rehearsal) {
+      recordManifest(createClaimManifest(createClaim(), timeMillis));
+      replay.applyManifest(lastManifest, lastManifest.getBatch());
+    }
     replay.applyRelease(backup.getCheckpointBatchesList());
-    List<ByteSlice> snapshot = replay.encodeSnapshot();
+    List<ByteSlice> snapshot = replay.encodeSnapshot(/* keepsArchive= */ !rehearsal);
     for (Disk disk : coordinatorDisks) {
       StoredMetadata.writeInitialSnapshot(disk, snapshot, random.nextLong());
     }
@@ -282,23 +299,29 @@ public final class ArchiveRestorer {
    * the next index first, and its batch is then restored too.
    */
   public void claimArchive(long timeMillis) throws IOException {
-    if (claimed) {
+    if (claimed || rehearsal) {
       return;
     }
-    ArchiveClaim claim = getFirstClaim().toBuilder().setClaimantId(random.nextLong()).build();
+    ArchiveClaim claim = createClaim();
     while (!lastManifest.getClaim().equals(claim)) {
       ArchiveManifest next =
-          ManifestChain.createManifest(
-              store,
-              ManifestChain.startManifest(
-                      ManifestChain.getPosition(lastManifest), backup.getClusterId(), timeMillis)
-                  .setTimeline(maxTimeline + 1)
-                  .setClaim(claim)
-                  .build());
+          ManifestChain.createManifest(store, createClaimManifest(claim, timeMillis));
       reader.checkLink(lastManifest, next);
       recordManifest(next);
     }
     claimed = true;
+  }
+
+  private ArchiveClaim createClaim() {
+    return getFirstClaim().toBuilder().setClaimantId(random.nextLong()).build();
+  }
+
+  private ArchiveManifest createClaimManifest(ArchiveClaim claim, long timeMillis) {
+    return ManifestChain.startManifest(
+            ManifestChain.getPosition(lastManifest), backup.getClusterId(), timeMillis)
+        .setTimeline(maxTimeline + 1)
+        .setClaim(claim)
+        .build();
   }
 
   private void recordManifest(ArchiveManifest manifest) {

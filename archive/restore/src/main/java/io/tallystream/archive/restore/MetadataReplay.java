@@ -94,7 +94,7 @@ final class MetadataReplay {
   }
 
   /** Returns a snapshot without the former nodes, so that the first leader logs its own. */
-  List<ByteSlice> encodeSnapshot() {
+  List<ByteSlice> encodeSnapshot(boolean keepsArchive) {
     List<ByteSlice> chunks = new ArrayList<>(metadata.captureSnapshot().get());
     MetadataSnapshot former = ByteStrings.parseMessage(MetadataSnapshot.parser(), chunks.get(0));
     MetadataSnapshot.Builder restored =
@@ -109,6 +109,9 @@ final class MetadataReplay {
             .setWorkerDisks(former.getWorkerDisks().toBuilder().clearVersions())
             // The terms and indexes of the former Raft log are not comparable with the new one's.
             .setAdoptions(LogAdoptions.newBuilder().setFirstBranchId(getBranchId()));
+    if (!keepsArchive) {
+      restored.clearArchive();
+    }
     chunks.set(0, ByteSlice.wrap(restored.build().toByteArray()));
     return chunks;
   }

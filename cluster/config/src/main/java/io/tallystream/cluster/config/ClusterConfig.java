@@ -41,7 +41,7 @@ public record ClusterConfig(
   public static final String FILE_NAME = "cluster.conf";
 
   /** The mark is part of the id because no edit can give existing data another id. */
-  static final String TEST_CLUSTER_ID_PREFIX = "for-tests-";
+  public static final String TEST_CLUSTER_ID_PREFIX = "for-tests-";
 
   /** Reads {@code file}, or throws {@link ConfigurationException}. */
   public static ClusterConfig readFile(Path file) {

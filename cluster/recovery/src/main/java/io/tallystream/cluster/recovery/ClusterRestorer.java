@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -39,12 +40,14 @@ import java.util.stream.Stream;
 /** Writes the configuration, the credentials and the data directories of an archived cluster. */
 public final class ClusterRestorer {
   private static final int COPY_THREAD_COUNT = 8;
+  private static final int RESTORED_SETTING_LEVEL = 5;
   private static final String OPTION_PREFIX = "job_options.";
 
   private final ObjectStore store;
   private final String url;
   private final Path directory;
   private final ArchiveRestorer restorer;
+  private boolean rehearsal;
 
   /** Reads the archive without changing it. */
   public ClusterRestorer(ObjectStore store, String url, RestoreStaging staging) throws IOException {
@@ -52,6 +55,12 @@ public final class ClusterRestorer {
     this.url = url;
     directory = staging.getDirectory();
     restorer = new ArchiveRestorer(store, url, new SecureRandom());
+  }
+
+  /** Gives the restored cluster a new id and no archive, and leaves the store unchanged. */
+  public void enableRehearsal() {
+    rehearsal = true;
+    restorer.enableRehearsal();
   }
 
   public BackupDescriptor getBackup() {
@@ -102,6 +111,12 @@ public final class ClusterRestorer {
             Integer.parseInt(restorer.getFirstClaim().getDefinitionOrThrow("partitions")))
         .setLedgerShardCount((int) (getBackup().getAuditTrailsCount() / shardsPerNode))
         .setJob(extractJob(store, restorer.getFirstClaim(), directory));
+    if (restorer.getFeatureLevel() >= RESTORED_SETTING_LEVEL) {
+      template.putSettings(Map.of(ClusterSpec.RESTORED.name(), 1L));
+    }
+    if (rehearsal) {
+      template.setClusterId(createRehearsalId());
+    }
     Path file = directory.resolve(ClusterConfig.FILE_NAME);
     SecureClusterSetup.copyInputFiles(template.createConfig(file), template);
     ClusterConfig config = template.createConfig(file);
@@ -153,7 +168,9 @@ public final class ClusterRestorer {
     if (config.credentialsDirectory() != null) {
       SecureClusterSetup.createMissingCredentials(config);
     }
-    ObjectStores.prepareStore(url);
+    if (!rehearsal) {
+      ObjectStores.prepareStore(url);
+    }
     if (fencesFirst) {
       restorer.claimArchive(System.currentTimeMillis());
     }
@@ -169,6 +186,14 @@ public final class ClusterRestorer {
       }
     }
     return summary;
+  }
+
+  /** The archived settings of a cluster for tests are valid only with that prefix. */
+  private String createRehearsalId() {
+    String prefix = ClusterConfig.TEST_CLUSTER_ID_PREFIX;
+    return (getBackup().getClusterId().startsWith(prefix) ? prefix : "")
+        + "rehearsal-"
+        + UUID.randomUUID();
   }
 
   private ArchiveRestorer.Summary restoreDisks(ClusterConfig config) throws IOException {

@@ -67,8 +67,7 @@ public final class DismissalRoute {
             batch ->
                 responder.sendResponse(
                     batch.isPresent()
-                        ? HttpResponse.createJson(
-                            200, "{\"batch\": %d}".formatted(batch.getAsLong()))
+                        ? JobRoutes.createPlannedResponse(coordinator, batch.getAsLong())
                         : HttpResponse.createUnavailable(
                             "this coordinator does not lead or is busy")));
   }

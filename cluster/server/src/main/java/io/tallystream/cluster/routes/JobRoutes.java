@@ -23,6 +23,7 @@ import io.tallystream.http.HttpResponse;
 import io.tallystream.metering.BuiltInJobs;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupTableState;
@@ -31,9 +32,11 @@ import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
@@ -50,6 +53,9 @@ public final class JobRoutes {
    * closes keys, the answer then has a field of this name instead of a batch, and nothing changes.
    */
   public static final String DEFER_CLOSE_NAME = "defer_close";
+
+  /** The field with the branch that planned a command's batch. Earlier releases omit it. */
+  public static final String BRANCH_ID_NAME = "branch_id";
 
   /** A browser cannot send this type to another origin without a preflight request. */
   public static final String COMMAND_MEDIA_TYPE = "application/x-protobuf";
@@ -277,7 +283,7 @@ public final class JobRoutes {
         .orElse(ByteSlice.EMPTY);
   }
 
-  private static HttpResponse createResult(OptionalLong batch) {
+  private HttpResponse createResult(OptionalLong batch) {
     if (batch.isEmpty()) {
       return createUnavailable();
     }
@@ -285,7 +291,18 @@ public final class JobRoutes {
         ? HttpResponse.createError(
             409,
             "another upgrade or load of the same table came first, so run the command again; or the upgrade reruns stalled batches, and must join the tables that they load and none that they drop, and none of them may close a period")
-        : HttpResponse.createJson(200, "{\"batch\": " + batch.getAsLong() + "}");
+        : createPlannedResponse(coordinator, batch.getAsLong());
+  }
+
+  /**
+   * Names the batch with its branch, because a restore or a fork can reuse an unpublished number.
+   */
+  static HttpResponse createPlannedResponse(Coordinator coordinator, long batch) {
+    int branchId =
+        TimelineMarks.findBranchId(coordinator.getMetadata().getTimeline().getBranches(), batch)
+            .orElse(0);
+    return HttpResponse.createJson(
+        200, Json.formatJson(new TreeMap<>(Map.of("batch", batch, BRANCH_ID_NAME, branchId))));
   }
 
   private static HttpResponse createStallRefusal(String stall) {

@@ -40,6 +40,15 @@ public record ClusterSpec(
           16,
           "Shards that each ledger node of a new cluster holds. Their standbys are on different nodes. It cannot change, so raise it if you will add ledger nodes.");
 
+  /** A feature of level 5, because earlier releases refuse a file that has this setting. */
+  public static final Setting RESTORED =
+      new Setting(
+          "restored",
+          0,
+          0,
+          1,
+          "Set to 1 by `tally restore`. Nodes then refuse input and reads until they have the restored data, instead of forming an empty cluster.");
+
   /** The identity is a file name, whose length is limited. */
   private static final int MAX_IDENTITY_JOB_LENGTH = 40;
 

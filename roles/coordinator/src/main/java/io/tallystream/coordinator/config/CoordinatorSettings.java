@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.config;
 
+import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.protocol.config.Timeouts;
 import java.util.List;
@@ -181,6 +182,7 @@ public final class CoordinatorSettings {
 
   public static final List<Setting> ALL =
       List.of(
+          ClusterSpec.RESTORED,
           BACKUP_INTERVAL,
           LEDGER_FAILOVER_MILLIS,
           POLL_INTERVAL,

@@ -1,5 +1,6 @@
 package io.tallystream.worker.timelines;
 
+import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
@@ -39,6 +40,7 @@ final class LeaderlessVerification {
   List<String> startRoundIfDue() {
     long nowMillis = context.getEventLoop().getMonotonicMillis();
     if (timeline.isOutdated()
+        || awaitsRestoredLeader()
         || nowMillis - timeline.getLastPollMillis() < Timeouts.RESTART_MILLIS
         || nowMillis - lastRequestMillis < Timeouts.REPORT_MILLIS) {
       return List.of();
@@ -69,6 +71,12 @@ final class LeaderlessVerification {
     }
     comparedNodes.add(sender);
     comparedShards.addAll(marks.getMarksByShardMap().keySet());
+  }
+
+  /** Nodes that started without their restored data would all agree with each other. */
+  private boolean awaitsRestoredLeader() {
+    return context.getSetting(ClusterSpec.RESTORED) == 1
+        && timeline.getMark().getHistoryNumber() == 0;
   }
 
   /** A coordinator may have started on the log of an abandoned timeline. */

@@ -22,6 +22,7 @@ import io.tallystream.metering.BuiltInJobs;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.TimelineProgress;
+import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.ControlCommand;
@@ -40,7 +41,9 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +54,9 @@ public final class JobClient {
   private final ClusterConfig config;
   private final Duration timeout;
   private final NodeHttpClient httpClient;
+
+  /** The batches of this client's commands that are not yet known to be published. */
+  private final SortedMap<Long, Integer> branchIdsByBatch = new ConcurrentSkipListMap<>();
 
   /**
    * The coordinator that answered last. A paused one before it would use up a command's deadline.
@@ -118,7 +124,7 @@ public final class JobClient {
             JobRoutes.COMMANDS_PATH + "?" + JobRoutes.DEFER_CLOSE_NAME + "=true",
             encodeCommand(command));
     if (!answer.has(JobRoutes.DEFER_CLOSE_NAME)) {
-      return answer.path("batch").asLong();
+      return recordBatch(answer);
     }
     waitBeforeClosingKeys("the bound of closeBy");
     return submitCommand(command);
@@ -176,17 +182,46 @@ public final class JobClient {
   /** Dismisses the rejects that match {@code filter}, and returns the batch that does so. */
   public long dismissRejects(RejectFilter filter) {
     ControlCommand dismissal = RejectFilters.createDismissal(UUID.randomUUID().toString(), filter);
-    return callLeader(
+    return recordBatch(
+        callLeader(
             DismissalRoute.PATH,
             encodeCommand(dismissal),
-            "it is cancelled, unless it is already in the metadata log; 'tally ledger rejects' shows the outcome once publication has caught up")
-        .path("batch")
-        .asLong();
+            "it is cancelled, unless it is already in the metadata log; 'tally ledger rejects' shows the outcome once publication has caught up"));
   }
 
-  /** Returns once the ledger shows {@code batch}. */
+  /** Returns once the ledger shows {@code batch}, and this client's commands up to it. */
   public void waitUntilVisible(long batch) {
     waitForChange(batch, () -> isVisible(batch));
+    checkCommandsKept(batch);
+  }
+
+  /** Throws if a restore or a fork has dropped a command up to the visible {@code lastBatch}. */
+  public void checkCommandsKept(long lastBatch) {
+    Map<Long, Integer> unchecked = branchIdsByBatch.headMap(lastBatch + 1);
+    if (unchecked.isEmpty()) {
+      return;
+    }
+    TimelineStatus timeline =
+        Json.convertJson(callLeader("/v1/history", null), TimelineStatus.class);
+    unchecked.forEach(
+        (batch, branchId) -> {
+          if (!timeline.containsBatch(batch, branchId)) {
+            throw new ClusterException(
+                "the change was planned in batch %d, which a restore or a fork has dropped; run the command again"
+                    .formatted(batch));
+          }
+        });
+    unchecked.clear();
+  }
+
+  private long recordBatch(JsonNode answer) {
+    long batch = answer.path("batch").asLong();
+    int branchId = answer.path(JobRoutes.BRANCH_ID_NAME).asInt();
+    if (branchId != 0) {
+      // A later command can have the number of a dropped batch.
+      branchIdsByBatch.putIfAbsent(batch, branchId);
+    }
+    return batch;
   }
 
   /**
@@ -230,7 +265,7 @@ public final class JobClient {
 
   /** Returns the batch in which {@code command} is planned. */
   public long submitCommand(ControlCommand command) {
-    return callLeader(JobRoutes.COMMANDS_PATH, encodeCommand(command)).path("batch").asLong();
+    return recordBatch(callLeader(JobRoutes.COMMANDS_PATH, encodeCommand(command)));
   }
 
   /** Adds the deadline after which this client no longer waits for {@code command}. */

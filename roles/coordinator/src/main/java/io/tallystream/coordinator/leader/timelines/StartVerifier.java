@@ -5,6 +5,7 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.protocol.AlarmType;
+import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.RaftLogOrigin;
@@ -30,6 +31,10 @@ final class StartVerifier {
       new AlarmType(
           "history_unverified",
           "Start every worker on its current data directory, or restore all nodes from one backup.");
+  private static final AlarmType RESTORE_MISSING =
+      new AlarmType(
+          "history_unverified",
+          "Stop all nodes, replace their data directories by those that `tally restore` wrote, and start them. For a new cluster, remove the setting `restored`.");
   private static final int MAX_LISTED_NODE_COUNT = 10;
 
   private final LeaderContext context;
@@ -69,7 +74,7 @@ final class StartVerifier {
    * together with that node, while the others published further batches.
    */
   boolean isLogCurrent() {
-    if (!logCurrent) {
+    if (!logCurrent && !lacksRestoredLog()) {
       RaftLogOrigin origin = context.getMajorityOrigin();
       logCurrent =
           origin == RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED
@@ -119,6 +124,13 @@ final class StartVerifier {
       context.alarms.clearAlarm(HISTORY_UNVERIFIED, "");
       return;
     }
+    if (lacksRestoredLog()) {
+      context.alarms.raiseAlarm(
+          RESTORE_MISSING,
+          "",
+          "Started nodes refuse input and reads, because the configuration has restored=1, but the metadata log follows no restore.");
+      return;
+    }
     // Missing data suggests a restore only if the silent workers cannot hold every copy.
     List<WorkerView> silentWorkers =
         state.workers.getWorkers().stream()
@@ -156,6 +168,11 @@ final class StartVerifier {
                     .distinct()
                     .limit(MAX_LISTED_NODE_COUNT)
                     .collect(Collectors.joining(", "))));
+  }
+
+  private boolean lacksRestoredLog() {
+    return context.getSetting(ClusterSpec.RESTORED) == 1
+        && context.metadata.getTimeline().getResolution().getHistoryNumber() == 0;
   }
 
   private boolean hasReleasedCheckpoints() {
