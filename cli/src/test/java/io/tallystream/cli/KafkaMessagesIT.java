@@ -49,8 +49,11 @@ class KafkaMessagesIT extends KafkaTestBase {
     kafka.assertRecordCount("1", 4);
     assertThat(kafka.readRejectReasons("topic=mixed"))
         .satisfiesExactlyInAnyOrder(
-            reason -> assertThat(reason).contains("offset=3", "invalid JSON", "value=not JSON"),
+            reason ->
+                assertThat(reason)
+                    .contains("offset=3", "invalid JSON", "value_base64=bm90IEpTT04gAA=="),
             reason -> assertThat(reason).contains("offset=5", "needs all of"),
+            reason -> assertThat(reason).contains("offset=6", "record 1 of 2"),
             reason -> assertThat(reason).contains("offset=6", "record 1 of 2"));
   }
 

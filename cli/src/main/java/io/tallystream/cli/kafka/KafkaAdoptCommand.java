@@ -87,6 +87,12 @@ final class KafkaAdoptCommand implements Callable<Integer> {
           "State that the topic copies no topic that is billed from another Kafka cluster.")
   private boolean independent;
 
+  @Option(
+      names = "--skip-verification",
+      description =
+          "With --replaces, accept offsets that cannot be checked. Unconfirmed records before --end-offsets are never read, and wrong --offsets skip messages or bill them twice.")
+  private boolean skipsVerification;
+
   @Override
   public Integer call() throws IOException {
     Adoption.Request request = createRequest();
@@ -101,6 +107,7 @@ final class KafkaAdoptCommand implements Callable<Integer> {
                 /* compactionAllowed= */ true,
                 Path.of("")),
             request,
+            !skipsVerification,
             cluster.store(),
             cluster::awaitHistory);
     PrintWriter output = command.commandLine().getOut();
@@ -119,6 +126,7 @@ final class KafkaAdoptCommand implements Callable<Integer> {
         fromBeginning || fromCommitted || !startOffsets.isEmpty(),
         "pass --from-beginning, --from-committed or --offsets");
     checkUsage(replacedTopic != null || endOffsets.isEmpty(), "--end-offsets needs --replaces");
+    checkUsage(replacedTopic != null || !skipsVerification, "--skip-verification needs --replaces");
     checkUsage(
         replacedTopic == null || !independent, "pass only one of --replaces and --independent");
     checkUsage(

@@ -79,8 +79,8 @@ public final class KafkaCommand implements Callable<Integer> {
       names = "--missing-ids",
       paramLabel = "ACTION",
       description =
-          "For a record without stream_id and sequence: stop (its partition; the default), reject, or offset (derive an id from its position; a record that is produced twice is billed twice).")
-  private MissingIds missingIds = MissingIds.STOP;
+          "For a record without stream_id and sequence: reject (the default), stop (its partition), or offset (derive an id from its position; a record that is produced twice is billed twice).")
+  private MissingIds missingIds = MissingIds.REJECT;
 
   @Option(
       names = "--allow-compaction",

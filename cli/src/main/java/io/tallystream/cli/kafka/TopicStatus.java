@@ -1,11 +1,13 @@
 package io.tallystream.cli.kafka;
 
+import io.tallystream.kafka.ConfirmedOffsets;
 import io.tallystream.kafka.registry.ReceivedOffsets;
 import io.tallystream.protocol.proto.KafkaTopic;
 import io.tallystream.protocol.sources.SourceStore;
 import io.tallystream.protocol.sources.kafka.AdmittedOffsets;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ record TopicStatus(
       int partition,
       List<Interval> admitted,
       long receivedEndOffset,
+      long confirmedEndOffset,
       @Nullable Long firstUnbilledOffset) {}
 
   /** {@code endOffset} is exclusive, or null for an open interval. */
@@ -37,6 +40,11 @@ record TopicStatus(
   static TopicStatus readStatus(SourceStore store, KafkaTopic topic) {
     ReceivedOffsets received = ReceivedOffsets.readOffsets(store, topic);
     List<Long> unbilledOffsets = received.listFirstUnbilledOffsets();
+    Map<Integer, Long> confirmedOffsets = ConfirmedOffsets.readOffsets(store, topic);
+    int partitionCount =
+        confirmedOffsets.keySet().stream()
+            .mapToInt(index -> index + 1)
+            .reduce(unbilledOffsets.size(), Math::max);
     boolean isOpen = topic.getReplacedBy().isEmpty();
     return new TopicStatus(
         topic.getName(),
@@ -46,14 +54,20 @@ record TopicStatus(
         topic.getAdopted(),
         isOpen ? null : topic.getReplacedBy(),
         topic.getDeleted(),
-        IntStream.range(0, unbilledOffsets.size())
+        IntStream.range(0, partitionCount)
             .mapToObj(
                 index ->
                     new Partition(
                         index,
                         listIntervals(topic, index),
                         received.getEndOffset(index),
-                        isOpen ? unbilledOffsets.get(index) : null))
+                        confirmedOffsets.getOrDefault(index, 0L),
+                        isOpen
+                            ? Long.valueOf(
+                                Math.max(
+                                    index < unbilledOffsets.size() ? unbilledOffsets.get(index) : 0,
+                                    confirmedOffsets.getOrDefault(index, 0L)))
+                            : null))
             .toList());
   }
 
@@ -73,9 +87,10 @@ record TopicStatus(
               .map(Interval::formatText)
               .collect(Collectors.joining(" and "));
       output.printf(
-          "  partition=%s received_end_offset=%s%s admitted: %s%n",
+          "  partition=%s received_end_offset=%s confirmed_end_offset=%s%s admitted: %s%n",
           partition.partition(),
           partition.receivedEndOffset(),
+          partition.confirmedEndOffset(),
           partition.firstUnbilledOffset() == null
               ? ""
               : " first_unbilled_offset=" + partition.firstUnbilledOffset(),

@@ -1,6 +1,7 @@
 package io.tallystream.formats;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
@@ -110,7 +111,10 @@ public final class RecordReader {
     correctionListener = listener;
   }
 
-  /** Returns how many rows were left out because they are rejects under their own ids. */
+  /**
+   * Returns how many rows were left out as rejects under their own ids, or as source errors without
+   * values.
+   */
   public long getSkippedRejectCount() {
     return skippedRejectCount;
   }
@@ -148,7 +152,11 @@ public final class RecordReader {
         && stringBytes < MAX_CHUNK_STRING_BYTES
         && reader.readRow(rows)) {
       int rowIndex = rows.getRowCount() - 1;
-      if (names.isRejectExport()) {
+      boolean isUnfilled =
+          names.isRejectExport()
+              && names.getRejectedId().isSourceError()
+              && hasOnlyZeros(rows, rowIndex);
+      if (names.isRejectExport() && !isUnfilled) {
         names
             .getRejectedId()
             .findCorrection(
@@ -158,10 +166,11 @@ public final class RecordReader {
             .ifPresent(correctionListener);
       }
       if (names.isRejectExport()
-          && names
-              .getRejectedId()
-              .matchAndClear(
-                  rows.getLong(streamField, rowIndex), rows.getLong(sequenceField, rowIndex))) {
+          && (names
+                  .getRejectedId()
+                  .matchAndClear(
+                      rows.getLong(streamField, rowIndex), rows.getLong(sequenceField, rowIndex))
+              || isUnfilled)) {
         rows.truncateRows(rowIndex);
         skippedRejectCount++;
         continue;
@@ -180,6 +189,21 @@ public final class RecordReader {
     previousRowCount = rows.getRowCount();
     return new Lines(
         rows, lineNumbers, new Schema(inputSchema.fields().subList(0, names.getNamedFieldCount())));
+  }
+
+  /** Returns whether each input field is empty, or has its valid value nearest to zero. */
+  private boolean hasOnlyZeros(Columns rows, int rowIndex) {
+    return IntStream.range(0, siteField)
+        .allMatch(
+            fieldIndex -> {
+              Field field = schema.getField(fieldIndex);
+              return field.type() == FieldType.STRING
+                  ? rows.getUtf8(fieldIndex, rowIndex).length() == 0
+                  : rows.getLong(fieldIndex, rowIndex)
+                      == (field.type() == FieldType.DIGITS
+                          ? Digits.encodeDigits("0")
+                          : Math.max(field.minimum(), Math.min(field.maximum(), 0)));
+            });
   }
 
   private void handleMissingId(Columns rows, int rowIndex) throws IOException {

@@ -12,6 +12,8 @@ final class RejectedId {
   private static final Pattern FIELD_NAME =
       Pattern.compile("(rejected_stream_id|rejected_sequence|reason)_*", Pattern.CASE_INSENSITIVE);
 
+  private static final String SOURCE_ERROR_PREFIX = "source_error: ";
+
   private String streamId = "";
   private String sequence = "";
   private String reason = "";
@@ -49,6 +51,11 @@ final class RejectedId {
     } catch (NumberFormatException absentOrEdited) {
       return Optional.empty();
     }
+  }
+
+  /** Returns whether the current row's sender reported an error instead of a record. */
+  boolean isSourceError() {
+    return reason.startsWith(SOURCE_ERROR_PREFIX);
   }
 
   /** Returns whether the current row was rejected under this id, and clears the fields. */

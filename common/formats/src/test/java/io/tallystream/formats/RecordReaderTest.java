@@ -96,6 +96,20 @@ class RecordReaderTest {
   }
 
   @Test
+  void leavesOutASourceErrorThatIsNotFilledIn() throws IOException {
+    RecordReader reader =
+        openReader(
+            """
+            site_id,stream_id,sequence,volume,reason,rejected_batch,rejected_stream_id,rejected_sequence
+            1,9,0,0,source_error: text,3,5,0
+            1,9,1,7,source_error: text,3,5,1
+            1,9,2,0,late,3,5,2
+            """);
+    assertThat(reader.readChunk(10, 10).runs()).containsExactly(new Run(1, 9, 1, 0, 2));
+    assertThat(reader.getSkippedRejectCount()).isEqualTo(1);
+  }
+
+  @Test
   void groupsInterleavedRecordsIntoBoundedRuns() throws IOException {
     String file =
         """

@@ -22,6 +22,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -35,6 +36,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,6 +86,7 @@ final class ConsumerSession implements AutoCloseable {
   private final Metric connectionTotal;
   private final Metric receivedBytes;
   private final Map<TopicPartition, PartitionState> partitions = new HashMap<>();
+  private final int addedFieldCount;
   private int limitedSiteCount;
   private long connectionCount;
 
@@ -124,6 +127,10 @@ final class ConsumerSession implements AutoCloseable {
     entriesByName = registration.selectEntries(topicIds);
     this.client = client;
     this.encoder = encoder;
+    addedFieldCount = encoder.countAddedFields();
+    encoder.setCopyCheck(
+        message ->
+            registration.isPossibleCopy(message.topic(), message.partition(), message.offset()));
     pendingOffsets =
         new PendingOffsets(
             client::sendFrames, client::findMissingIds, metrics.acknowledgedMessages);
@@ -610,6 +617,7 @@ final class ConsumerSession implements AutoCloseable {
       Map<TopicPartition, OffsetAndMetadata> commits = inspector.readCommits();
       Map<TopicPartition, CompletableFuture<ListOffsetsResultInfo>> ends =
           inspector.requestStableOffsets(assigned, HANDOVER_TIMEOUT);
+      Map<TopicPartition, OffsetAndMetadata> requirementCommits = new HashMap<>();
       try {
         for (TopicPartition partition : assigned) {
           Uuid topicId = Objects.requireNonNull(topicIds.get(partition.topic()));
@@ -620,15 +628,38 @@ final class ConsumerSession implements AutoCloseable {
               .exceptionally(unavailable -> Optional.empty())
               .join()
               .ifPresent(start.cursor()::dropEpochAbove);
+          if (updateRequirements(partition, start.cursor()) && start.skipReason().isEmpty()) {
+            requirementCommits.put(partition, start.createCommit(auditor.getOwner()));
+          }
           partitions.put(partition, new PartitionState(start));
           followCursor(partition);
           sendPosition(partition, start.skipReason());
         }
+        commitRequirements(requirementCommits);
         committer.handleAssignment(HANDOVER_TIMEOUT);
       } catch (InterruptedException interruption) {
         throw new InterruptException(interruption);
       }
       metrics.assignments.add(assigned.size());
+    }
+
+    private boolean updateRequirements(TopicPartition partition, PartitionCursor cursor) {
+      return registration.getFeatureLevel() >= StoredPosition.Requirements.FEATURE_LEVEL
+          && cursor.updateRequirements(
+              addedFieldCount,
+              getAdmitted(partition).findNextExcluded(0) != AdmittedOffsets.UNBOUNDED);
+    }
+
+    /** Precedes the first read: the next commit waits for the archive, which a restore may lack. */
+    private void commitRequirements(Map<TopicPartition, OffsetAndMetadata> commits) {
+      try {
+        if (!commits.isEmpty()) {
+          consumer.commitSync(commits);
+        }
+      } catch (RebalanceInProgressException | CommitFailedException rebalancing) {
+        LOG.info(
+            "The next assignment will commit {}: {}", commits.keySet(), rebalancing.toString());
+      }
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.tallystream.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.Frame;
@@ -10,7 +11,6 @@ import io.tallystream.formats.JsonMessageReader;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RunGrouper;
 import io.tallystream.kafka.EpochVerifier.ComparisonResult;
-import io.tallystream.protocol.site.Placeholder;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.runtime.Metrics.Metric;
 import java.io.ByteArrayOutputStream;
@@ -20,18 +20,12 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.jspecify.annotations.Nullable;
 
 /** Turns messages into frames. The ids depend only on the message, not on the poll that read it. */
 final class FrameEncoder {
-  /** A character takes at most three bytes of UTF-8. */
-  private static final int MAX_REASON_LENGTH = Placeholder.MAX_REASON_BYTES / 3;
-
   private static final int ID_FIELD_COUNT = 3;
-
-  private static final Pattern CONTROL_CHARACTERS = Pattern.compile("\\p{Cc}");
 
   /** A receiver counts a frame that arrives before its predecessor as a gap. */
   private static final Comparator<Frame> ID_ORDER =
@@ -63,6 +57,7 @@ final class FrameEncoder {
   private final int siteField;
   private final List<Frame> placeholders = new ArrayList<>();
   private Runnable schemaCheck = () -> {};
+  private Predicate<ConsumerRecord<byte[], byte[]>> isPossibleCopy = message -> false;
   private boolean schemaChecked;
 
   FrameEncoder(Schema inputSchema, KafkaOptions options, Metric undecodableMessages)
@@ -83,6 +78,16 @@ final class FrameEncoder {
    */
   void setSchemaCheck(Runnable check) {
     schemaCheck = check;
+  }
+
+  /** {@code check} says whether an invalid message may already be a reject under another id. */
+  void setCopyCheck(Predicate<ConsumerRecord<byte[], byte[]>> check) {
+    isPossibleCopy = check;
+  }
+
+  /** Returns how many of the input fields job upgrades have appended. */
+  int countAddedFields() {
+    return (int) inputSchema.fields().stream().filter(Field::added).count();
   }
 
   private void checkSchema() {
@@ -106,8 +111,7 @@ final class FrameEncoder {
     }
     byte[] value = removeRegistryPrefix(message.value());
     int firstRow = rows.getRowCount();
-    int firstPlaceholder = placeholders.size();
-    String rejectReason = null;
+    MessageRejects rejects = null;
     try {
       long unknownFieldCount = reader.getUnknownFieldCount();
       reader.readMessage(value, rows);
@@ -125,36 +129,40 @@ final class FrameEncoder {
     } catch (MalformedDataException invalid) {
       rows.truncateRows(firstRow);
       checkSchema();
-      rejectReason = addIdentifiedLines(message, value, invalid);
-      if (rejectReason == null) {
-        undecodableMessages.increment();
+      rejects = new MessageRejects(message, cursor.getSiteId(), isPossibleCopy.test(message));
+      addIdentifiedLines(rejects, value, invalid);
+      if (!rejects.needsPositionId()) {
+        addRejects(rejects);
         return Outcome.ADDED;
       }
     }
     ComparisonResult comparisonResult = verifyEpoch.apply(message);
     if (comparisonResult != ComparisonResult.VALID) {
       rows.truncateRows(firstRow);
-      placeholders.subList(firstPlaceholder, placeholders.size()).clear();
       return comparisonResult == ComparisonResult.CORRUPT
           ? Outcome.CORRUPT_EPOCH
           : Outcome.UNKNOWN_EPOCH;
     }
     long streamId = takeOffsetId(cursor, message);
-    if (rejectReason == null) {
+    if (rejects == null) {
       rows.setLong(siteField, firstRow, cursor.getSiteId());
       rows.setLong(siteField + 1, firstRow, streamId);
       rows.setLong(siteField + 2, firstRow, message.offset());
     } else {
-      placeholders.add(
-          Frame.createReject(cursor.getSiteId(), streamId, message.offset(), rejectReason));
-      undecodableMessages.increment();
+      rejects.assignPositionId(cursor.getSiteId(), streamId);
+      addRejects(rejects);
     }
     return Outcome.ADDED;
   }
 
+  private void addRejects(MessageRejects rejects) {
+    placeholders.addAll(rejects.getFrames());
+    undecodableMessages.increment();
+  }
+
   /** Returns the frames of the messages that were added since the last call. */
   List<Frame> takeFrames() {
-    List<Frame> frames = new ArrayList<>(placeholders);
+    List<Frame> frames = new ArrayList<>();
     RecordReader.Chunk chunk =
         RunGrouper.groupRows(rows, inputSchema, SiteMessage.MAX_FRAME_RECORDS);
     for (RecordReader.Run run : chunk.runs()) {
@@ -167,6 +175,8 @@ final class FrameEncoder {
               run.firstRow(),
               run.rowCount()));
     }
+    // The sort is stable, so a valid record precedes an invalid one with the same id.
+    frames.addAll(placeholders);
     frames.sort(ID_ORDER);
     placeholders.clear();
     schemaChecked = false;
@@ -176,13 +186,12 @@ final class FrameEncoder {
 
   /**
    * Adds each valid line that has ids, and rejects each invalid record under its own id, so that a
-   * correction and a resend are not both billed. Returns the reason of the one reject of the
-   * remaining lines, or null if there are none.
+   * correction and a resend are not both billed. Passes all other text to {@code rejects} too.
    */
-  private @Nullable String addIdentifiedLines(
-      ConsumerRecord<byte[], byte[]> message, byte[] value, MalformedDataException invalid) {
-    if (rejectUnderOwnId(message, value, invalid)) {
-      return null;
+  private void addIdentifiedLines(
+      MessageRejects rejects, byte[] value, MalformedDataException invalid) {
+    if (rejectUnderOwnId(rejects, value, invalid)) {
+      return;
     }
     ByteArrayOutputStream remainder = new ByteArrayOutputStream();
     MalformedDataException remainderError = null;
@@ -205,7 +214,7 @@ final class FrameEncoder {
         hasIdentifiedLine = true;
       } catch (MalformedDataException lineError) {
         rows.truncateRows(firstRow);
-        if (rejectUnderOwnId(message, line, lineError)) {
+        if (rejectUnderOwnId(rejects, line, lineError)) {
           hasIdentifiedLine = true;
         } else {
           remainder.writeBytes(line);
@@ -214,32 +223,59 @@ final class FrameEncoder {
       }
     }
     if (!hasIdentifiedLine) {
-      return describeError(message, message.value(), invalid);
+      rejectFragments(rejects, value, invalid);
+    } else if (remainderError != null) {
+      rejectFragments(rejects, remainder.toByteArray(), remainderError);
     }
-    return remainderError == null
-        ? null
-        : describeError(message, remainder.toByteArray(), remainderError);
   }
 
   /** Returns false unless {@code text} is one JSON object with a valid id. */
   private boolean rejectUnderOwnId(
-      ConsumerRecord<byte[], byte[]> message, byte[] text, MalformedDataException invalid) {
-    ids.clear();
-    try {
-      idReader.readMessage(text, ids);
-      if (ids.getRowCount() != 1 || !hasOwnIds(ids, 0)) {
-        return false;
-      }
-    } catch (MalformedDataException noId) {
+      MessageRejects rejects, byte[] text, MalformedDataException invalid) {
+    if (!readId(text)) {
       return false;
     }
-    placeholders.add(
-        Frame.createReject(
+    rejects.addIdentified(
+        ids.getLong(0, 0),
+        ids.getLong(1, 0),
+        ids.getLong(2, 0),
+        new RejectedText(text),
+        invalid,
+        /* isWholeObject= */ true);
+    return true;
+  }
+
+  /**
+   * Rejects each apparent record of {@code text}, such as a truncated one or an array's element.
+   */
+  private void rejectFragments(
+      MessageRejects rejects, byte[] text, MalformedDataException invalid) {
+    for (RejectedText record : new RejectedText(text).splitRecords()) {
+      if (record.findIdObject().filter(this::readId).isPresent()) {
+        rejects.addIdentified(
             ids.getLong(0, 0),
             ids.getLong(1, 0),
             ids.getLong(2, 0),
-            describeError(message, text, invalid)));
-    return true;
+            record,
+            invalid,
+            /* isWholeObject= */ false);
+      } else {
+        rejects.addUnidentified(record, invalid);
+      }
+    }
+  }
+
+  /**
+   * Fills {@link #ids}, or returns false unless {@code text} is one JSON object with a valid id.
+   */
+  private boolean readId(byte[] text) {
+    ids.clear();
+    try {
+      idReader.readMessage(text, ids);
+      return ids.getRowCount() == 1 && hasOwnIds(ids, 0);
+    } catch (MalformedDataException noId) {
+      return false;
+    }
   }
 
   private static boolean hasRegistryPrefix(byte[] value) {
@@ -293,20 +329,5 @@ final class FrameEncoder {
               cursor.getSiteId(), streamId, message.offset() - unusedCount, (int) unusedCount));
     }
     return streamId;
-  }
-
-  private static String describeError(
-      ConsumerRecord<byte[], byte[]> message, byte[] value, MalformedDataException invalid) {
-    String reason =
-        "undecodable_message topic=%s partition=%s offset=%s: %s; value=%s"
-            .formatted(
-                message.topic(),
-                message.partition(),
-                message.offset(),
-                invalid.getMessage(),
-                new String(value, 0, Math.min(value.length, MAX_REASON_LENGTH), UTF_8));
-    return CONTROL_CHARACTERS
-        .matcher(reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)))
-        .replaceAll(" ");
   }
 }

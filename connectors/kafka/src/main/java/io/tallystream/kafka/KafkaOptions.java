@@ -28,12 +28,13 @@ public record KafkaOptions(
     Map<String, String> properties) {
   private static final int MAX_CONSUMER_COUNT = 256;
 
-  /** Any other value would lose records or count aborted ones. */
+  /** Any other value would lose records or count aborted or corrupt ones. */
   private static final Map<String, String> REQUIRED_PROPERTIES =
       Map.of(
           ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",
           ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none",
           ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed",
+          ConsumerConfig.CHECK_CRCS_CONFIG, "true",
           ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
 
   public KafkaOptions {
@@ -98,6 +99,16 @@ public record KafkaOptions(
     merged.computeIfPresent(
         ConsumerConfig.GROUP_INSTANCE_ID_CONFIG, (name, id) -> id + "-" + consumerIndex);
     merged.put(ConsumerConfig.GROUP_ID_CONFIG, group);
+    merged.putAll(REQUIRED_PROPERTIES);
+    return merged;
+  }
+
+  /** The settings of a consumer that joins no group. */
+  Map<String, Object> createReaderProperties() {
+    Map<String, Object> merged = createFetchProperties(/* slowLink= */ true);
+    merged.remove(ConsumerConfig.GROUP_ID_CONFIG);
+    merged.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
+    merged.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 1 << 20);
     merged.putAll(REQUIRED_PROPERTIES);
     return merged;
   }

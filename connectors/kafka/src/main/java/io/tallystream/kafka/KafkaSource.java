@@ -24,8 +24,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -38,8 +40,10 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.NetworkException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnreleasedInstanceIdException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +58,7 @@ public final class KafkaSource implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration HISTORY_INTERVAL = Duration.ofMillis(250);
   private static final Duration EPOCH_LOOKUP_INTERVAL = Duration.ofMillis(20);
+  private static final Duration POSITION_LOG_INTERVAL = Duration.ofSeconds(2);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   /**
@@ -106,6 +111,12 @@ public final class KafkaSource implements AutoCloseable {
   private final GroupHold hold;
   private final SourceRegistration registration;
   private final EpochLookupQueue epochLookups;
+  private final SourceStore registry;
+  private final PositionLog positions;
+  private final CommitVerifier verifier;
+  private final boolean continuous;
+  private final boolean verifiesCommits;
+  private final Set<TopicPartition> partitionsAwaitingUpgrade = ConcurrentHashMap.newKeySet();
   private volatile List<TopicIdentity> knownTopics;
   private boolean caughtUp;
 
@@ -113,6 +124,11 @@ public final class KafkaSource implements AutoCloseable {
       KafkaOptions options, Target target, TopicInspector inspector, boolean continuous) {
     this.options = options;
     this.inspector = inspector;
+    this.continuous = continuous;
+    registry = target.registry();
+    positions = new PositionLog(registry, options.group());
+    verifier = new CommitVerifier(this::readFingerprints, options.compactionAllowed());
+    verifiesCommits = target.hasWindows() || !continuous;
     checkCredential(target.clientOptions());
     knownTopics = inspector.requireTopics();
     String kafkaClusterId = knownTopics.get(0).kafkaClusterId();
@@ -123,6 +139,7 @@ public final class KafkaSource implements AutoCloseable {
             options,
             new StoredPosition.Owner(target.clusterId(), kafkaClusterId),
             new PositionFile(options.stateDirectory().resolve(fileName)),
+            positions,
             inspector::readLogStart,
             metrics);
     history = new TimelineTracker(target.clusterId(), target.historyReader());
@@ -139,7 +156,9 @@ public final class KafkaSource implements AutoCloseable {
     epochLookups = new EpochLookupQueue(target.registry());
     registration =
         new SourceRegistration(
+            registry,
             new TopicAdmission(target.registry(), options.missingIds() == MissingIds.OFFSET),
+            positions,
             hold,
             auditor,
             metrics);
@@ -184,6 +203,8 @@ public final class KafkaSource implements AutoCloseable {
         "registry", HISTORY_INTERVAL, source.stopSignal, source::refreshRegistration);
     source.startThread(
         "epochs", EPOCH_LOOKUP_INTERVAL, source.stopSignal, source.epochLookups::completeLookups);
+    source.startThread(
+        "positions", POSITION_LOG_INTERVAL, source.stopSignal, source::synchronizePositions);
     source.threads.add(
         source.startThread("hold", Duration.ZERO, source.stopSignal, source::leaveHoldAtStop));
     return source;
@@ -204,6 +225,7 @@ public final class KafkaSource implements AutoCloseable {
       auditor.savePositions();
     } catch (RetriableException unavailable) {
       metrics.lagOffsets.set(-1);
+      verifier.forgetResults();
     } catch (KafkaException failure) {
       firstFailure.compareAndSet(null, failure);
     }
@@ -227,13 +249,20 @@ public final class KafkaSource implements AutoCloseable {
     return caughtUp;
   }
 
-  /** Lets the consumers commit and leave the group, and waits up to ten seconds for them. */
+  /**
+   * Lets the consumers commit and leave the group, and logs their positions. Each takes up to ten
+   * seconds.
+   */
   public void stopConsumers() {
     stopSignal.countDown();
     long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
     try {
       for (Thread thread : threads) {
         TimeUnit.NANOSECONDS.timedJoin(thread, deadlineNanos - System.nanoTime());
+      }
+      if (positions.hasPendingPositions() && history.isAvailable()) {
+        startThread("last-positions", Duration.ZERO, stopSignal, this::synchronizePositions)
+            .join(STOP_TIMEOUT.toMillis());
       }
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
@@ -317,12 +346,93 @@ public final class KafkaSource implements AutoCloseable {
 
   /** The history shows that the coordinators are those of the target, and that it has no fork. */
   private void refreshRegistration() {
-    if (history.isAvailable()) {
-      boolean wasRegistered = registration.isRegistered();
-      registration.refreshEntries(knownTopics, history.hasBatchOfVersion1());
-      if (!wasRegistered) {
-        LOG.info("Reading {}", options);
+    boolean wasRegistered = registration.isRegistered();
+    try {
+      if (history.isAvailable()) {
+        registration.refreshEntries(knownTopics, history.hasBatchOfVersion1(), this::wasAdopted);
+        if (!wasRegistered) {
+          LOG.info("Reading {}", options);
+        }
+      } else if (wasRegistered) {
+        // Unlike a request for the history, this one fails if the cluster refuses the credential.
+        registry.readFeatureLevel();
       }
+    } catch (RetriableException unavailable) {
+      LOG.warn("Cannot register a topic without the group's offsets: {}", unavailable.getMessage());
+    }
+  }
+
+  private void synchronizePositions() {
+    if (history.isAvailable()) {
+      registration.synchronizePositions();
+    }
+  }
+
+  private boolean wasAdopted(TopicIdentity topic) {
+    return readStoredPositions().values().stream()
+        .anyMatch(
+            position ->
+                position.topicId().equals(topic.topicId())
+                    && position.requirements().excludesOffsets());
+  }
+
+  /** Returns the group's commits for this source's topics, if a source has written them. */
+  private Map<TopicPartition, StoredPosition> readStoredPositions() {
+    Map<TopicPartition, StoredPosition> stored = new HashMap<>();
+    inspector
+        .readCommits()
+        .forEach(
+            (partition, commit) -> {
+              StoredPosition position = commit == null ? null : StoredPosition.parseCommit(commit);
+              if (position != null && options.topics().contains(partition.topic())) {
+                auditor.checkOwner(position);
+                stored.put(partition, position);
+              }
+            });
+    return stored;
+  }
+
+  /** Returns false if a restore has lost a field with which the group has read a partition. */
+  private boolean checkAddedFields(
+      Map<TopicPartition, StoredPosition> stored, int addedFieldCount) {
+    boolean complete = true;
+    for (Map.Entry<TopicPartition, StoredPosition> entry : stored.entrySet()) {
+      int requiredCount = entry.getValue().requirements().addedFieldCount();
+      if (requiredCount > addedFieldCount) {
+        complete = false;
+        String cause =
+            "group=%s has read it with added_fields=%s, but the job has only %s, as after a restore, so messages would be billed without the others. Repeat 'tally job upgrade'; to give up those fields, choose another --group"
+                .formatted(options.group(), requiredCount, addedFieldCount);
+        if (partitionsAwaitingUpgrade.add(entry.getKey())) {
+          auditor.reportBlock(entry.getKey(), entry.getValue().offset(), cause);
+        }
+        if (!continuous) {
+          throw new KafkaException("partition=%s is not read: %s".formatted(entry.getKey(), cause));
+        }
+      }
+    }
+    if (complete) {
+      partitionsAwaitingUpgrade.forEach(auditor::clearBlock);
+      partitionsAwaitingUpgrade.clear();
+    }
+    return complete;
+  }
+
+  /** The consumers report a corrupt batch. */
+  private Map<TopicPartition, MessageFingerprint> readFingerprints(
+      Map<TopicPartition, IntervalSet.Interval> ranges) {
+    try {
+      return LastMessageReader.readLastMessages(options, ranges, MessageFingerprint::fromMessage);
+    } catch (RetriableException unavailable) {
+      if (unavailable instanceof CorruptRecordException) {
+        return Map.of();
+      }
+      throw unavailable;
+    } catch (KafkaException failure) {
+      if (LogProbe.findCorruptPartition(failure).isPresent()) {
+        return Map.of();
+      }
+      throw new NetworkException("cannot read the last committed messages", failure);
     }
   }
 
@@ -344,7 +454,10 @@ public final class KafkaSource implements AutoCloseable {
     boolean complete =
         snapshot != null
             && entries.size() + metrics.refusedTopics.value().get() == knownTopics.size();
-    for (TopicInspector.Progress progress : inspector.readProgress()) {
+    List<TopicInspector.Progress> partitions = inspector.readProgress();
+    Set<TopicPartition> replacedLogs =
+        verifiesCommits ? verifier.findReplacedLogs(partitions) : Set.of();
+    for (TopicInspector.Progress progress : partitions) {
       KafkaTopic entry = entries.get(progress.partition().topic());
       if (entry == null || !entry.getTopicId().equals(progress.topicId().toString())) {
         complete &= entry == null;
@@ -361,13 +474,16 @@ public final class KafkaSource implements AutoCloseable {
           Math.max(
               offset - progress.endOffset(), admitted.countAdmitted(offset, progress.endOffset()));
       boolean inHistory = snapshot != null && start.checkpoints().isContainedIn(snapshot.status());
+      boolean isInLog =
+          offset <= progress.endOffset() && !replacedLogs.contains(progress.partition());
+      complete &= !replacedLogs.contains(progress.partition());
       complete &=
           offset == auditor.getReadableEnd(progress.partition(), progress.endOffset())
               && !start.needsCommit()
               && inHistory;
       // Another source's commit may name a batch after the snapshot; an earlier checkpoint does
       // not.
-      if (snapshot != null) {
+      if (snapshot != null && isInLog) {
         committedOffsets.put(
             progress.partition(),
             inHistory
@@ -444,13 +560,18 @@ public final class KafkaSource implements AutoCloseable {
       if (registration.selectEntries(topicIds).isEmpty()) {
         return;
       }
+      // Read before the schema, so that no later upgrade can have changed them.
+      Map<TopicPartition, StoredPosition> storedPositions = readStoredPositions();
       Schema schema = target.schemaReader().get().orElse(null);
       if (schema == null) {
         return;
       }
+      FrameEncoder encoder = new FrameEncoder(schema, options, metrics.undecodableMessages);
+      if (!checkAddedFields(storedPositions, encoder.countAddedFields())) {
+        return;
+      }
       metrics.sessions.increment();
       ClientOptions clientOptions = target.clientOptions().withSchema(schema);
-      FrameEncoder encoder = new FrameEncoder(schema, options, metrics.undecodableMessages);
       encoder.setSchemaCheck(new SchemaCheck(schema, target.schemaReader())::requireCurrentSchema);
       PollBudget budget = new PollBudget();
       // A session bounds its unacknowledged frames without blocking.
@@ -469,7 +590,8 @@ public final class KafkaSource implements AutoCloseable {
                   encoder)) {
         session.forwardMessages(this::isStopped);
       }
-    } catch (RetriableException unavailable) {
+    } catch (RetriableException | UnreleasedInstanceIdException unavailable) {
+      // The broker keeps a static member that could not leave until its session times out.
       LOG.warn("Retrying from the committed offsets: {}", unavailable.getMessage());
     }
   }

@@ -18,4 +18,13 @@ record MessageFingerprint(long offset, long checksum) {
     }
     return new MessageFingerprint(message.offset(), checksum.getValue());
   }
+
+  /** Unlike a fingerprint, this is the same for a copy in a mirror. */
+  static int computeValueChecksum(ConsumerRecord<byte[], byte[]> message) {
+    CRC32C checksum = new CRC32C();
+    if (message.value() != null) {
+      checksum.update(message.value());
+    }
+    return (int) checksum.getValue();
+  }
 }

@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -37,11 +39,19 @@ final class OffsetAuditor {
       PartitionCursor cursor,
       HistoryCheckpoints checkpoints,
       boolean needsCommit,
-      String skipReason) {}
+      String skipReason) {
+    OffsetAndMetadata createCommit(Owner owner) {
+      return new OffsetAndMetadata(
+          cursor.getOffset(),
+          cursor.getPosition().leaderEpoch(),
+          cursor.toStoredPosition(owner, checkpoints).formatText());
+    }
+  }
 
   private final KafkaOptions options;
   private final Owner owner;
   private final PositionFile file;
+  private final PositionLog log;
   private final ToLongFunction<TopicPartition> logStarts;
   private final SourceMetrics metrics;
   private final Set<String> retiredTopicIds = new HashSet<>();
@@ -52,11 +62,13 @@ final class OffsetAuditor {
       KafkaOptions options,
       Owner owner,
       PositionFile file,
+      PositionLog log,
       ToLongFunction<TopicPartition> logStarts,
       SourceMetrics metrics) {
     this.options = options;
     this.owner = owner;
     this.file = file;
+    this.log = log;
     this.logStarts = logStarts;
     this.metrics = metrics;
   }
@@ -82,6 +94,27 @@ final class OffsetAuditor {
       Uuid topicId,
       AdmittedOffsets admitted,
       @Nullable OffsetAndMetadata commit) {
+    StoredPosition logged = log.findPosition(topicId.toString(), partition.partition());
+    if (commit != null || logged == null) {
+      return findStart(partition, topicId, admitted, commit, logged);
+    }
+    // Kafka has lost the offset. A second read could turn billed records into unverified rejects.
+    Start start =
+        findStart(
+            partition,
+            topicId,
+            admitted,
+            new OffsetAndMetadata(logged.offset(), logged.formatText()),
+            logged);
+    return new Start(start.cursor(), start.checkpoints(), true, start.skipReason());
+  }
+
+  private Start findStart(
+      TopicPartition partition,
+      Uuid topicId,
+      AdmittedOffsets admitted,
+      @Nullable OffsetAndMetadata commit,
+      @Nullable StoredPosition logged) {
     StoredPosition stored = commit == null ? null : StoredPosition.parseCommit(commit);
     checkOwner(stored);
     boolean reset = commit != null && (stored == null || stored.offset() != commit.offset());
@@ -92,6 +125,9 @@ final class OffsetAuditor {
         reportReplacedTopic(partition, last);
       }
       last = null;
+    }
+    if (stored == null && logged != null && (last == null || logged.offset() > last.offset())) {
+      last = logged;
     }
     PartitionCursor cursor = new PartitionCursor(topicId, partition.partition());
     cursor.setExtensionCount(admitted.getExtensionCount());
@@ -131,6 +167,16 @@ final class OffsetAuditor {
             admitted,
             last == null ? 0 : Math.min(last.offset(), addedOffset),
             commit.offset()));
+  }
+
+  /** Has the cluster log a position, whether or not Kafka accepts its {@code commit}. */
+  void recordConfirmed(
+      TopicPartition partition, OffsetAndMetadata commit, OptionalInt valueChecksum) {
+    log.recordConfirmed(
+        new PositionLog.Entry(
+            partition.partition(),
+            Objects.requireNonNull(StoredPosition.parseCommit(commit)),
+            valueChecksum));
   }
 
   synchronized void recordCommits(Map<TopicPartition, OffsetAndMetadata> commits) {

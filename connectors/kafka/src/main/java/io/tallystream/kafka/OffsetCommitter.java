@@ -175,6 +175,7 @@ final class OffsetCommitter {
               : entry.getValue().createCommit(auditor.getOwner(), history.status());
       if (commit != null) {
         commits.put(entry.getKey(), commit);
+        auditor.recordConfirmed(entry.getKey(), commit, entry.getValue().getCommittableChecksum());
       }
     }
     return commits;

@@ -3,6 +3,7 @@ package io.tallystream.kafka;
 import io.tallystream.protocol.sources.kafka.OffsetStreams;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
@@ -44,6 +45,9 @@ final class PartitionCursor {
   /** The last message that was read. It is beyond the position after {@link #rewindTo}. */
   private @Nullable MessageFingerprint lastMessage;
 
+  /** That of {@link #lastMessage}, once this cursor has read it. */
+  private OptionalInt lastValueChecksum = OptionalInt.empty();
+
   /** Whether the log may have been replaced since the last message was compared with it. */
   private boolean unverified = true;
 
@@ -55,6 +59,7 @@ final class PartitionCursor {
 
   private long version1EndOffset;
   private int extensionCount;
+  private StoredPosition.Requirements requirements = StoredPosition.Requirements.NONE;
 
   /** Starts at offset 0. */
   PartitionCursor(Uuid topicId, int partition) {
@@ -71,11 +76,22 @@ final class PartitionCursor {
     copy.startOffset = startOffset;
     copy.version1EndOffset = version1EndOffset;
     copy.extensionCount = extensionCount;
+    copy.requirements = requirements;
+    copy.lastValueChecksum = lastValueChecksum;
     return copy;
   }
 
   void setExtensionCount(int extensionCount) {
     this.extensionCount = extensionCount;
+  }
+
+  /** Returns whether they have changed. The count of added fields never decreases. */
+  boolean updateRequirements(int addedFieldCount, boolean excludesOffsets) {
+    StoredPosition.Requirements previous = requirements;
+    requirements =
+        new StoredPosition.Requirements(
+            Math.max(addedFieldCount, previous.addedFieldCount()), excludesOffsets);
+    return !requirements.equals(previous);
   }
 
   /** Continues after a source's commit, whose metadata is {@code stored}. */
@@ -86,6 +102,7 @@ final class PartitionCursor {
     lastMessage = stored.lastMessage();
     startOffset = stored.startOffset();
     version1EndOffset = stored.version1EndOffset();
+    requirements = stored.requirements();
   }
 
   /** Continues at an operator's commit, which replaced {@code stored} if that is not null. */
@@ -143,6 +160,11 @@ final class PartitionCursor {
 
   void setLastMessage(ConsumerRecord<byte[], byte[]> message) {
     lastMessage = MessageFingerprint.fromMessage(message);
+    lastValueChecksum = OptionalInt.of(MessageFingerprint.computeValueChecksum(message));
+  }
+
+  OptionalInt getLastValueChecksum() {
+    return lastMessage == null ? OptionalInt.empty() : lastValueChecksum;
   }
 
   /** Moves to any position. The offsets in between are unknown, and so are not declared empty. */
@@ -256,6 +278,7 @@ final class PartitionCursor {
     } else if (!MessageFingerprint.fromMessage(first).equals(lastMessage)) {
       return Continuity.DIVERGED;
     }
+    setLastMessage(first);
     return first.offset() < position.offset() ? Continuity.CONTINUES : Continuity.REFETCH;
   }
 
@@ -297,6 +320,7 @@ final class PartitionCursor {
         startOffset,
         version1EndOffset,
         extensionCount,
+        requirements,
         checkpoints);
   }
 }

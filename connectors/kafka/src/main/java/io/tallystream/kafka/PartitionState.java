@@ -1,6 +1,7 @@
 package io.tallystream.kafka;
 
 import io.tallystream.protocol.TimelineStatus;
+import java.util.OptionalInt;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +119,11 @@ final class PartitionState {
 
   void setCommittable(PartitionCursor position) {
     committable = position;
+  }
+
+  /** Returns that of the last message before the committable position. */
+  OptionalInt getCommittableChecksum() {
+    return committable == null ? OptionalInt.empty() : committable.getLastValueChecksum();
   }
 
   /** Returns null until a position is committable. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param startOffset where an operator had the group start; earlier messages are not its own
  * @param version1EndOffset the offset up to which a source of format version 1 has read
  * @param extensionCount how many extensions of the admitted offsets {@code offset} accounts for
+ * @param requirements what a restored cluster must regain before the messages are read again
  */
 record StoredPosition(
     Owner owner,
@@ -25,6 +26,7 @@ record StoredPosition(
     long startOffset,
     long version1EndOffset,
     int extensionCount,
+    Requirements requirements,
     HistoryCheckpoints checkpoints) {
   private static final String CURSOR_PATTERN = " (-1|\\d{1,18}) (\\d{1,18})";
   private static final Pattern VERSION_1 = Pattern.compile("tallystream-1 (\\S+)" + CURSOR_PATTERN);
@@ -35,6 +37,8 @@ record StoredPosition(
               + "(?: last=(?<last>\\d{1,18})/(?<checksum>\\d{1,10}))?"
               + "(?: start=(?<start>\\d{1,18}) v1=(?<v1>\\d{1,18}))?"
               + "(?: extensions=(?<extensions>\\d{1,9}))?"
+              + "(?: added_fields=(?<addedFields>\\d{1,9}))?"
+              + "(?<adoption> adopted)?"
               + "(?<checkpoints>"
               + HistoryCheckpoints.PATTERN
               + ")");
@@ -43,6 +47,23 @@ record StoredPosition(
   record Owner(String clusterId, String kafkaClusterId) {
     /** Version 1 names neither. */
     static final Owner UNKNOWN = new Owner("?", "?");
+  }
+
+  /**
+   * The parts of the cluster's metadata with which a partition was read. Release 0.4 cannot parse
+   * any but {@link #NONE}, so the others need feature level {@link #FEATURE_LEVEL}.
+   *
+   * @param addedFieldCount the input fields that job upgrades have appended
+   * @param excludesOffsets whether an adoption excludes some of the partition's offsets
+   */
+  record Requirements(int addedFieldCount, boolean excludesOffsets) {
+    static final Requirements NONE = new Requirements(0, false);
+    static final int FEATURE_LEVEL = 5;
+
+    String formatText() {
+      return (addedFieldCount == 0 ? "" : " added_fields=" + addedFieldCount)
+          + (excludesOffsets ? " adopted" : "");
+    }
   }
 
   /** Returns null for the commit of an operator or of another application. */
@@ -61,6 +82,7 @@ record StoredPosition(
         0,
         commit.offset(),
         0,
+        Requirements.NONE,
         HistoryCheckpoints.EMPTY);
   }
 
@@ -83,11 +105,14 @@ record StoredPosition(
         Long.parseLong(Objects.requireNonNullElse(second.group("start"), "0")),
         Long.parseLong(Objects.requireNonNullElse(second.group("v1"), "0")),
         Integer.parseInt(Objects.requireNonNullElse(second.group("extensions"), "0")),
+        new Requirements(
+            Integer.parseInt(Objects.requireNonNullElse(second.group("addedFields"), "0")),
+            second.group("adoption") != null),
         HistoryCheckpoints.parseText(second.group("checkpoints")));
   }
 
   String formatText() {
-    return "tallystream-3 %s %s %s %s %s %s%s start=%s v1=%s%s%s"
+    return "tallystream-3 %s %s %s %s %s %s%s start=%s v1=%s%s%s%s"
         .formatted(
             owner.clusterId(),
             owner.kafkaClusterId(),
@@ -101,6 +126,7 @@ record StoredPosition(
             startOffset,
             version1EndOffset,
             extensionCount == 0 ? "" : " extensions=" + extensionCount,
+            requirements.formatText(),
             checkpoints.formatText());
   }
 
@@ -115,6 +141,7 @@ record StoredPosition(
         startOffset,
         version1EndOffset,
         extensionCount,
+        requirements,
         checkpoints);
   }
 }

@@ -20,11 +20,13 @@ public final class TopicAdopter {
   /**
    * Adopts the one topic of {@code options}, and returns the entries that have changed.
    *
+   * @param verifiesMirror whether to compare the offsets with what the replaced topic has confirmed
    * @param awaitHistory returns a history that has every record acknowledged before the call
    */
   public static List<KafkaTopic> adoptTopic(
       KafkaOptions options,
       Adoption.Request request,
+      boolean verifiesMirror,
       SourceStore store,
       Supplier<TimelineStatus> awaitHistory)
       throws KafkaSourceException {
@@ -54,7 +56,22 @@ public final class TopicAdopter {
                       startOffsets.get(partition), progress.endOffset(), topic.name(), partition));
         }
       }
-      return Adoption.adoptTopic(store, topic, request.withStartOffsets(startOffsets));
+      return Adoption.adoptTopic(
+          store,
+          topic,
+          request.withStartOffsets(startOffsets),
+          original -> {
+            if (verifiesMirror) {
+              MirrorCheck.checkOffsets(
+                  original,
+                  ConfirmedOffsets.readEntries(store, original, awaitHistory.get()),
+                  topic.name(),
+                  request,
+                  ranges ->
+                      LastMessageReader.readLastMessages(
+                          options, ranges, MessageFingerprint::computeValueChecksum));
+            }
+          });
     } catch (KafkaException | TopicRefusedException failure) {
       throw new KafkaSourceException(failure);
     }

@@ -2,6 +2,7 @@ package io.tallystream.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.Field;
@@ -11,10 +12,15 @@ import io.tallystream.kafka.EpochVerifier.ComparisonResult;
 import io.tallystream.protocol.site.Placeholder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -26,6 +32,7 @@ import org.junit.jupiter.api.Test;
 
 class FrameEncoderTest {
   private static final Uuid TOPIC_ID = new Uuid(12, 5);
+  private static final String OVERFLOW_SITE_PREFIX = "8/";
   private static final String RECORD = "{\"volume\": 1}";
 
   private FrameEncoder encoder;
@@ -152,13 +159,105 @@ class FrameEncoderTest {
     addMessage(0, 0, value);
     addMessage(0, 1, RECORD);
     assertThat(describeFrames())
+        .filteredOn(frame -> !frame.startsWith(OVERFLOW_SITE_PREFIX))
         .containsExactly("9/20000000000 0+1 reject", "9/20000000000 1+1 data");
   }
 
   @Test
-  void boundsTheReasonOfALargeMessage() {
-    addMessage(0, 0, "\u20ac".repeat(100_000));
-    assertThat(describeFrames()).containsExactly("9/20000000000 0+1 reject");
+  void keepsAllOfALargeMessageInBoundedReasons() {
+    String text = "\u20ac".repeat(100_000);
+    addMessage(0, 0, text);
+    List<String> reasons = takeReasons();
+    assertThat(
+            reasons.stream()
+                .map(reason -> reason.split("; value=", 2)[1])
+                .collect(Collectors.joining()))
+        .isEqualTo(text);
+    assertThat(reasons)
+        .filteredOn(reason -> !reason.contains("possible_copy"))
+        .singleElement()
+        .asString()
+        .contains("part=1/");
+  }
+
+  @Test
+  void keepsTheBytesOfABinaryMessage() {
+    byte[] value = {0, 1, -1, '\n', 'a'};
+    addMessage(0, 0, value);
+    assertThat(takeReasons())
+        .singleElement()
+        .asString()
+        .endsWith("value_base64=" + Base64.getEncoder().encodeToString(value));
+  }
+
+  @Test
+  void rejectsEachRecordWithoutAnIdUnderAnIdThatASecondReadRepeats() {
+    String lines = (RECORD + "\n").repeat(50);
+    addMessage(0, 0, lines);
+    List<String> frames = describeFrames();
+    assertThat(frames).hasSize(50).doesNotHaveDuplicates().contains("9/20000000000 0+1 reject");
+    addMessage(0, 0, lines);
+    assertThat(describeFrames()).isEqualTo(frames);
+    addMessage(0, 1, lines);
+    assertThat(describeFrames()).doesNotContainAnyElementsOf(frames);
+  }
+
+  @Test
+  void rejectsArrayElementsAndTruncatedRecordsUnderTheirOwnIds() {
+    addMessage(
+        0,
+        0,
+        IntStream.range(0, 2)
+            .mapToObj(index -> formatLine(index, "1"))
+            .collect(Collectors.joining(",", "[", "]")));
+    addMessage(0, 1, "{\"site_id\": 1, \"stream_id\": 2, \"sequence\": 2, \"vol");
+    assertThat(describeFrames())
+        .containsExactly("1/2 0+1 reject", "1/2 1+1 reject", "1/2 2+1 reject");
+  }
+
+  @Test
+  void marksARejectWhoseUsageMayBeBilledUnderAnotherId() {
+    addMessage(0, 0, "not a record");
+    assertThat(takeReasons()).singleElement().asString().doesNotContain("possible_copy");
+    addMessage(0, 1, "{\"volume\": 1, \"site_id\": 1, \"str");
+    assertThat(takeReasons()).singleElement().asString().contains("possible_copy");
+    encoder.setCopyCheck(message -> true);
+    addMessage(0, 2, "not a record");
+    assertThat(takeReasons()).singleElement().asString().contains("possible_copy");
+  }
+
+  @Test
+  void sendsAValidRecordBeforeAnInvalidOneWithItsId() {
+    addMessage(0, 0, formatLine(0, "1"));
+    addMessage(0, 1, formatLine(0, "true"));
+    assertThat(describeFrames()).containsExactly("1/2 0+1 data", "1/2 0+1 reject");
+  }
+
+  @Test
+  void refusesToReadWithoutChecksums() {
+    assertThatThrownBy(
+            () ->
+                new KafkaOptions(
+                    "",
+                    List.of(),
+                    "",
+                    1,
+                    MissingIds.REJECT,
+                    false,
+                    Path.of(""),
+                    Map.of("check.crcs", "false")))
+        .hasMessageContaining("check.crcs=false must be true");
+  }
+
+  /** Returns the position's reject first, and then the others in the order of their text. */
+  private List<String> takeReasons() {
+    return encoder.takeFrames().stream()
+        .sorted(Comparator.comparingLong(Frame::siteId).reversed())
+        .map(
+            frame ->
+                Objects.requireNonNull(Placeholder.readIfPresent(new ByteReader(frame.body())))
+                    .reason())
+        .toList();
   }
 
   private static String formatLine(long sequence, String volume) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.kafka.StoredPosition.Owner;
+import io.tallystream.kafka.registry.MemorySourceStore;
 import io.tallystream.protocol.proto.KafkaTopic;
 import io.tallystream.protocol.sources.kafka.AdmittedOffsets;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -29,6 +31,7 @@ class OffsetAuditorTest {
 
   @TempDir Path directory;
   private final SourceMetrics metrics = new SourceMetrics();
+  private final MemorySourceStore store = new MemorySourceStore();
 
   @Test
   void resumesFromACommitOfVersion1WithItsCursor() {
@@ -125,6 +128,34 @@ class OffsetAuditorTest {
     assertThat(findSkipReason(auditor, new OffsetAndMetadata(5))).contains("offsets 3 to 4");
   }
 
+  @Test
+  void resumesAtTheGroupsLoggedPositionAfterItsCommitHasExpired() {
+    logPosition("group", 9);
+    logPosition("other", 20);
+    OffsetAuditor.Start start =
+        createAuditor(MissingIds.REJECT).findStart(PARTITION, TOPIC_ID, ALL_OFFSETS, null);
+    assertThat(start.cursor().getOffset()).isEqualTo(9);
+    assertThat(start.needsCommit()).isTrue();
+  }
+
+  @Test
+  void reportsAResetPastTheLoggedPositionWithoutAStateDirectory() {
+    logPosition("group", 1);
+    assertThat(findSkipReason(createAuditor(MissingIds.REJECT), new OffsetAndMetadata(LOG_START)))
+        .contains("offsets 1 to 2");
+  }
+
+  @Test
+  void keepsTheAddedFieldsOfACommitInASessionThatHasFewer() {
+    OffsetAndMetadata commit =
+        new OffsetAndMetadata(
+            9, createCommit(OWNER, TOPIC_ID, 9).metadata() + " added_fields=2 adopted 5:1:7");
+    OffsetAuditor.Start start =
+        createAuditor(MissingIds.REJECT).findStart(PARTITION, TOPIC_ID, ALL_OFFSETS, commit);
+    assertThat(start.cursor().updateRequirements(1, true)).isFalse();
+    assertThat(start.createCommit(OWNER).metadata()).endsWith(" added_fields=2 adopted 5:1:7");
+  }
+
   private static String findSkipReason(OffsetAuditor auditor, OffsetAndMetadata commit) {
     OffsetAuditor.Start start = auditor.findStart(PARTITION, TOPIC_ID, ALL_OFFSETS, commit);
     assertThat(start.cursor().getOffset()).isEqualTo(commit.offset());
@@ -137,11 +168,24 @@ class OffsetAuditorTest {
     earlier.savePositions();
   }
 
+  private void logPosition(String group, long offset) {
+    PositionLog log = new PositionLog(store, group);
+    log.recordConfirmed(
+        new PositionLog.Entry(
+            PARTITION.partition(),
+            StoredPosition.parseCommit(createCommit(OWNER, TOPIC_ID, offset)),
+            OptionalInt.empty()));
+    log.logPositions();
+  }
+
   private OffsetAuditor createAuditor(MissingIds missingIds) {
+    PositionLog log = new PositionLog(store, "group");
+    log.loadPositions(List.of(TOPIC_ID.toString()));
     return new OffsetAuditor(
         new KafkaOptions("", List.of("usage"), "group", 1, missingIds, false, directory, Map.of()),
         OWNER,
         new PositionFile(directory.resolve("positions")),
+        log,
         partition -> LOG_START,
         metrics);
   }

@@ -3,6 +3,7 @@ package io.tallystream.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.client.Frame;
+import io.tallystream.kafka.registry.MemorySourceStore;
 import io.tallystream.protocol.TimelineProgress;
 import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.site.IdRange;
@@ -55,6 +56,7 @@ class OffsetCommitterTest {
                     "", List.of(), "", 1, MissingIds.OFFSET, false, directory, Map.of()),
                 StoredPosition.Owner.UNKNOWN,
                 new PositionFile(directory.resolve("positions")),
+                new PositionLog(new MemorySourceStore(), "group"),
                 partition -> 0,
                 new SourceMetrics()),
             tracker,

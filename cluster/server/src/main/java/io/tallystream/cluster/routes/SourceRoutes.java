@@ -51,7 +51,8 @@ public final class SourceRoutes {
   private SourceRoutes() {}
 
   public static void addRoutes(NodeContext context, Coordinator coordinator) {
-    addRoute(context, coordinator, QUERY_PATH, SourceRoutes::handleQuery);
+    addRoute(context, coordinator, QUERY_PATH,
+ (sources, request, responder) -> handleQuery(sources, context.environment().getFeatureLevel().getActiveLevel(), request, responder));
     addRoute(context, coordinator, UPDATES_PATH + "{request_id}", SourceRoutes::handleUpdate);
     context
         .routes()
@@ -122,7 +123,7 @@ public final class SourceRoutes {
   }
 
   private static void handleQuery(
-      SourceController sources, HttpRequest request, HttpResponder responder) {
+      SourceController sources, int featureLevel, HttpRequest request, HttpResponder responder) {
     SourceQuery query = ByteStrings.parseMessage(SourceQuery.parser(), request.body());
     int keyCount = query.getKeysCount() + query.getFingerprintsCount();
     if (keyCount > MAX_KEY_COUNT) {
@@ -132,7 +133,7 @@ public final class SourceRoutes {
     }
     sources.readPage(
         query,
-        page -> responder.sendResponse(page.map(SourceRoutes::encodePage).orElse(UNAVAILABLE)));
+        page -> responder.sendResponse(page.map(found -> encodePage(found.toBuilder().setFeatureLevel(featureLevel).build())).orElse(UNAVAILABLE)));
   }
 
   private static void handleUpdate(

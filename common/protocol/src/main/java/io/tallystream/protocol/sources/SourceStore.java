@@ -34,6 +34,11 @@ public interface SourceStore {
   /** Returns whether a release without the registry has run this cluster. */
   boolean isUpgraded();
 
+  /** Returns the cluster's feature level, or 0 if it is not reported, as by release 0.4. */
+  default int readFeatureLevel() {
+    return 0;
+  }
+
   /**
    * Applies {@code update}, or returns false if one of its conditions does not hold. After false,
    * read the values again: a retry can fail because the first attempt succeeded.

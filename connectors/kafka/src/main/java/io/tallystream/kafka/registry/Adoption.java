@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Opens a topic's intervals, and closes those of the topic that it replaces, in one update. */
@@ -48,10 +49,13 @@ public final class Adoption {
   private final RegisteredTopics registered;
   private final TopicIdentity topic;
   private final Request request;
+  private final Consumer<KafkaTopic> mirrorCheck;
   private final Map<String, KafkaTopic> changesById = new TreeMap<>();
   private final List<SourceUpdate.UnusedIds> conditions = new ArrayList<>();
 
-  private Adoption(SourceStore store, TopicIdentity topic, Request request) {
+  private Adoption(
+      SourceStore store, TopicIdentity topic, Request request, Consumer<KafkaTopic> mirrorCheck) {
+    this.mirrorCheck = mirrorCheck;
     this.store = store;
     this.topic = topic;
     this.request = request;
@@ -61,12 +65,14 @@ public final class Adoption {
   /**
    * Returns the changed entries once they are published. A repeated request changes none.
    *
+   * @param mirrorCheck receives the open entry of another topic that the request replaces, and may
+   *     throw
    * @throws TopicRefusedException if the request contradicts the registry or the received offsets
    */
   public static List<KafkaTopic> adoptTopic(
-      SourceStore store, TopicIdentity topic, Request request) {
+      SourceStore store, TopicIdentity topic, Request request, Consumer<KafkaTopic> mirrorCheck) {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      Adoption adoption = new Adoption(store, topic, request);
+      Adoption adoption = new Adoption(store, topic, request, mirrorCheck);
       List<KafkaTopic> changes = adoption.planChanges();
       if (changes.isEmpty()
           || store.compareAndSet(
@@ -150,6 +156,9 @@ public final class Adoption {
     }
     conditions.addAll(received.createConditions(endOffsets));
     checkPartitionCount(entry);
+    if (!isCorrection) {
+      mirrorCheck.accept(replaced);
+    }
     putEntry(entry);
   }
 

@@ -7,7 +7,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which topics a source may read, and registers those that need no operator's decision. */
@@ -16,13 +19,17 @@ public final class TopicAdmission {
    * The result for a source's topics.
    *
    * @param entriesByName the topics that it may read
-   * @param refusals one explanation for each other topic
+   * @param refusals one explanation for each topic that was never adopted, but must be
    * @param deletedTopics earlier topics with the same names, whose deletion was not logged before
+   * @param lostAdoptions one explanation for each topic whose adoption a restore has lost
+   * @param possibleMirrors the names of the topics that may repeat another topic's rejects
    */
   public record Decision(
       Map<String, KafkaTopic> entriesByName,
       List<String> refusals,
-      List<KafkaTopic> deletedTopics) {}
+      List<KafkaTopic> deletedTopics,
+      List<String> lostAdoptions,
+      Set<String> possibleMirrors) {}
 
   private final SourceStore store;
   private final boolean billsByOffset;
@@ -39,18 +46,34 @@ public final class TopicAdmission {
    *
    * @param hasBatchOfVersion1 whether release 0.1 has planned a batch. Its source rejected an
    *     invalid message as a whole, so a second read would bill lines beside their correction.
+   * @param wasAdopted whether the source's group has read a topic under an adoption that excludes
+   *     offsets
    */
-  public Decision admitTopics(List<TopicIdentity> topics, boolean hasBatchOfVersion1) {
+  public Decision admitTopics(
+      List<TopicIdentity> topics, boolean hasBatchOfVersion1, Predicate<TopicIdentity> wasAdopted) {
     while (true) {
       if (registered == null || !registered.isCurrent(store)) {
         registered = RegisteredTopics.readTopics(store);
       }
-      Decision decision = new Decision(new TreeMap<>(), new ArrayList<>(), new ArrayList<>());
+      Decision decision =
+          new Decision(
+              new TreeMap<>(),
+              new ArrayList<>(),
+              new ArrayList<>(),
+              new ArrayList<>(),
+              new TreeSet<>());
       List<KafkaTopic> changes = new ArrayList<>();
       for (TopicIdentity topic : topics) {
         Optional<KafkaTopic> known = registered.findTopic(topic.topicId());
         if (known.isPresent() && (known.get().getAdopted() || !billsByOffset)) {
           decision.entriesByName().put(topic.name(), known.get());
+          continue;
+        } else if (wasAdopted.test(topic)) {
+          decision
+              .lostAdoptions()
+              .add(
+                  "topic=%s with id=%s was read under an adoption that the cluster lacks, as after a restore, and its excluded offsets would be billed. Repeat that 'tally kafka adopt'"
+                      .formatted(topic.name(), topic.topicId()));
           continue;
         }
         List<KafkaTopic> predecessors = registered.listDeletedPredecessors(topic);
@@ -71,9 +94,23 @@ public final class TopicAdmission {
         changes.addAll(predecessors);
       }
       if (changes.isEmpty() || store.compareAndSet(registered.createUpdate(changes).build())) {
+        for (KafkaTopic entry : decision.entriesByName().values()) {
+          if (registered.listTopics().stream().anyMatch(other -> mayMirror(entry, other))) {
+            decision.possibleMirrors().add(entry.getName());
+          }
+        }
         return decision;
       }
     }
+  }
+
+  /**
+   * An adoption says which messages are new. MirrorMaker prefixes a topic's name with its origin.
+   */
+  private static boolean mayMirror(KafkaTopic topic, KafkaTopic other) {
+    return !topic.getAdopted()
+        && (!topic.getKafkaClusterId().equals(other.getKafkaClusterId())
+            || topic.getName().endsWith("." + other.getName()));
   }
 
   /** Only the first topics of a new cluster are known to hold no copies of billed messages. */

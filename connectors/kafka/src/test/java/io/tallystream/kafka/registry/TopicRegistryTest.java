@@ -33,6 +33,25 @@ class TopicRegistryTest {
   }
 
   @Test
+  void registersNoTopicWhoseAdoptionARestoreHasLost() {
+    TopicAdmission admission = new TopicAdmission(store, true);
+    assertThat(admission.admitTopics(List.of(ORIGINAL), false, topic -> true).lostAdoptions())
+        .hasSize(1);
+    adoptTopic(ORIGINAL, 7);
+    assertThat(admission.admitTopics(List.of(ORIGINAL), false, topic -> true).entriesByName())
+        .containsOnlyKeys("usage");
+    assertThat(listAdmitted(ORIGINAL, 0)).containsExactly(7L, 8L, 9L);
+  }
+
+  @Test
+  void takesATopicOfAnotherKafkaClusterForAMirrorUntilItIsAdopted() {
+    assertThat(admitOwnIds(ORIGINAL, false).possibleMirrors()).isEmpty();
+    assertThat(admitOwnIds(MIRROR, false).possibleMirrors()).containsExactly("copy");
+    adoptTopic(MIRROR, 3);
+    assertThat(admitOwnIds(MIRROR, false).possibleMirrors()).isEmpty();
+  }
+
+  @Test
   void refusesAMirrorOfATopicThatOnlyAnEarlierReleaseHasRead() {
     store.upgraded = true;
     assertThat(admitByOffset(MIRROR).entriesByName()).isEmpty();
@@ -132,7 +151,8 @@ class TopicRegistryTest {
     Adoption.adoptTopic(
         store,
         OTHER,
-        new Adoption.Request(Map.of(0, 0L), DefaultStart.BEGINNING, null, Map.of(), true));
+        new Adoption.Request(Map.of(0, 0L), DefaultStart.BEGINNING, null, Map.of(), true),
+        original -> {});
     assertThat(admitByOffset(OTHER).entriesByName()).containsOnlyKeys("other");
     assertThat(listAdmitted(ORIGINAL, 0)).hasSize(10);
   }
@@ -223,18 +243,20 @@ class TopicRegistryTest {
   }
 
   private TopicAdmission.Decision admitByOffset(TopicIdentity... topics) {
-    return new TopicAdmission(store, true).admitTopics(List.of(topics), false);
+    return new TopicAdmission(store, true).admitTopics(List.of(topics), false, topic -> false);
   }
 
   private TopicAdmission.Decision admitOwnIds(TopicIdentity topic, boolean hasBatchOfVersion1) {
-    return new TopicAdmission(store, false).admitTopics(List.of(topic), hasBatchOfVersion1);
+    return new TopicAdmission(store, false)
+        .admitTopics(List.of(topic), hasBatchOfVersion1, other -> false);
   }
 
   private void adoptTopic(TopicIdentity topic, long startOffset) {
     Adoption.adoptTopic(
         store,
         topic,
-        new Adoption.Request(Map.of(0, startOffset), DefaultStart.NONE, null, Map.of(), false));
+        new Adoption.Request(Map.of(0, startOffset), DefaultStart.NONE, null, Map.of(), false),
+        original -> {});
   }
 
   private List<KafkaTopic> replaceTopic(
@@ -243,7 +265,8 @@ class TopicRegistryTest {
         store,
         topic,
         new Adoption.Request(
-            Map.of(0, startOffset), DefaultStart.NONE, replacedTopic, Map.of(0, endOffset), false));
+            Map.of(0, startOffset), DefaultStart.NONE, replacedTopic, Map.of(0, endOffset), false),
+        original -> {});
   }
 
   private void replaceTwoPartitions(long secondEndOffset) {
@@ -251,7 +274,8 @@ class TopicRegistryTest {
         store,
         MIRROR,
         new Adoption.Request(
-            Map.of(0, 0L), DefaultStart.NONE, "usage", Map.of(0, 0L, 1, secondEndOffset), false));
+            Map.of(0, 0L), DefaultStart.NONE, "usage", Map.of(0, 0L, 1, secondEndOffset), false),
+        original -> {});
   }
 
   /** Returns the admitted offsets below 10. */

@@ -11,6 +11,7 @@ import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.SessionRejects;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
+import io.tallystream.protocol.sources.kafka.UndecodableReasons;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,6 +116,7 @@ public final class RejectExport {
     return rejects.isPartlyCounted(row)
         || CorrectionIds.isReusedId(reason)
         || CorrectionIds.isPossibleCopy(reason)
+        || UndecodableReasons.isPossibleCopy(reason)
         || SessionRejects.mayBeCounted(reason, schemas.inputSchema());
   }
 }

@@ -14,6 +14,7 @@ import io.tallystream.protocol.proto.ComparisonResult;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.Outcome;
 import io.tallystream.protocol.site.Placeholder;
+import io.tallystream.protocol.sources.kafka.UndecodableReasons;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,10 @@ final class RecordComparator {
     Placeholder accepted = Placeholder.readIfPresent(new ByteReader(acceptedBody));
     if (accepted != null) {
       // The source failed to read this id both times, and may have worded the reason differently.
-      boolean rejectedBefore = resent != null && !accepted.reason().isEmpty();
+      boolean rejectedBefore =
+          resent != null
+              && !accepted.reason().isEmpty()
+              && !UndecodableReasons.haveDifferentChecksums(resent.reason(), accepted.reason());
       return List.of(
           createComparisonResult(
                   records, rejectedBefore ? Outcome.DUPLICATE : Outcome.SEQUENCE_CONFLICT)

@@ -27,6 +27,7 @@ import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.ComparisonResult;
 import io.tallystream.protocol.proto.Outcome;
 import io.tallystream.protocol.site.Placeholder;
+import io.tallystream.protocol.sources.kafka.UndecodableReasons;
 import io.tallystream.simulation.runtime.ByteMutator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -107,6 +108,24 @@ class RecordComparatorTest {
     assertThat(getOutcome(empty, null)).isEqualTo(NO_RECORD);
     assertThat(getOutcome(empty, record)).isEqualTo(NO_RECORD);
     assertThat(getOutcome(empty, empty)).isEqualTo(DUPLICATE);
+  }
+
+  @Test
+  void tellsUndecodableMessagesApartByTheirChecksums() {
+    ByteSlice accepted = encodeUndecodable(false, 1);
+
+    assertThat(getOutcome(encodeUndecodable(false, 2), accepted)).isEqualTo(SEQUENCE_CONFLICT);
+    assertThat(getOutcome(encodeUndecodable(true, 1), accepted)).isEqualTo(DUPLICATE);
+    assertThat(
+            getOutcome(
+                accepted,
+                new Placeholder("undecodable_message topic=a: checksum=00000002").encodeBody()))
+        .isEqualTo(DUPLICATE);
+  }
+
+  private static ByteSlice encodeUndecodable(boolean possibleCopy, int checksum) {
+    return new Placeholder(UndecodableReasons.formatHeader(possibleCopy, "usage", 0, 0, checksum))
+        .encodeBody();
   }
 
   @Test

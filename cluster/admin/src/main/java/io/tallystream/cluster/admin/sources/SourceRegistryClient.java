@@ -92,6 +92,11 @@ public final class SourceRegistryClient implements SourceStore {
   }
 
   @Override
+  public int readFeatureLevel() {
+    return readPage(SourceQuery.getDefaultInstance()).getFeatureLevel();
+  }
+
+  @Override
   public boolean compareAndSet(SourceUpdate update) {
     return callLeader(SourceRoutes.UPDATES_PATH + UUID.randomUUID(), update).statusCode()
         == HttpURLConnection.HTTP_OK;

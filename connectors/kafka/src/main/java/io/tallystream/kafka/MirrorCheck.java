@@ -1,0 +1,78 @@
+package io.tallystream.kafka;
+
+import io.tallystream.kafka.registry.Adoption;
+import io.tallystream.kafka.registry.TopicRefusedException;
+import io.tallystream.protocol.IntervalSet.Interval;
+import io.tallystream.protocol.proto.KafkaTopic;
+import io.tallystream.protocol.sources.kafka.AdmittedOffsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
+
+/** Checks that a mirror's offsets continue exactly where the billing of its original ends. */
+final class MirrorCheck {
+  /** Bounds the search for a message among transaction markers and aborted messages. */
+  private static final int MAX_SEARCHED_OFFSET_COUNT = 1000;
+
+  private MirrorCheck() {}
+
+  /**
+   * Throws {@link TopicRefusedException} if {@code request} could skip a message or bill one again.
+   *
+   * @param confirmed the original's furthest confirmed positions, by partition
+   * @param checksumReader returns the value checksum of the mirror's last message in each range
+   */
+  static void checkOffsets(
+      KafkaTopic original,
+      Map<Integer, PositionLog.Entry> confirmed,
+      String mirrorName,
+      Adoption.Request request,
+      Function<Map<TopicPartition, Interval>, Map<TopicPartition, Integer>> checksumReader) {
+    Map<TopicPartition, Interval> ranges = new HashMap<>();
+    Map<TopicPartition, Integer> expectedChecksums = new HashMap<>();
+    for (Map.Entry<Integer, Long> end : new TreeMap<>(request.endOffsets()).entrySet()) {
+      int partition = end.getKey();
+      PositionLog.Entry entry = confirmed.get(partition);
+      long confirmedOffset = entry == null ? 0 : entry.position().offset();
+      MessageFingerprint last = entry == null ? null : entry.position().lastMessage();
+      if (new AdmittedOffsets(original, partition).countAdmitted(confirmedOffset, end.getValue())
+          > 0) {
+        throw new TopicRefusedException(
+            "topic=%s partition=%s is confirmed only up to offset=%s, so --end-offsets=%s=%s could skip unbilled records. Run its source with --until-caught-up, and take the offsets from 'tally kafka status' again. If its brokers are lost, pass --skip-verification, and have the sites resend that period"
+                .formatted(
+                    original.getName(), partition, confirmedOffset, partition, end.getValue()));
+      } else if (entry == null || last == null || last.offset() >= confirmedOffset) {
+        continue;
+      } else if (last.offset() >= end.getValue()) {
+        throw new TopicRefusedException(
+            "topic=%s partition=%s is billed up to offset=%s, past --end-offsets=%s=%s; stop its sources, and take the offsets from 'tally kafka status' again"
+                .formatted(
+                    original.getName(), partition, confirmedOffset, partition, end.getValue()));
+      }
+      Long startOffset = request.startOffsets().get(partition);
+      if (startOffset != null && entry.valueChecksum().isPresent()) {
+        TopicPartition mirrorPartition = new TopicPartition(mirrorName, partition);
+        ranges.put(
+            mirrorPartition,
+            new Interval(Math.max(0, startOffset - MAX_SEARCHED_OFFSET_COUNT), startOffset));
+        expectedChecksums.put(mirrorPartition, entry.valueChecksum().getAsInt());
+      }
+    }
+    Map<TopicPartition, Integer> checksums = checksumReader.apply(ranges);
+    expectedChecksums.forEach(
+        (partition, expected) -> {
+          if (!Objects.equals(checksums.get(partition), expected)) {
+            throw new TopicRefusedException(
+                "in topic=%s partition=%s, the message before offset=%s is not the last billed message of topic=%s, so copies would be billed again or messages skipped. Correct --offsets; if the mirror lacks that message, pass --skip-verification"
+                    .formatted(
+                        mirrorName,
+                        partition.partition(),
+                        request.startOffsets().get(partition.partition()),
+                        original.getName()));
+          }
+        });
+  }
+}

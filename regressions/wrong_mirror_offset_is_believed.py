@@ -1,0 +1,27 @@
+"""A topic of 200 records without ids is billed up to offset 100, and its mirror has the same messages. The operator adopts the mirror from offset 80,
+an inexact offset such as MirrorMaker's translation gives. The command compares no message, although the group's commit has a checksum of the last billed one, so 20 records are billed twice.
+
+--control passes the right offset."""
+from connectors_support import GROUP, KafkaCluster, count_billed_records, format_anonymous_message, run_parallel, run_source
+from harness import Cluster, IS_CONTROL, report_result, resolve_kafka_class_path, run_isolated
+
+
+def run_case(work_directory):
+    kafka, cluster = KafkaCluster(work_directory), Cluster(work_directory, worker_count=2, coordinator_count=1)
+    run_parallel(kafka.start_cluster, cluster.start_cluster)
+    for topic, message_count in (("usage", 100), ("primary.usage", 200)):
+        kafka.create_topic(topic)
+        kafka.produce_messages(topic, map(format_anonymous_message, range(message_count)))
+    run_source(cluster, kafka, "--missing-ids=offset")
+    adoption = cluster.run_tally("kafka", "adopt", "--bootstrap-server", kafka.bootstrap_servers, "--group", GROUP, "--topic", "primary.usage",
+                                 "--offsets", "0=100" if IS_CONTROL else "0=80", "--replaces", "usage", "--end-offsets", "0=100")
+    if adoption.returncode == 1 and not IS_CONTROL:
+        return report_result("billed=200, or a refusal", "a refusal", True)
+    run_source(cluster, kafka, "--missing-ids=offset", topic="primary.usage")
+    cluster.require_outcomes(200)
+    billed_count = count_billed_records(cluster)
+    return report_result("billed=200, or a refusal", f"billed={billed_count} alarms={cluster.list_alarm_codes()}", billed_count == 200)
+
+
+resolve_kafka_class_path()
+run_isolated(run_case)
