@@ -97,6 +97,19 @@ class DeliverIT {
     checkRefusedCursors(lastBatch);
     assertThat(readMessages()).isEqualTo(messages);
     checkLostCursor(lastBatch);
+    checkLostEvents();
+  }
+
+  private void checkLostEvents() throws Exception {
+    sendRecords();
+    Tally.runProcess(createCommand("--until-caught-up")).requireSuccess();
+    kafka.broker.admin.deleteTopics(List.of("alerts")).all().get();
+    waitUpToTimeout().untilAsserted(() -> kafka.broker.createTopic("alerts", 1, Map.of()));
+    assertThat(Tally.runProcess(createCommand("--until-caught-up")).errors())
+        .contains("has lost events");
+    Tally.runProcess(createCommand("--reset-after-batch=0")).requireSuccess();
+    Tally.runProcess(createCommand("--until-caught-up")).requireSuccess();
+    waitUpToTimeout().untilAsserted(() -> assertThat(readMessages().size()).isEqualTo(sentCount));
   }
 
   /** The event of a transaction is committed, and its cursor is absent from the cursor topic. */

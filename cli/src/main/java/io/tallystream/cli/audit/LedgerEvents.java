@@ -26,10 +26,17 @@ public final class LedgerEvents implements EventFeed {
     path = "/v1/events?output_name=" + output.name();
   }
 
+  Page readOldestPage() throws InterruptedException {
+    return ledger.readEvents(path);
+  }
+
   @Override
-  public Page readPage(Optional<EventCursor> cursor) throws InterruptedException {
+  public Page readPage(Optional<EventCursor> cursor, int eventLimit) throws InterruptedException {
     return ledger.readEvents(
-        path + cursor.map(start -> "&cursor=" + start.formatText()).orElse(""));
+        path
+            + "&limit="
+            + eventLimit
+            + cursor.map(start -> "&cursor=" + start.formatText()).orElse(""));
   }
 
   @Override

@@ -165,7 +165,7 @@ final class LedgerExportCommand extends ReadCommand {
   /** Returns the notes to print. */
   private List<String> writeEvents(LedgerEvents events, OutputStream output)
       throws IOException, InterruptedException {
-    EventFeed.Page first = events.readPage(Optional.empty());
+    EventFeed.Page first = events.readOldestPage();
     RowPrinter printer =
         new RowPrinter(getFormat(), first.rows().getSchema(), first.lastBatch(), output);
     events.visitPages(first, page -> printer.printRows(page.rows()));

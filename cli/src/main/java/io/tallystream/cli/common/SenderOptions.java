@@ -32,6 +32,10 @@ public final class SenderOptions {
   private @Nullable Schema inputSchema;
   private boolean schemaConfirmed;
 
+  public @Nullable Path getCredentialFile() {
+    return credentialFile;
+  }
+
   /** Returns options with the cluster's workers and its job's input schema. */
   public ClientOptions createClientOptions(ClusterConfig config) throws IOException {
     return ClientOptions.forReceivers(

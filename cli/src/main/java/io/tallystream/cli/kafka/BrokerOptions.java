@@ -37,6 +37,10 @@ final class BrokerOptions {
       description = "A properties file for the Kafka client, for example with TLS or SASL.")
   private @Nullable Path propertiesFile;
 
+  @Nullable Path getPropertiesFile() {
+    return propertiesFile;
+  }
+
   static Map<String, String> readProperties(@Nullable Path file) throws IOException {
     Map<String, String> values = new HashMap<>();
     if (file != null) {

@@ -13,6 +13,7 @@ import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.monitor.PrometheusFormatter;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.recovery.TimelineClient;
+import io.tallystream.kafka.CommandHints;
 import io.tallystream.kafka.KafkaSource;
 import io.tallystream.kafka.MissingIds;
 import io.tallystream.runtime.Principal;
@@ -135,7 +136,11 @@ public final class KafkaCommand implements Callable<Integer> {
                 new TimelineClient(config, httpClient)::readProgress,
                 new SourceBacklogClient(config, httpClient)::sendReport,
                 new SourceRegistryClient(config, httpClient, REGISTRY_TIMEOUT),
-                JobLoader.loadJob(config.job()).pipeline().window().isPresent()),
+                JobLoader.loadJob(config.job()).pipeline().window().isPresent(),
+                new CommandHints(
+                    directoryOption.getDirectory(),
+                    senderOptions.getCredentialFile(),
+                    brokerOptions.getPropertiesFile())),
             /* continuous= */ !untilCaughtUp);
     KafkaSource.Status status;
     try (source) {

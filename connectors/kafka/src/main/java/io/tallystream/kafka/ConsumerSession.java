@@ -62,7 +62,8 @@ final class ConsumerSession implements AutoCloseable {
       TimelineTracker history,
       SourceRegistration registration,
       EpochLookupQueue epochLookups,
-      SourceMetrics metrics) {}
+      SourceMetrics metrics,
+      CommandHints hints) {}
 
   private final Consumer<byte[], byte[]> consumer;
   private final TopicInspector inspector;
@@ -87,6 +88,7 @@ final class ConsumerSession implements AutoCloseable {
   private final Metric receivedBytes;
   private final Map<TopicPartition, PartitionState> partitions = new HashMap<>();
   private final int addedFieldCount;
+  private final Function<String, String> formatAdopt;
   private int limitedSiteCount;
   private long connectionCount;
 
@@ -104,6 +106,7 @@ final class ConsumerSession implements AutoCloseable {
     auditor = context.auditor();
     metrics = context.metrics();
     this.consumer = consumer;
+    formatAdopt = topic -> context.hints().formatAdopt(context.options(), topic);
     this.budget = budget;
     this.deferral = deferral;
     deferral.startSession();
@@ -112,7 +115,7 @@ final class ConsumerSession implements AutoCloseable {
     BatchFetcher fetcher =
         new BatchFetcher(context.options(), link.isSlow(), topicIds, consumer::partitionsFor);
     probe = new LogProbe(fetcher, compacted);
-    epochs = new EpochGuard(fetcher, context.epochLookups());
+    epochs = new EpochGuard(fetcher, context.epochLookups(), context.hints());
     Metric throttleMillis = getMetric(consumer, "fetch-throttle-time-max");
     stalls =
         new StallDetector(
@@ -371,7 +374,8 @@ final class ConsumerSession implements AutoCloseable {
         && admitted.findNextAdmitted(cursor.getOffset()) == AdmittedOffsets.UNBOUNDED) {
       blockPartition(
           partition,
-          "another topic has replaced this one, so later messages may be copies that would be billed again. After a failback, run 'tally kafka adopt'");
+          "another topic has replaced this one, so later messages may be copies that would be billed again. After a failback, run '%s' with --offsets, --replaces and --end-offsets"
+              .formatted(formatAdopt.apply(partition.topic())));
       return 0;
     }
     long limitOffset =
@@ -473,7 +477,8 @@ final class ConsumerSession implements AutoCloseable {
       // A rewind would skip the excluded offsets, and return to this one.
       blockPartition(
           partition,
-          "Kafka truncated its log below the admitted offsets, so new messages would be skipped. Run 'tally kafka adopt' with lower ones");
+          "Kafka truncated its log below the admitted offsets, so new messages would be skipped. Run '%s' with lower --offsets, --replaces=%s and --end-offsets"
+              .formatted(formatAdopt.apply(partition.topic()), topicIds.get(partition.topic())));
     } else {
       // The end of an earlier epoch proves nothing: the log that was read may have left it sooner.
       long startOffset = offset > cursor.getStartOffset() ? cursor.getStartOffset() : 0;
@@ -598,6 +603,11 @@ final class ConsumerSession implements AutoCloseable {
             "the broker has later messages, but returns none. If the batch is corrupt, "
                 + REPAIR_ADVICE);
       }
+    }
+
+    @Override
+    public void handleRestart() {
+      link.markStalled();
     }
 
     /** The client's own check goes first, since it can find the exact offset of a truncation. */

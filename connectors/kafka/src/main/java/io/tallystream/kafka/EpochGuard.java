@@ -15,10 +15,12 @@ final class EpochGuard {
   private final BatchFetcher fetcher;
   private final EpochVerifier verifier;
   private final EpochLookupQueue queue;
+  private final CommandHints hints;
   private final Map<TopicPartition, Lookup> lookups = new HashMap<>();
   private String refusalReason = "";
 
-  EpochGuard(BatchFetcher fetcher, EpochLookupQueue queue) {
+  EpochGuard(BatchFetcher fetcher, EpochLookupQueue queue, CommandHints hints) {
+    this.hints = hints;
     this.fetcher = fetcher;
     this.queue = queue;
     verifier = new EpochVerifier(fetcher);
@@ -47,8 +49,8 @@ final class EpochGuard {
       return ComparisonResult.VALID;
     }
     refusalReason =
-        "it has leader_epoch=%s, but the cluster has logged another epoch for this offset. If Kafka has instead replaced billed messages with new ones, run 'tally kafka confirm-epoch %s %s %s'"
-            .formatted(epoch, siteId, partition.partition(), epoch);
+        "it has leader_epoch=%s, but the cluster has logged another epoch for this offset. If Kafka has instead replaced billed messages with new ones, run '%s'"
+            .formatted(epoch, hints.formatConfirmEpoch(siteId, partition.partition(), epoch));
     return ComparisonResult.CORRUPT;
   }
 

@@ -81,8 +81,14 @@ public record KafkaOptions(
     return new ConsumerConfig(merged);
   }
 
-  Map<String, Object> createConsumerProperties(int consumerIndex, boolean slowLink) {
+  Map<String, Object> createConsumerProperties(int consumerIndex, SlowLinkDetector link) {
+    boolean slowLink = link.isSlow();
     Map<String, Object> merged = createFetchProperties(slowLink);
+    if (link.hasStalled()) {
+      // Kafka 3.7 cancels a read from tiered storage after the fetch's wait.
+      merged.putIfAbsent(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, 1);
+      merged.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 5_000);
+    }
     // Large polls give long frames, and amortize the check of the topic ids.
     merged.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 32_768);
     merged.putIfAbsent(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, 1 << 20);

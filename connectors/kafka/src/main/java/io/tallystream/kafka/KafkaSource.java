@@ -96,7 +96,8 @@ public final class KafkaSource implements AutoCloseable {
       Supplier<Optional<TimelineProgress>> historyReader,
       BiFunction<UUID, OptionalLong, CompletableFuture<?>> backlogSender,
       SourceStore registry,
-      boolean hasWindows) {}
+      boolean hasWindows,
+      CommandHints hints) {}
 
   private final KafkaOptions options;
   private final TopicInspector inspector;
@@ -157,7 +158,10 @@ public final class KafkaSource implements AutoCloseable {
     registration =
         new SourceRegistration(
             registry,
-            new TopicAdmission(target.registry(), options.missingIds() == MissingIds.OFFSET),
+            new TopicAdmission(
+                target.registry(),
+                options.missingIds() == MissingIds.OFFSET,
+                topic -> target.hints().formatAdopt(options, topic)),
             positions,
             hold,
             auditor,
@@ -530,10 +534,10 @@ public final class KafkaSource implements AutoCloseable {
   }
 
   private KafkaConsumer<byte[], byte[]> createConsumer(
-      int consumerIndex, PollBudget budget, boolean slowLink) {
+      int consumerIndex, PollBudget budget, SlowLinkDetector link) {
     try {
       return new KafkaConsumer<>(
-          options.createConsumerProperties(consumerIndex, slowLink),
+          options.createConsumerProperties(consumerIndex, link),
           new ByteArrayDeserializer(),
           budget);
     } catch (KafkaException failure) {
@@ -580,8 +584,15 @@ public final class KafkaSource implements AutoCloseable {
           ConsumerSession session =
               new ConsumerSession(
                   new ConsumerSession.Context(
-                      options, inspector, auditor, history, registration, epochLookups, metrics),
-                  createConsumer(consumerIndex, budget, link.isSlow()),
+                      options,
+                      inspector,
+                      auditor,
+                      history,
+                      registration,
+                      epochLookups,
+                      metrics,
+                      target.hints()),
+                  createConsumer(consumerIndex, budget, link),
                   budget,
                   deferral,
                   link,

@@ -23,9 +23,19 @@ final class SlowLinkDetector {
 
   private final Map<MetricName, Transfer> transfers = new HashMap<>();
   private boolean slow;
+  private boolean stalled;
 
   boolean isSlow() {
     return slow;
+  }
+
+  /** Notes that a consumer has fetched nothing from a readable partition. */
+  void markStalled() {
+    stalled = true;
+  }
+
+  boolean hasStalled() {
+    return stalled;
   }
 
   /**

@@ -29,6 +29,9 @@ final class StallDetector {
 
     /** The leader has messages at the fetch offset, and returns none. */
     void handleStall(TopicPartition partition);
+
+    /** Only the consumer gets no messages, so its session is about to end. */
+    void handleRestart();
   }
 
   private final TopicInspector inspector;
@@ -117,6 +120,7 @@ final class StallDetector {
       listener.handleStall(partition);
     } else if (roundCount >= RESTART_ROUND && !unreadable && !isConsumerThrottled.getAsBoolean()) {
       // The client ignores a leader whose epoch is below one that it has seen, as after a restore.
+      listener.handleRestart();
       throw new TimeoutException(
           "the consumer does not fetch %s at offset=%s, which is readable"
               .formatted(partition, offset));

@@ -17,6 +17,13 @@ class SlowLinkDetectorTest {
       new KafkaOptions("", List.of(), "", 1, MissingIds.STOP, false, Path.of(""), Map.of());
 
   @Test
+  void waitsLongerForAFetchAfterAStall() {
+    detector.markStalled();
+    assertThat(options.createConsumerProperties(0, detector))
+        .containsEntry("fetch.max.wait.ms", 5_000);
+  }
+
+  @Test
   void restartsTheConsumerOnceWithSmallerFetchesIfAResponseArrivesSlowly() {
     for (int round = 0; round < 3; round++) {
       runRound(5, round * 1000);
@@ -25,7 +32,7 @@ class SlowLinkDetectorTest {
     for (int round = 0; round < 30; round++) {
       runRound(1, round * 1000);
     }
-    assertThat(options.createConsumerProperties(0, detector.isSlow()))
+    assertThat(options.createConsumerProperties(0, detector))
         .containsEntry("fetch.max.bytes", 1 << 20)
         .containsEntry("request.timeout.ms", 60_000);
   }
@@ -36,7 +43,7 @@ class SlowLinkDetectorTest {
       int responseCount = Math.min(round, 15);
       runRound(responseCount, responseCount * 1000);
     }
-    assertThat(options.createConsumerProperties(0, detector.isSlow()))
+    assertThat(options.createConsumerProperties(0, detector))
         .containsEntry("fetch.max.bytes", 16 << 20)
         .containsEntry("request.timeout.ms", 15_000);
   }

@@ -21,8 +21,11 @@ public interface EventFeed {
     }
   }
 
-  /** Reads visible events after {@code cursor}, or else from the oldest retained one. */
-  Page readPage(Optional<EventCursor> cursor) throws InterruptedException;
+  /**
+   * Reads up to {@code eventLimit} visible events after {@code cursor}, or else from the oldest
+   * retained one.
+   */
+  Page readPage(Optional<EventCursor> cursor, int eventLimit) throws InterruptedException;
 
   /** Returns the position after the events of a visible batch. */
   EventCursor readBatchEnd(long batch) throws InterruptedException;

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigException;
@@ -68,6 +69,13 @@ public final class EventDelivery {
   private final SourceStore registry;
   private final String name;
   private final String registryKey;
+  private final PageSizer pageSizer = new PageSizer();
+
+  /**
+   * Once Kafka's clients have accepted the properties, only the resolution of a name can fail them.
+   */
+  private boolean hasValidProperties;
+
   private long backoffMillis = MIN_BACKOFF_MILLIS;
 
   public EventDelivery(String name, Destination destination, EventFeed feed, SourceStore registry) {
@@ -89,7 +97,7 @@ public final class EventDelivery {
     retryTask(
         topic -> {
           topic.recoverCursor();
-          topic.commitCursor(cursor);
+          topic.resetCursor(cursor);
         });
     while (!registry.compareAndSet(
         registryKey, registry.readValue(registryKey), EventConsumers.encodeBatch(batch))) {}
@@ -102,9 +110,14 @@ public final class EventDelivery {
     Optional<String> stored = topic.recoverCursor();
     Optional<EventCursor> cursor =
         stored.filter(text -> !text.equals(INITIAL_CURSOR)).map(EventCursor::parseText);
-    if (stored.isPresent()) {
-      checkNoLaterEvent(topic, cursor);
+    if (stored.isEmpty() && topic.findForeignId().isPresent()) {
+      throw new IOException(
+          "another cluster has delivered output=%s to topic=%s with transactional_id=%s, and the keys of the events would collide. Choose another topic; if that cluster is retired and the consumers accept repeated keys, use --reset-after-batch"
+              .formatted(
+                  destination.outputName(), destination.topic(), topic.findForeignId().get()));
     }
+    checkNoLostEvent(topic);
+    checkNoLaterEvent(topic, cursor);
     if (logged.isEmpty()) {
       topic.commitCursor(stored.orElse(INITIAL_CURSOR));
       registry.compareAndSet(
@@ -119,6 +132,16 @@ public final class EventDelivery {
                   destination.topic()));
     }
     return cursor;
+  }
+
+  private void checkNoLostEvent(EventTopic topic)
+      throws IOException, ExecutionException, InterruptedException {
+    Optional<String> lostEvent = topic.findLostEvent();
+    if (lostEvent.isPresent()) {
+      throw new IOException(
+          "topic=%s has lost events that delivery %s had committed, up to %s. Find the last event_batch that is complete in every partition, and use --reset-after-batch"
+              .formatted(destination.topic(), name, lostEvent.get()));
+    }
   }
 
   /** The logged cursor lags, so only the events show that Kafka has lost the latest cursors. */
@@ -139,19 +162,19 @@ public final class EventDelivery {
   }
 
   private void copyPages(EventTopic topic, Optional<EventCursor> start, boolean untilCaughtUp)
-      throws IOException, InterruptedException {
+      throws IOException, ExecutionException, InterruptedException {
     long storedBatch = getCompletedBatch(start);
     LOGGER.info(
         "Delivering the events after batch {} to topic {}", storedBatch, destination.topic());
     long logNanos = System.nanoTime();
-    for (EventFeed.Page page = feed.readPage(start);
+    for (EventFeed.Page page = feed.readPage(start, pageSizer.getEventLimit());
         ;
-        page = feed.readPage(Optional.of(page.cursor()))) {
+        page = feed.readPage(Optional.of(page.cursor()), pageSizer.getEventLimit())) {
       boolean isFinished = untilCaughtUp && page.isLast();
       if (isFinished
           || page.rows().getRowCount() > 0
           || page.getCompletedBatch() - storedBatch >= MAX_UNSTORED_BATCH_COUNT) {
-        topic.commitEvents(page.rows(), page.cursor().formatText());
+        commitPage(topic, page);
         storedBatch = page.getCompletedBatch();
       }
       if (isFinished || System.nanoTime() - logNanos > LOG_INTERVAL.toNanos()) {
@@ -164,6 +187,19 @@ public final class EventDelivery {
         feed.waitForBatch(page.lastBatch() + 1);
       }
     }
+  }
+
+  private void commitPage(EventTopic topic, EventFeed.Page page)
+      throws IOException, ExecutionException, InterruptedException {
+    long startNanos = System.nanoTime();
+    try {
+      topic.commitEvents(page.rows(), page.cursor().formatText());
+    } catch (KafkaException | ExecutionException failure) {
+      pageSizer.recordFailure(page.rows().getRowCount());
+      throw failure;
+    }
+    pageSizer.recordCommit(
+        page.rows().getRowCount(), Duration.ofNanos(System.nanoTime() - startNanos));
   }
 
   /** The update fails only if another process has just logged its own cursor. */
@@ -186,6 +222,7 @@ public final class EventDelivery {
     while (true) {
       try (EventTopic topic =
           new EventTopic(destination, () -> backoffMillis = MIN_BACKOFF_MILLIS)) {
+        hasValidProperties = true;
         task.runTask(topic);
         return;
       } catch (KafkaException | ExecutionException failure) {
@@ -200,7 +237,13 @@ public final class EventDelivery {
     }
   }
 
-  private static boolean isPermanent(@Nullable Throwable failure) {
+  private boolean isPermanent(@Nullable Throwable failure) {
+    if (hasValidProperties
+        && failure instanceof ConfigException
+        && String.valueOf(failure.getMessage())
+            .contains(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG)) {
+      return false;
+    }
     return failure != null
         && (PERMANENT_FAILURES.stream().anyMatch(type -> type.isInstance(failure))
             || isPermanent(failure.getCause()));

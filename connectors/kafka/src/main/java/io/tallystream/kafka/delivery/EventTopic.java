@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,14 +20,18 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -34,15 +39,21 @@ import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes events, and the cursor after them, in one transaction. The cursor is in a compacted topic,
@@ -51,6 +62,11 @@ import org.jspecify.annotations.Nullable;
 final class EventTopic implements AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+
+  /** Bounds the messages of other writers that a start reads. */
+  private static final Duration END_OFFSETS_INTERVAL = Duration.ofMinutes(1);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(EventTopic.class);
   private static final Pattern KEY_PATTERN =
       Pattern.compile("([0-9]{1,18})/([0-9]{1,9})/(.+)/([0-9]{1,9})");
 
@@ -59,10 +75,16 @@ final class EventTopic implements AutoCloseable {
   private final TopicPartition cursorPartition;
   private final KafkaProducer<String, String> producer;
 
-  /**
-   * That of the latest cursor. Every later transaction has a greater one, whatever the clock says.
-   */
-  private long timestampMillis;
+  private final Admin admin;
+
+  /** The message of the cursor that {@link #recoverCursor} has returned. */
+  private @Nullable ConsumerRecord<String, String> cursorMessage;
+
+  /** The transactional id of another cluster that delivers an equally named output to the topic. */
+  private @Nullable String foreignId;
+
+  private PartitionMarks marks = new PartitionMarks();
+  private long endOffsetsDueNanos = System.nanoTime();
 
   EventTopic(EventDelivery.Destination destination, Runnable onCommit) {
     this.destination = destination;
@@ -71,31 +93,57 @@ final class EventTopic implements AutoCloseable {
     Map<String, Object> properties = new HashMap<>(destination.properties());
     properties.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, destination.transactionalId());
     producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+    try {
+      admin = Admin.create(new HashMap<>(destination.properties()));
+    } catch (KafkaException failure) {
+      producer.close(Duration.ZERO);
+      throw failure;
+    }
   }
 
   /** Fences earlier producers, ends their transaction, and returns the last committed cursor. */
   Optional<String> recoverCursor() throws IOException, ExecutionException, InterruptedException {
-    try (Admin admin = Admin.create(new HashMap<>(destination.properties()))) {
-      Set<String> topics = admin.listTopics().names().get();
-      if (!topics.contains(destination.topic())) {
-        throw new IOException(
-            "topic=%s does not exist, or this client may not describe it"
-                .formatted(destination.topic()));
-      }
-      if (!topics.contains(cursorPartition.topic())) {
-        NewTopic topic =
-            new NewTopic(cursorPartition.topic(), Optional.of(1), Optional.empty())
-                .configs(
-                    Map.of(
-                        TopicConfig.CLEANUP_POLICY_CONFIG,
-                        TopicConfig.CLEANUP_POLICY_COMPACT,
-                        TopicConfig.SEGMENT_BYTES_CONFIG,
-                        Integer.toString(16 << 20)));
-        admin.createTopics(List.of(topic)).all().get();
-      }
-      producer.initTransactions();
-      return readCursor(readEndOffset(admin, cursorPartition));
+    Set<String> topics = admin.listTopics().names().get();
+    if (!topics.contains(destination.topic())) {
+      throw new IOException(
+          "topic=%s does not exist, or this client may not describe it"
+              .formatted(destination.topic()));
     }
+    int replicaCount = countReplicas(destination.topic());
+    if (!topics.contains(cursorPartition.topic())) {
+      createCursorTopic(replicaCount);
+    } else if (countReplicas(cursorPartition.topic()) < replicaCount) {
+      LOGGER.warn(
+          "topic={} has fewer than the {} replicas of topic={}, so one stopped broker can stop the delivery; add replicas with kafka-reassign-partitions.sh",
+          cursorPartition.topic(),
+          replicaCount,
+          destination.topic());
+    }
+    producer.initTransactions();
+    cursorMessage = readCursorMessage();
+    marks = findStoredMarks().orElseGet(PartitionMarks::new);
+    return Optional.ofNullable(cursorMessage).map(ConsumerRecord::value);
+  }
+
+  Optional<String> findForeignId() {
+    return Optional.ofNullable(foreignId);
+  }
+
+  /** Describes an event before the cursor of {@link #recoverCursor} that Kafka has lost, if any. */
+  Optional<String> findLostEvent() throws ExecutionException, InterruptedException {
+    try (KafkaConsumer<String, String> consumer = createConsumer()) {
+      for (Map.Entry<Integer, Long> end : readEndOffsets().entrySet()) {
+        PartitionMarks.Mark mark = marks.getMark(end.getKey());
+        TopicPartition partition = new TopicPartition(destination.topic(), end.getKey());
+        if (mark.lastOffset() >= end.getValue()
+            || (mark.lastOffset() >= 0 && !hasLastEvent(consumer, partition, mark))) {
+          return Optional.of(
+              "key=%s at partition=%s offset=%s"
+                  .formatted(mark.lastKey(), end.getKey(), mark.lastOffset()));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /**
@@ -104,22 +152,25 @@ final class EventTopic implements AutoCloseable {
    */
   Optional<EventPosition> findLastEventAfterCursor()
       throws ExecutionException, InterruptedException {
+    // In release 0.4, only a greater timestamp marks a transaction as later than the cursor.
+    long minTimestampMillis =
+        cursorMessage != null && findStoredMarks().isEmpty() ? cursorMessage.timestamp() + 1 : 0;
     NavigableSet<EventPosition> positions = new TreeSet<>(EventCursor.POSITION_ORDER);
-    try (Admin admin = Admin.create(new HashMap<>(destination.properties()));
-        KafkaConsumer<String, String> consumer = createConsumer()) {
-      for (PartitionInfo info : producer.partitionsFor(destination.topic())) {
-        TopicPartition partition = new TopicPartition(info.topic(), info.partition());
+    try (KafkaConsumer<String, String> consumer = createConsumer()) {
+      for (Map.Entry<Integer, Long> end : readEndOffsets().entrySet()) {
+        TopicPartition partition = new TopicPartition(destination.topic(), end.getKey());
         OffsetAndTimestamp start =
-            consumer.offsetsForTimes(Map.of(partition, timestampMillis + 1)).get(partition);
+            consumer.offsetsForTimes(Map.of(partition, minTimestampMillis)).get(partition);
         if (start != null) {
           consumer.assign(List.of(partition));
-          consumer.seek(partition, start.offset());
+          consumer.seek(
+              partition, Math.max(start.offset(), marks.getMark(end.getKey()).endOffset()));
           visitMessages(
               consumer,
               partition,
-              readEndOffset(admin, partition),
+              end.getValue(),
               message -> {
-                if (message.timestamp() > timestampMillis) {
+                if (message.timestamp() >= minTimestampMillis) {
                   parsePosition(message.key()).ifPresent(positions::add);
                   if (positions.size() > 1) {
                     positions.pollFirst();
@@ -128,23 +179,25 @@ final class EventTopic implements AutoCloseable {
               });
         }
       }
-      long cursorMillis = timestampMillis;
-      if (!positions.isEmpty()) {
-        readCursor(readEndOffset(admin, cursorPartition));
-      }
-      if (timestampMillis != cursorMillis) {
-        throw new ProducerFencedException("another process has committed a later cursor");
-      }
+    }
+    if (!positions.isEmpty() && getOffset(readCursorMessage()) != getOffset(cursorMessage)) {
+      throw new ProducerFencedException("another process has committed a later cursor");
     }
     return Optional.ofNullable(positions.pollLast());
   }
 
   /** {@code events} start with the fields of {@link EventOutput#ID_SCHEMA}. */
-  void commitEvents(Columns events, String cursor) throws IOException {
+  void commitEvents(Columns events, String cursor)
+      throws IOException, ExecutionException, InterruptedException {
     ByteArrayOutputStream line = new ByteArrayOutputStream();
     RowWriter writer = TextFormat.JSON_LINES.openWriter(line, events.getSchema());
     int partitionCount = producer.partitionsFor(destination.topic()).size();
-    timestampMillis = Math.max(timestampMillis + 1, System.currentTimeMillis());
+    if (System.nanoTime() - endOffsetsDueNanos >= 0) {
+      requireNoLoss(marks.updateEndOffsets(readEndOffsets()));
+      endOffsetsDueNanos = System.nanoTime() + END_OFFSETS_INTERVAL.toNanos();
+    }
+    List<String> keys = new ArrayList<>();
+    List<Future<RecordMetadata>> results = new ArrayList<>();
     producer.beginTransaction();
     for (int row = 0; row < events.getRowCount(); row++) {
       line.reset();
@@ -159,28 +212,55 @@ final class EventTopic implements AutoCloseable {
               + destination.outputName()
               + "/"
               + events.getLong(2, row);
-      sendMessage(
-          new ProducerRecord<>(
-              destination.topic(),
-              (int) (partition % partitionCount),
-              timestampMillis,
-              id,
-              line.toString(StandardCharsets.UTF_8).stripTrailing()));
+      keys.add(id);
+      results.add(
+          producer.send(
+              new ProducerRecord<>(
+                  destination.topic(),
+                  (int) (partition % partitionCount),
+                  id,
+                  line.toString(StandardCharsets.UTF_8).stripTrailing())));
     }
-    sendMessage(
-        new ProducerRecord<>(
-            cursorPartition.topic(), 0, timestampMillis, destination.transactionalId(), cursor));
+    producer.flush();
+    for (int index = 0; index < results.size(); index++) {
+      RecordMetadata result = results.get(index).get();
+      // The answer to a repeated request may lack the offset.
+      if (result.hasOffset()) {
+        requireNoLoss(marks.addEvent(result.partition(), result.offset(), keys.get(index)));
+      }
+    }
+    ProducerRecord<String, String> message =
+        new ProducerRecord<>(cursorPartition.topic(), 0, destination.transactionalId(), cursor);
+    message
+        .headers()
+        .add(PartitionMarks.HEADER_NAME, marks.formatText().getBytes(StandardCharsets.UTF_8));
+    sendMessage(message);
     producer.commitTransaction();
     onCommit.run();
   }
 
-  void commitCursor(String cursor) throws IOException {
+  void commitCursor(String cursor) throws IOException, ExecutionException, InterruptedException {
     commitEvents(new Columns(EventOutput.ID_SCHEMA, 0), cursor);
+  }
+
+  /** Commits {@code cursor}, and accepts whatever the event topic holds or lacks before it. */
+  void resetCursor(String cursor) throws IOException, ExecutionException, InterruptedException {
+    marks = new PartitionMarks();
+    commitCursor(cursor);
   }
 
   @Override
   public void close() {
     producer.close(Duration.ZERO);
+    admin.close(Duration.ZERO);
+  }
+
+  /** The next attempt reads the topic, and names the event. */
+  private void requireNoLoss(boolean isIntact) {
+    if (!isIntact) {
+      throw new KafkaException(
+          "topic=%s ends before a delivered event".formatted(destination.topic()));
+    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // commitTransaction throws if any send failed.
@@ -188,36 +268,114 @@ final class EventTopic implements AutoCloseable {
     producer.send(message);
   }
 
+  private TopicDescription describeTopic(String topic)
+      throws ExecutionException, InterruptedException {
+    return Objects.requireNonNull(
+        admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic));
+  }
+
+  private int countReplicas(String topic) throws ExecutionException, InterruptedException {
+    return describeTopic(topic).partitions().get(0).replicas().size();
+  }
+
+  /** The cursor topic is as durable and available as the event topic. */
+  private void createCursorTopic(int replicaCount) throws ExecutionException, InterruptedException {
+    Map<String, String> settings = new HashMap<>();
+    settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
+    settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(16 << 20));
+    ConfigResource eventTopic = new ConfigResource(ConfigResource.Type.TOPIC, destination.topic());
+    try {
+      Optional.ofNullable(admin.describeConfigs(List.of(eventTopic)).all().get().get(eventTopic))
+          .map(config -> config.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG))
+          .map(ConfigEntry::value)
+          .ifPresent(count -> settings.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, count));
+    } catch (ExecutionException failure) {
+      if (!(failure.getCause() instanceof AuthorizationException)) {
+        throw failure;
+      }
+      LOGGER.warn(
+          "topic={} gets the broker's min.insync.replicas: {}",
+          cursorPartition.topic(),
+          failure.getMessage());
+    }
+    admin
+        .createTopics(
+            List.of(
+                new NewTopic(cursorPartition.topic(), 1, (short) replicaCount).configs(settings)))
+        .all()
+        .get();
+  }
+
+  /** Returns the event topic's end offsets by partition. */
+  private Map<Integer, Long> readEndOffsets() throws ExecutionException, InterruptedException {
+    return readEndOffsets(
+        describeTopic(destination.topic()).partitions().stream()
+            .map(info -> new TopicPartition(destination.topic(), info.partition()))
+            .toList());
+  }
+
   /**
    * Another delivery's open transaction can keep the last stable offset before this one's messages.
    */
-  private static long readEndOffset(Admin admin, TopicPartition partition)
+  private Map<Integer, Long> readEndOffsets(List<TopicPartition> partitions)
       throws ExecutionException, InterruptedException {
     return admin
         .listOffsets(
-            Map.of(partition, OffsetSpec.latest()),
+            partitions.stream()
+                .collect(
+                    Collectors.toMap(partition -> partition, partition -> OffsetSpec.latest())),
             new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED))
-        .partitionResult(partition)
+        .all()
         .get()
-        .offset();
+        .entrySet()
+        .stream()
+        .collect(Collectors.toMap(end -> end.getKey().partition(), end -> end.getValue().offset()));
   }
 
-  private Optional<String> readCursor(long endOffset) {
-    AtomicReference<@Nullable String> cursor = new AtomicReference<>();
+  /** An event that the retention has deleted counts as present. */
+  private static boolean hasLastEvent(
+      KafkaConsumer<String, String> consumer, TopicPartition partition, PartitionMarks.Mark mark) {
+    if (consumer.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L)
+        > mark.lastOffset()) {
+      return true;
+    }
+    List<String> keys = new ArrayList<>();
+    consumer.assign(List.of(partition));
+    consumer.seek(partition, mark.lastOffset());
+    visitMessages(consumer, partition, mark.lastOffset() + 1, message -> keys.add(message.key()));
+    return !keys.isEmpty() && mark.lastKey().equals(keys.get(0));
+  }
+
+  private Optional<PartitionMarks> findStoredMarks() {
+    return Optional.ofNullable(cursorMessage)
+        .map(message -> message.headers().lastHeader(PartitionMarks.HEADER_NAME))
+        .map(Header::value)
+        .map(text -> PartitionMarks.parseText(new String(text, StandardCharsets.UTF_8)));
+  }
+
+  private static long getOffset(@Nullable ConsumerRecord<String, String> message) {
+    return message == null ? -1 : message.offset();
+  }
+
+  private @Nullable ConsumerRecord<String, String> readCursorMessage()
+      throws ExecutionException, InterruptedException {
+    AtomicReference<@Nullable ConsumerRecord<String, String>> latest = new AtomicReference<>();
+    String idSuffix = "/" + destination.outputName() + "/" + destination.topic();
     try (KafkaConsumer<String, String> consumer = createConsumer()) {
       consumer.assign(List.of(cursorPartition));
       visitMessages(
           consumer,
           cursorPartition,
-          endOffset,
+          Objects.requireNonNull(readEndOffsets(List.of(cursorPartition)).get(0)),
           message -> {
             if (destination.transactionalId().equals(message.key())) {
-              cursor.set(message.value());
-              timestampMillis = message.timestamp();
+              latest.set(message.value() == null ? null : message);
+            } else if (message.key() != null && message.key().endsWith(idSuffix)) {
+              foreignId = message.key();
             }
           });
     }
-    return Optional.ofNullable(cursor.get());
+    return latest.get();
   }
 
   private Optional<EventPosition> parsePosition(@Nullable String key) {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which topics a source may read, and registers those that need no operator's decision. */
@@ -33,10 +34,18 @@ public final class TopicAdmission {
 
   private final SourceStore store;
   private final boolean billsByOffset;
+  private final UnaryOperator<String> formatAdopt;
   private @Nullable RegisteredTopics registered;
 
-  /** {@code billsByOffset} says whether the source gives a record an id from its offset. */
-  public TopicAdmission(SourceStore store, boolean billsByOffset) {
+  /**
+   * Creates the admission of one source.
+   *
+   * @param billsByOffset whether the source gives a record an id from its offset
+   * @param formatAdopt returns the command that adopts the topic with the given name
+   */
+  public TopicAdmission(
+      SourceStore store, boolean billsByOffset, UnaryOperator<String> formatAdopt) {
+    this.formatAdopt = formatAdopt;
     this.store = store;
     this.billsByOffset = billsByOffset;
   }
@@ -72,8 +81,8 @@ public final class TopicAdmission {
           decision
               .lostAdoptions()
               .add(
-                  "topic=%s with id=%s was read under an adoption that the cluster lacks, as after a restore, and its excluded offsets would be billed. Repeat that 'tally kafka adopt'"
-                      .formatted(topic.name(), topic.topicId()));
+                  "topic=%s with id=%s was read under an adoption that the cluster lacks, as after a restore, and its excluded offsets would be billed. Run '%s' with the offsets of that adoption"
+                      .formatted(topic.name(), topic.topicId(), formatAdopt.apply(topic.name())));
           continue;
         }
         List<KafkaTopic> predecessors = registered.listDeletedPredecessors(topic);
@@ -135,8 +144,8 @@ public final class TopicAdmission {
         : Optional.empty();
   }
 
-  private static String describeRefusal(TopicIdentity topic, String risk) {
-    return "topic=%s with id=%s is not adopted: %s. Run 'tally kafka adopt' with --from-committed after an upgrade, --from-beginning for a new topic, or --replaces for a mirror; see docs/kafka.md"
-        .formatted(topic.name(), topic.topicId(), risk);
+  private String describeRefusal(TopicIdentity topic, String risk) {
+    return "topic=%s with id=%s is not adopted: %s. Run '%s' with --from-committed after an upgrade, --from-beginning for a new topic, or --replaces for a mirror; see docs/kafka.md"
+        .formatted(topic.name(), topic.topicId(), risk, formatAdopt.apply(topic.name()));
   }
 }

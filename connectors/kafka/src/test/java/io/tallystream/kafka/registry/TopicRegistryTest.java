@@ -29,12 +29,12 @@ class TopicRegistryTest {
     assertThat(admitByOffset(ORIGINAL, MIRROR).refusals())
         .singleElement()
         .asString()
-        .contains("topic=copy");
+        .contains("topic=copy", "Run 'adopt copy'");
   }
 
   @Test
   void registersNoTopicWhoseAdoptionARestoreHasLost() {
-    TopicAdmission admission = new TopicAdmission(store, true);
+    TopicAdmission admission = new TopicAdmission(store, true, name -> "adopt " + name);
     assertThat(admission.admitTopics(List.of(ORIGINAL), false, topic -> true).lostAdoptions())
         .hasSize(1);
     adoptTopic(ORIGINAL, 7);
@@ -243,11 +243,12 @@ class TopicRegistryTest {
   }
 
   private TopicAdmission.Decision admitByOffset(TopicIdentity... topics) {
-    return new TopicAdmission(store, true).admitTopics(List.of(topics), false, topic -> false);
+    return new TopicAdmission(store, true, name -> "adopt " + name)
+        .admitTopics(List.of(topics), false, topic -> false);
   }
 
   private TopicAdmission.Decision admitOwnIds(TopicIdentity topic, boolean hasBatchOfVersion1) {
-    return new TopicAdmission(store, false)
+    return new TopicAdmission(store, false, name -> "adopt " + name)
         .admitTopics(List.of(topic), hasBatchOfVersion1, other -> false);
   }
 

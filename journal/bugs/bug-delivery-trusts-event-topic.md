@@ -1,0 +1,15 @@
+# `tally deliver` did not compare the event topic with its cursor
+
+Found by independent, model-run tests of the connectors and of the manual's assumptions. After a broker lost the end of the event topic, the delivery continued, and consumers missed 100 events.
+A second cluster repeated the first one's keys. A clock that had been a day ahead stopped the delivery for a day.
+
+**Cause.** The only check looked for events with a later timestamp than the cursor's, so every transaction needed a greater timestamp. A delivery without a cursor skipped it.
+
+**Fix.** A header of the cursor's message has each partition's end offset, and the offset and key of its last event (`PartitionMarks`). Each start and retry compares them with the topic, and each commit with the offsets that Kafka assigns.
+Timestamps are the clock's. A delivery without a cursor refuses a topic that has its keys, or another cluster's cursor. Release 0.4 ignores the header, and its cursors are still checked by timestamp.
+
+Two clusters whose first deliveries start within the same second can still both pass that check.
+
+**Tests.** `DeliverIT`, `regressions/second_cluster_delivers_to_same_topic.py`, `regressions/corrected_clock_stops_delivery.py`.
+
+**Cost.** Each transaction waits for its events' offsets before it writes the cursor. The first start reads the whole topic.
