@@ -22,9 +22,12 @@ record ChunkChecksums(String table, String orderColumn, String otherColumns, Sch
 
   /** Returns the expression of the column {@code checksums} for the row named {@code alias}. */
   String formatChecksums(String alias) {
-    return "ARRAY["
-        + SqlFields.joinFields(schema.getFieldCount(), index -> formatHash(alias, index))
-        + "]";
+    return "ARRAY[" + formatHashes(alias) + "]";
+  }
+
+  /** Returns the elements of {@link #formatChecksums}. */
+  String formatHashes(String alias) {
+    return SqlFields.joinFields(schema.getFieldCount(), index -> formatHash(alias, index));
   }
 
   /**

@@ -26,8 +26,10 @@ final class LedgerSchema {
   private final DatabaseUrl url;
   private final String schemaName;
   private final SinkSpec spec;
+  private final long leaseMillis;
 
-  LedgerSchema(DatabaseUrl url, SinkSpec spec) {
+  LedgerSchema(DatabaseUrl url, SinkSpec spec, long leaseMillis) {
+    this.leaseMillis = leaseMillis;
     this.url = url;
     schemaName = url.getSchemaName();
     this.spec = spec;
@@ -85,19 +87,22 @@ final class LedgerSchema {
               url,
               spec.withSchemas(
                   schemas.evolveSchemas(
-                      schemas.inputSchema().getInitialFields(), schemas.outputSchema())));
+                      schemas.inputSchema().getInitialFields(), schemas.outputSchema())),
+              leaseMillis);
       for (int version = storedVersion + 1; version <= FORMAT_VERSION; version++) {
         session.executeScript(initial.formatScript("format-" + version + ".sql"));
       }
-      session.executeScript(initial.formatScript("views.sql"));
+      for (String script : List.of("visible-batch.sql", "views.sql", "added-fields.sql")) {
+        session.executeScript(initial.formatScript(script));
+      }
     }
     String additions = RejectColumns.formatMissingColumns(session, spec.schemas());
-    if (!additions.isEmpty()) {
-      lockForUpgrade(session, TABLES);
-      session.executeScript(additions);
-      session.executeScript(formatScript("added-fields.sql"));
-      session.executeScript(formatScript("views.sql"));
+    if (!additions.isEmpty() || RejectColumns.isTriggerOutdated(session, spec.schemas())) {
+      lockRejects(session);
+      session.executeScript(additions + formatScript("added-fields.sql"));
     }
+    session.executeScript(formatScript("visible-batch.sql"));
+    session.executeScript(formatScript("find-changes.sql"));
     long instanceId = session.findLong("SELECT get_instance_id()").orElseThrow();
     if (instanceId != 0 && instanceId != damagedInstanceId) {
       return instanceId;
@@ -128,6 +133,24 @@ final class LedgerSchema {
       session.executeScript("ALTER VIEW IF EXISTS " + view + " RESET (check_option)");
     }
     session.executeScript("LOCK " + tables);
+  }
+
+  /** Waits only for the transactions that have read {@code rejects} or {@code changes}. */
+  private void lockRejects(Session session) throws SQLException {
+    List<Long> processIds =
+        session.queryRows(
+            row -> row.getLong(1),
+            """
+            SELECT DISTINCT pid FROM pg_locks JOIN pg_database ON pg_database.oid = database
+            WHERE datname = current_database() AND relation = 'reject_chunks'::regclass AND pid <> pg_backend_pid()
+            """);
+    if (!processIds.isEmpty()) {
+      LOGGER.warn(
+          "PostgreSQL schema {} needs a column for an appended field, so no batch is published until the transactions of pids={} have ended",
+          schemaName,
+          processIds);
+    }
+    session.executeScript("ALTER VIEW IF EXISTS rejects RESET (check_option); LOCK reject_chunks");
   }
 
   /** A restore commits table by table, and creates primary keys and triggers after all rows. */
@@ -229,6 +252,7 @@ final class LedgerSchema {
     values.put("audit.runCheck", AuditLog.RUN_CHECK);
     values.put("audit.rowDigest", AuditLog.ROW_DIGEST);
     values.put("tables", TABLES);
+    values.put("leaseMillis", Long.toString(leaseMillis));
     values.put("keys", SqlFields.joinFields(schemas.keyFieldCount(), index -> "f" + index));
     values.put("partitionCount", Integer.toString(spec.partitionCount()));
     values.put("shardCount", Integer.toString(spec.shardCount()));

@@ -77,7 +77,9 @@ public final class PostgresSink implements QueryableSink {
       PostgresSink sink =
           new PostgresSink(spec, primary.database(), options, metrics, damagedInstanceId::set);
       try {
-        sink.openSchema(new LedgerSchema(database.url(), spec), damagedInstanceId.get());
+        sink.openSchema(
+            new LedgerSchema(database.url(), spec, options.lease().durationMillis()),
+            damagedInstanceId.get());
         if (selector.hasSeveralHosts()) {
           var unused = sink.tasks.startTask(() -> selector.watchOtherHosts(primary, sink.pool));
         }

@@ -42,6 +42,16 @@ final class RejectColumns {
     return script.toString();
   }
 
+  /** A restore that cannot drop the table still puts back the trigger function of its dump. */
+  static boolean isTriggerOutdated(Session session, JobSchemas schemas) throws SQLException {
+    return getStoredSchema(schemas).fields().stream().anyMatch(Field::added)
+        && session
+            .findLong(
+                "SELECT 1 FROM pg_proc WHERE oid = to_regproc('set_reject_checksums') AND strpos(prosrc, ?) > 0",
+                ChunkChecksums.forRejects(schemas).formatHashes("new"))
+            .isEmpty();
+  }
+
   /** Returns the arrays of a chunk in the order of the reject schema. */
   static String formatArrays(JobSchemas schemas) {
     Schema stored = getStoredSchema(schemas);

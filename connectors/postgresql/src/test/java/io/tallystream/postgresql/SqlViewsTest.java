@@ -2,6 +2,7 @@ package io.tallystream.postgresql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
@@ -20,6 +21,7 @@ import io.tallystream.conformance.TestRows;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
@@ -144,6 +146,34 @@ class SqlViewsTest {
   }
 
   @Test
+  void addsAnInputFieldBesideAnOpenReadOfTheTotals() throws Exception {
+    publishEverywhere(1);
+    connection.setAutoCommit(false);
+    queryRows("SELECT * FROM totals");
+    JobSchemas evolved =
+        SCHEMAS.evolveSchemas(
+            SCHEMAS.inputSchema().appendFields(List.of(Field.ofString("apn").asOptional())),
+            SCHEMAS.outputSchema());
+
+    assertTimeoutPreemptively(
+        Duration.ofMinutes(1),
+        () ->
+            ServerExtension.createEagerFactory(database, NO_LIMIT)
+                .openSink(shards.get(0).getSpec().withSchemas(evolved))
+                .close());
+
+    assertThat(queryRows("SELECT DISTINCT apn FROM rejects")).containsExactly(List.of(""));
+  }
+
+  @Test
+  void failsQueriesWhileTheClockPrecedesTheLease() throws Exception {
+    queryRows(
+        "UPDATE shards SET lease_end_time = lease_end_time + interval '10 minutes' RETURNING 1");
+    assertThatThrownBy(() -> queryRows("SELECT * FROM totals"))
+        .hasFieldOrPropertyWithValue("SQLState", "55000");
+  }
+
+  @Test
   void findsEveryKeyByItsPartitionFields() throws Exception {
     publishEverywhere(3);
     shards.get(0).compactStorage(new Retention(2, 2, 0, 0));
@@ -240,6 +270,11 @@ class SqlViewsTest {
     List<List<Object>> rejects = queryRows("SELECT * FROM rejects");
     shards.get(1).compactStorage(new Retention(4, 4, 4, 0));
     assertThat(queryRows("SELECT DISTINCT _batch FROM changes")).containsExactly(List.of(4L));
+    assertThat(queryRows("SELECT DISTINCT _batch FROM find_changes(3)"))
+        .containsExactly(List.of(4L));
+    assertThat(queryRows("SELECT * FROM find_changes(4)")).isEmpty();
+    assertThatThrownBy(() -> queryRows("SELECT * FROM find_changes(2)"))
+        .hasFieldOrPropertyWithValue("SQLState", "P0002");
     assertThat(queryRows("SELECT * FROM rejects")).containsExactlyInAnyOrderElementsOf(rejects);
     assertThat(queryRows("SELECT * FROM manifests")).hasSize(4);
   }

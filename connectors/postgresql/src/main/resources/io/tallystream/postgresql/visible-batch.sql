@@ -1,0 +1,29 @@
+-- Runs whenever a shard opens. Replacing a function waits for no reader.
+
+CREATE OR REPLACE FUNCTION raise_unavailable(cause text) RETURNS bigint
+LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RAISE object_not_in_prerequisite_state USING MESSAGE = cause;
+END $$;
+
+-- Fails unless the totals are complete, and no reader had seen later ones when the statement started.
+-- A transaction with one snapshot sees no renewal of the lease, so its own start counts instead.
+-- A clock that was set back to before the lease's start says nothing about its end.
+CREATE OR REPLACE FUNCTION get_visible_batch() RETURNS bigint
+LANGUAGE sql STABLE PARALLEL SAFE
+RETURN (
+  SELECT coalesce(
+    raise_unavailable(CASE
+      WHEN count(*) <> ${shardCount} OR bool_or(reseeding) OR min(published_batch) < max(reseeded_batch)
+        THEN 'the ledger is being rebuilt; retry later'
+      WHEN count(*) FILTER (WHERE confirmed_instance_id = (SELECT get_instance_id()) AND lease_end_time > CASE
+            WHEN current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN now()
+            ELSE statement_timestamp()
+          END AND lease_end_time <= clock_timestamp() + ${leaseMillis} * interval '1 millisecond') <> ${shardCount}
+          AND current_setting('tallystream.allow_unconfirmed', true) IS DISTINCT FROM 'on'
+        THEN 'the cluster has not confirmed that this server has the latest totals; retry once it is running,'
+          ' read a cursor in a REPEATABLE READ transaction,'
+          ' or accept possibly old totals with SET tallystream.allow_unconfirmed = on'
+    END),
+    min(published_batch))
+  FROM shards);
