@@ -7,6 +7,7 @@ import io.tallystream.protocol.events.EventFeed;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Reads one event output through {@code GET /v1/events}. */
 public final class LedgerEvents implements EventFeed {
@@ -17,7 +18,7 @@ public final class LedgerEvents implements EventFeed {
   private final LedgerConnection ledger;
   private final String path;
 
-  public LedgerEvents(ClusterConfig config, Duration timeout, EventOutput output) {
+  public LedgerEvents(Supplier<ClusterConfig> config, Duration timeout, EventOutput output) {
     this(new LedgerConnection(config, timeout), output);
   }
 

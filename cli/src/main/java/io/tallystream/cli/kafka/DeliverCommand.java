@@ -164,13 +164,13 @@ public final class DeliverCommand implements Callable<Integer> {
     return new EventDelivery(
         deliveryName,
         new EventDelivery.Destination(output.name(), topic, transactionalId, properties),
-        new LedgerEvents(config, timeout, output),
+        new LedgerEvents(new CurrentConfig(config), timeout, output),
         openRegistry(config, timeout));
   }
 
   private static SourceStore openRegistry(ClusterConfig config, Duration timeout) {
     return new SourceRegistryClient(
-        config, new NodeHttpClient(config, Principal.Kind.GATEWAY), timeout);
+        new CurrentConfig(config), new NodeHttpClient(config, Principal.Kind.GATEWAY), timeout);
   }
 
   private ParameterException createUsageError(String message) {

@@ -16,6 +16,8 @@ import io.tallystream.cluster.recovery.TimelineClient;
 import io.tallystream.kafka.CommandHints;
 import io.tallystream.kafka.KafkaSource;
 import io.tallystream.kafka.MissingIds;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Principal;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -23,8 +25,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +124,9 @@ public final class KafkaCommand implements Callable<Integer> {
     ClientOptions clientOptions = senderOptions.createClientOptions(config);
     NodeHttpClient httpClient =
         new NodeHttpClient(config, Principal.Kind.GATEWAY, clientOptions.credential());
+    CurrentConfig currentConfig = new CurrentConfig(config);
+    Map<ClusterConfig, InputSchemas> schemasByConfig =
+        Collections.synchronizedMap(new IdentityHashMap<>());
     KafkaSource source =
         KafkaSource.startSource(
             brokerOptions.createKafkaOptions(
@@ -131,11 +139,22 @@ public final class KafkaCommand implements Callable<Integer> {
                     stateDirectory, directoryOption.getDirectory().resolve("kafka"))),
             new KafkaSource.Target(
                 config.spec().clusterId(),
-                clientOptions,
-                new InputSchemas(config, clientOptions.credential())::findSchema,
-                new TimelineClient(config, httpClient)::readProgress,
-                new SourceBacklogClient(config, httpClient)::sendReport,
-                new SourceRegistryClient(config, httpClient, REGISTRY_TIMEOUT),
+                clientOptions.credential(),
+                () ->
+                    currentConfig.get().spec().getNodes(Role.WORKER).stream()
+                        .map(NodeSpec::getSiteEndpoint)
+                        .toList(),
+                () ->
+                    schemasByConfig
+                        .computeIfAbsent(
+                            currentConfig.get(),
+                            edited -> new InputSchemas(edited, clientOptions.credential()))
+                        .findSchema(),
+                () -> new TimelineClient(currentConfig.get(), httpClient).readProgress(),
+                (sourceId, ageMillis) ->
+                    new SourceBacklogClient(currentConfig.get(), httpClient)
+                        .sendReport(sourceId, ageMillis),
+                new SourceRegistryClient(currentConfig, httpClient, REGISTRY_TIMEOUT),
                 JobLoader.loadJob(config.job()).pipeline().window().isPresent(),
                 new CommandHints(
                     directoryOption.getDirectory(),

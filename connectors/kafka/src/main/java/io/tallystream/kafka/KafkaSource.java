@@ -12,8 +12,10 @@ import io.tallystream.protocol.TimelineProgress;
 import io.tallystream.protocol.proto.KafkaTopic;
 import io.tallystream.protocol.sources.SourceStore;
 import io.tallystream.protocol.sources.kafka.AdmittedOffsets;
+import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.Principal;
+import io.tallystream.runtime.security.Credential;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.security.GeneralSecurityException;
@@ -83,6 +85,7 @@ public final class KafkaSource implements AutoCloseable {
   /**
    * The cluster that receives the records.
    *
+   * @param receiverReader returns the workers' current addresses
    * @param schemaReader returns the current input schema, or empty while no node confirms it
    * @param historyReader returns empty while no leader answers
    * @param backlogSender takes a source's id and the age of its backlog in milliseconds, or empty
@@ -91,7 +94,8 @@ public final class KafkaSource implements AutoCloseable {
    */
   public record Target(
       String clusterId,
-      ClientOptions clientOptions,
+      @Nullable Credential credential,
+      Supplier<List<Endpoint>> receiverReader,
       Supplier<Optional<Schema>> schemaReader,
       Supplier<Optional<TimelineProgress>> historyReader,
       BiFunction<UUID, OptionalLong, CompletableFuture<?>> backlogSender,
@@ -130,7 +134,7 @@ public final class KafkaSource implements AutoCloseable {
     positions = new PositionLog(registry, options.group());
     verifier = new CommitVerifier(this::readFingerprints, options.compactionAllowed());
     verifiesCommits = target.hasWindows() || !continuous;
-    checkCredential(target.clientOptions());
+    checkCredential(target.credential());
     knownTopics = inspector.requireTopics();
     String kafkaClusterId = knownTopics.get(0).kafkaClusterId();
     inspector.checkNotCompacted();
@@ -286,10 +290,9 @@ public final class KafkaSource implements AutoCloseable {
     inspector.close();
   }
 
-  private static void checkCredential(ClientOptions options) {
+  private static void checkCredential(@Nullable Credential credential) {
     try {
-      if (options.credential() != null
-          && options.credential().getPrincipal().kind() == Principal.Kind.SITE) {
+      if (credential != null && credential.getPrincipal().kind() == Principal.Kind.SITE) {
         throw new KafkaException(
             "--credential is a site's, which can neither register a topic nor reject an undecodable message; pass a gateway credential");
       }
@@ -575,7 +578,11 @@ public final class KafkaSource implements AutoCloseable {
         return;
       }
       metrics.sessions.increment();
-      ClientOptions clientOptions = target.clientOptions().withSchema(schema);
+      ClientOptions clientOptions =
+          ClientOptions.forReceivers(target.receiverReader().get())
+              .withClusterId(target.clusterId())
+              .withCredential(target.credential())
+              .withSchema(schema);
       encoder.setSchemaCheck(new SchemaCheck(schema, target.schemaReader())::requireCurrentSchema);
       PollBudget budget = new PollBudget();
       // A session bounds its unacknowledged frames without blocking.

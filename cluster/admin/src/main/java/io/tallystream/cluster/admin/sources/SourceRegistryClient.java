@@ -7,6 +7,7 @@ import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.Polling;
 import io.tallystream.cluster.admin.ResponseBody;
+import io.tallystream.cluster.admin.WaitWarning;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.routes.SourceRoutes;
@@ -32,6 +33,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,7 +48,7 @@ public final class SourceRegistryClient implements SourceStore {
 
   private record Response(int statusCode, ByteSlice body) {}
 
-  private final List<NodeSpec> coordinators;
+  private final Supplier<ClusterConfig> currentConfig;
   private final NodeHttpClient httpClient;
   private final Duration timeout;
   private final int readTimeoutMillis;
@@ -54,10 +56,17 @@ public final class SourceRegistryClient implements SourceStore {
 
   /** With TLS, {@code httpClient} needs a gateway's or an administrator's credential. */
   public SourceRegistryClient(ClusterConfig config, NodeHttpClient httpClient, Duration timeout) {
+    this(() -> config, httpClient, timeout);
+  }
+
+  /** Takes the coordinators' addresses from {@code currentConfig} at each attempt. */
+  public SourceRegistryClient(
+      Supplier<ClusterConfig> currentConfig, NodeHttpClient httpClient, Duration timeout) {
     this.httpClient = httpClient;
     this.timeout = timeout;
-    coordinators = config.spec().getNodes(Role.COORDINATOR);
-    readTimeoutMillis = Math.toIntExact(config.spec().batchIntervalMillis() + READ_SLACK_MILLIS);
+    this.currentConfig = currentConfig;
+    readTimeoutMillis =
+        Math.toIntExact(currentConfig.get().spec().batchIntervalMillis() + READ_SLACK_MILLIS);
   }
 
   @Override
@@ -134,8 +143,13 @@ public final class SourceRegistryClient implements SourceStore {
   private Response callLeader(String path, MessageLite request) {
     byte[] body = request.toByteArray();
     List<Response> responses = new ArrayList<>();
+    WaitWarning warning = new WaitWarning();
     if (!Polling.waitUntil(
-        timeout, () -> tryCoordinators(path, body).map(responses::add).isPresent())) {
+        timeout,
+        () -> {
+          warning.logIfDue("the source registry does not answer");
+          return tryCoordinators(path, body).map(responses::add).isPresent();
+        })) {
       throw new ClusterException(
           "the source registry did not answer within %d s; it needs a leader that publishes batches, see 'tally cluster status'"
               .formatted(timeout.toSeconds()));
@@ -144,6 +158,7 @@ public final class SourceRegistryClient implements SourceStore {
   }
 
   private Optional<Response> tryCoordinators(String path, byte[] body) {
+    List<NodeSpec> coordinators = currentConfig.get().spec().getNodes(Role.COORDINATOR);
     int firstIndex = leaderIndex;
     for (int offset = 0; offset < coordinators.size(); offset++) {
       int index = (firstIndex + offset) % coordinators.size();
