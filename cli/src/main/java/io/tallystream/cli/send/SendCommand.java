@@ -265,7 +265,7 @@ public final class SendCommand implements Callable<Integer> {
             .getErr()
             .printf(
                 Locale.ROOT,
-                "Left out %,d rejects that keep their own ids and stay open. To bill them, export them with --bill-anyway.%n",
+                "Left out %,d rejects that keep their own ids or have no values, and stay open. To bill the former, export them with --bill-anyway; fill in the latter.%n",
                 reader.getSkippedRejectCount());
       }
       return new CheckResult(

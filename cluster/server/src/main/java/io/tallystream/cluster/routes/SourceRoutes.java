@@ -51,8 +51,16 @@ public final class SourceRoutes {
   private SourceRoutes() {}
 
   public static void addRoutes(NodeContext context, Coordinator coordinator) {
-    addRoute(context, coordinator, QUERY_PATH,
- (sources, request, responder) -> handleQuery(sources, context.environment().getFeatureLevel().getActiveLevel(), request, responder));
+    addRoute(
+        context,
+        coordinator,
+        QUERY_PATH,
+        (sources, request, responder) ->
+            handleQuery(
+                sources,
+                context.environment().getFeatureLevel().getActiveLevel(),
+                request,
+                responder));
     addRoute(context, coordinator, UPDATES_PATH + "{request_id}", SourceRoutes::handleUpdate);
     context
         .routes()
@@ -133,7 +141,12 @@ public final class SourceRoutes {
     }
     sources.readPage(
         query,
-        page -> responder.sendResponse(page.map(found -> encodePage(found.toBuilder().setFeatureLevel(featureLevel).build())).orElse(UNAVAILABLE)));
+        page ->
+            responder.sendResponse(
+                page.map(
+                        found ->
+                            encodePage(found.toBuilder().setFeatureLevel(featureLevel).build()))
+                    .orElse(UNAVAILABLE)));
   }
 
   private static void handleUpdate(
