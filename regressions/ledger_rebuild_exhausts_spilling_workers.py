@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Workers whose state spills run out of heap when they bootstrap a ledger node that has lost its disk.
 
 The state takes about 1.2 times the workers' heaps, in partitions of 2 MB. The only ledger node is started on an empty directory.

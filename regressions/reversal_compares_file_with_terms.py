@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`records reverse --file` compares the file with the billed terms instead of the input values.
 
 The job rounds the field `bytes` up to 1,000 and sums it under the same name. Two files with 1,234 bytes are billed as 2,000 each.
