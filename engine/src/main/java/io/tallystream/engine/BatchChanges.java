@@ -393,7 +393,9 @@ final class BatchChanges {
     if (pipeline.window().isPresent()) {
       Window window = pipeline.window().get();
       long startMillis = rows.getLong(layout.keyFieldCount - 1, rowIndex);
-      if (window.isClosed(startMillis, context.watermarkMillis())) {
+      // An adjustment row stays, because a later correction must add to it.
+      if (window.isClosed(startMillis, context.watermarkMillis())
+          && !window.isAdjustmentStart(startMillis)) {
         evictRow(rows, rowIndex);
         if (needsTombstone) {
           state.closedWindows.addWindow(startMillis, window, context.watermarkMillis());

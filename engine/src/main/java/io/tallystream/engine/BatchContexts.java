@@ -29,8 +29,11 @@ final class BatchContexts {
     if (times.hasReopenedFromMillis() && window.isPresent()) {
       // The least watermark that closes every window that starts before reopened_from_millis.
       long closingMillis = window.get().sizeMillis() + window.get().latenessMillis();
-      watermarkMillis =
-          Math.max(watermarkMillis, times.getReopenedFromMillis() - 1 + closingMillis);
+      long raisedMillis = times.getReopenedFromMillis() - 1 + closingMillis;
+      if (times.hasMaxLoweredWatermarkMillis()) {
+        raisedMillis = Math.min(raisedMillis, times.getMaxLoweredWatermarkMillis());
+      }
+      watermarkMillis = Math.max(watermarkMillis, raisedMillis);
     }
     if (!times.getZoneRules().equals(encodedZoneRules)) {
       encodedZoneRules = times.getZoneRules();

@@ -112,6 +112,11 @@ final class MapTask implements OperatorContext {
   }
 
   @Override
+  public boolean adjustsClosedWindows(int origin) {
+    return program.adjustsClosedWindows(getPlanRules()) && reader.isCorrection(origin);
+  }
+
+  @Override
   public boolean deferOrigins(int firstOrigin) {
     firstDeferredOrigin = Math.min(firstDeferredOrigin, firstOrigin);
     return true;

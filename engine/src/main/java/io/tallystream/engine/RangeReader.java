@@ -13,6 +13,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.api.data.Utf8;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.Block;
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.site.Placeholder;
 import java.util.Arrays;
@@ -119,6 +120,10 @@ final class RangeReader {
 
   long getSiteId(int chunkIndex) {
     return runs.getSiteId(findRun(chunkIndex));
+  }
+
+  boolean isCorrection(int chunkIndex) {
+    return CorrectionIds.isCorrectionStream(runs.getStreamId(findRun(chunkIndex)));
   }
 
   /** Writes the id of the chunk's record at {@code chunkIndex} to three consecutive fields. */

@@ -66,6 +66,7 @@ final class ReduceTask {
   private int[] rangeIndexes = new int[0];
   private long[] recordIndexes = new long[0];
   private long[] siteIds = new long[0];
+  private long[] correctionFlags = new long[0];
   private long[] splits = new long[0];
 
   /**
@@ -199,6 +200,7 @@ final class ReduceTask {
     final LateRecordIndex lateRecords;
     final Map<Long, Expiry> expiriesByWaitingSite = new HashMap<>();
     final boolean hasSiteIds;
+    final boolean hasCorrectionFlags;
     final boolean hasSplits;
     final boolean mayHaveRanks;
     final Columns splitRecords = new Columns(SplitRecords.SCHEMA, 0);
@@ -229,6 +231,7 @@ final class ReduceTask {
                         site.getSiteId(), expiry.rewindTime(site.getSinceMillis(), state)));
       }
       hasSiteIds = program.shufflesSiteIds(getPlanRules()) || !expiriesByWaitingSite.isEmpty();
+      hasCorrectionFlags = program.adjustsClosedWindows(getPlanRules());
       hasSplits = program.shufflesSplits(getPlanRules());
       mayHaveRanks = program.shufflesRanks(getPlanRules());
     }
@@ -251,6 +254,11 @@ final class ReduceTask {
     @Override
     public boolean hasWindowLeft(long startMillis) {
       return state.closedWindows.containsWindow(startMillis);
+    }
+
+    @Override
+    public boolean adjustsClosedWindows(int origin) {
+      return hasCorrectionFlags && correctionFlags[origin] != 0;
     }
 
     @Override
@@ -333,6 +341,10 @@ final class ReduceTask {
         if (hasSiteIds) {
           siteIds = RowBatch.ensureLength(siteIds, firstRow + count);
           BitPacking.readColumn(reader, siteIds, firstRow, count);
+        }
+        if (hasCorrectionFlags) {
+          correctionFlags = RowBatch.ensureLength(correctionFlags, firstRow + count);
+          BitPacking.readColumn(reader, correctionFlags, firstRow, count);
         }
         if (hasSplits) {
           splits = RowBatch.ensureLength(splits, firstRow + count);

@@ -24,6 +24,19 @@ class BatchContextsTest {
   }
 
   @Test
+  void resetWatermarkClosesNoWindowThatWasOpen() {
+    long watermarkMillis =
+        createContext(
+                BatchTimes.newBuilder()
+                    .setReopenedFromMillis(1000)
+                    .setMaxLoweredWatermarkMillis(1050))
+            .watermarkMillis();
+
+    assertThat(WINDOW.isClosed(920, watermarkMillis)).isTrue();
+    assertThat(WINDOW.isClosed(930, watermarkMillis)).isFalse();
+  }
+
+  @Test
   void takesZoneRulesFromThePlanAndNotFromTheJvm() {
     TimeZoneRules.Builder rules =
         TimeZoneRules.newBuilder().setZoneId("Europe/Berlin").setInitialOffset(123);

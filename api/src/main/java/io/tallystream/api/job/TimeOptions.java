@@ -1,7 +1,9 @@
 package io.tallystream.api.job;
 
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
@@ -53,6 +55,16 @@ public record TimeOptions(
         parameters
             .findValue(WATERMARK_MAX_LAG, TimeOptions::parseDurationMillis)
             .orElse(DEFAULTS.watermarkMaxLagMillis));
+  }
+
+  /** Returns the job's {@link #TIME_ZONE}, if it has one and that is the id of a zone. */
+  public static Optional<ZoneId> findZone(JobParameters parameters) {
+    try {
+      return Optional.ofNullable(parameters.values().get(TIME_ZONE)).map(ZoneId::of);
+    } catch (DateTimeException otherMeaning) {
+      // The option belongs to the job, which validates it and may give it another format.
+      return Optional.empty();
+    }
   }
 
   /** Parses an ISO 8601 duration, such as {@code PT10M}, that is not negative. */

@@ -9,6 +9,10 @@ import java.time.Duration;
  * <p>A window closes when the {@link BatchContext#watermarkMillis watermark} reaches its end plus
  * the allowed lateness. A record counts in each of its windows that is open. If none is, it is
  * rejected with the reason {@code late}; if only some are, it is listed as {@code partial_record}.
+ *
+ * <p>The correction of a reject counts in the adjustment row of each of its windows that has
+ * closed. That row's {@link #START} is 1 ms after the window's, so a slide of 1 ms leaves no key
+ * for it.
  */
 public record Window(Field timeField, long sizeMillis, long slideMillis, long latenessMillis) {
   /** The key field that a windowed aggregation appends to its output key. */
@@ -46,6 +50,20 @@ public record Window(Field timeField, long sizeMillis, long slideMillis, long la
   /** Returns whether the window that starts at {@code startMillis} has closed. */
   public boolean isClosed(long startMillis, long watermarkMillis) {
     return startMillis + sizeMillis + latenessMillis <= watermarkMillis;
+  }
+
+  public boolean hasAdjustmentRows() {
+    return slideMillis > 1;
+  }
+
+  /** Returns {@link #START} of the adjustment row of the window at {@code startMillis}. */
+  public long getAdjustmentStart(long startMillis) {
+    return startMillis + 1;
+  }
+
+  /** Returns whether {@code startMillis} is that of an adjustment row, which never closes. */
+  public boolean isAdjustmentStart(long startMillis) {
+    return getLastStart(startMillis) != startMillis;
   }
 
   /** Returns the start of the last window that contains {@code timeMillis}. */

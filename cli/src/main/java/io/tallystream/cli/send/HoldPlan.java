@@ -65,13 +65,20 @@ record HoldPlan(
     }
     long latenessMillis = job.pipeline().window().get().latenessMillis();
     long configuredMinMillis = TimeOptions.parseOptions(job.parameters()).minEventTimeMillis();
-    EventTimeOrder order = scanWholeFile(spool, configuredMinMillis);
+    boolean isSite = isSiteCredential(target.credential());
+    // An upgrade may have lowered min_event_time, and a site cannot read its current value.
+    EventTimeOrder order =
+        scanWholeFile(
+            spool,
+            isSite
+                ? Math.min(configuredMinMillis, TimeOptions.DEFAULTS.minEventTimeMillis())
+                : configuredMinMillis);
     boolean isOneFrame =
         order.runCount() <= 1 && spool.getStringByteCount() <= MAX_FRAME_STRING_BYTES;
     if (isOneFrame) {
       return Optional.empty();
     }
-    if (isSiteCredential(target.credential())) {
+    if (isSite) {
       checkStreamsAreOrdered(order, latenessMillis);
       return Optional.empty();
     }

@@ -57,13 +57,15 @@ final class SpoolSender implements AutoCloseable {
   boolean sendRecords(boolean hasWindows, Optional<HoldPlan> holdPlan, Duration publicationTimeout)
       throws IOException, InterruptedException {
     if (holdPlan.isEmpty()) {
-      sendChunks(hasWindows, Long.MIN_VALUE, minMillis -> {});
+      // Only the order protects these rows, so it must not depend on this machine's clock.
+      sendChunks(hasWindows, Long.MIN_VALUE, /* nowMillis= */ Long.MAX_VALUE, minMillis -> {});
       return awaitPublication(publicationTimeout);
     }
     WatermarkHolder holder = holdPlan.get().createHolder();
     try (holder) {
       holder.startChunk(holdPlan.get().minMillis());
-      sendChunks(true, holdPlan.get().minValidMillis(), holder::startChunk);
+      sendChunks(
+          true, holdPlan.get().minValidMillis(), System.currentTimeMillis(), holder::startChunk);
       boolean isPublished = awaitPublication(publicationTimeout);
       holder.removeHold();
       return isPublished;
@@ -81,12 +83,13 @@ final class SpoolSender implements AutoCloseable {
   }
 
   /** {@code onProgress} receives the earliest valid event time of the unacknowledged rows. */
-  private void sendChunks(boolean hasWindows, long minValidMillis, LongConsumer onProgress)
+  private void sendChunks(
+      boolean hasWindows, long minValidMillis, long nowMillis, LongConsumer onProgress)
       throws IOException, InterruptedException {
     int bucketRowCount = computeBucketRowCount(spool);
     if (hasWindows && spool.getRecordCount() > bucketRowCount) {
       try (EventTimeSorter sorter =
-          new EventTimeSorter(spool, bucketRowCount, minValidMillis, System.currentTimeMillis())) {
+          new EventTimeSorter(spool, bucketRowCount, minValidMillis, nowMillis)) {
         sorter.distributeRecords();
         while (sorter.hasNextChunk()) {
           onProgress.accept(sorter.findMinRemainingMillis());

@@ -84,6 +84,13 @@ public final class RunList {
     }
   }
 
+  /** Returns a time that no record of a run precedes, although short spans are not stored. */
+  public long computeEventTimeLowerBound(int runIndex) {
+    return Math.min(
+        getMinEventTime(runIndex),
+        getMaxEventTime(runIndex) - EventTimeLimits.CLOCK_TOLERANCE_MILLIS);
+  }
+
   /** Sets the earliest event time of the last run. */
   public void setMinEventTime(long minEventTime) {
     int runIndex = getRunCount() - 1;

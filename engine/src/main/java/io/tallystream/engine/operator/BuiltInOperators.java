@@ -120,7 +120,7 @@ final class BuiltInOperators {
     }
   }
 
-  /** Emits each row once per open window, with the window's start appended. */
+  /** Emits each row once per open window or adjustment row, with the window's start appended. */
   static final class AssignWindows extends Operator {
     private final Window window;
     private final int timeField;
@@ -154,9 +154,9 @@ final class BuiltInOperators {
         long time = source.getLong(timeField, rowIndex);
         long start = window.getLastStart(time);
         for (; start + window.sizeMillis() > time; start -= window.slideMillis()) {
-          if (start < minStart
-              || window.isClosed(start, watermarkMillis)
-              || context.hasWindowLeft(start)) {
+          boolean isClosed =
+              window.isClosed(start, watermarkMillis) || context.hasWindowLeft(start);
+          if (start < minStart || (isClosed && !context.adjustsClosedWindows(origins[rowIndex]))) {
             missedStarts = RowBatch.ensureLength(missedStarts, missedCount + 1);
             missedStarts[missedCount++] = start;
             continue;
@@ -168,7 +168,8 @@ final class BuiltInOperators {
           if (!Window.START.accepts(start)) {
             rejections.rejectOrigin(origins[rowIndex], "invalid_value: " + Window.START.name());
           }
-          target.setLong(startField, targetRow, start);
+          target.setLong(
+              startField, targetRow, isClosed ? window.getAdjustmentStart(start) : start);
           output.getOrigins()[targetRow] = origins[rowIndex];
         }
         if (endsLatenessGroup(rowIndex, rowCount, origins, rules)) {

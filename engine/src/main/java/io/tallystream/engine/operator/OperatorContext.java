@@ -45,6 +45,11 @@ public interface OperatorContext {
     return false;
   }
 
+  /** Returns whether the record at {@code origin} counts in adjustment rows of closed windows. */
+  default boolean adjustsClosedWindows(int origin) {
+    return false;
+  }
+
   /** Returns how many of its earliest windows a record missed in an abandoned batch. */
   default int getMissedWindowCount(int origin) {
     return 0;

@@ -58,7 +58,7 @@ final class ShuffleGuard extends Operator {
         long start = definition.getLastStart(input.getColumns().getLong(timeField, rowIndex));
         hasOpenWindow |= !definition.isClosed(start, watermarkMillis);
         if (BuiltInOperators.endsLatenessGroup(rowIndex, rowCount, origins, rules)) {
-          if (!hasOpenWindow) {
+          if (!hasOpenWindow && !context.adjustsClosedWindows(origins[rowIndex])) {
             rejections.rejectOrigin(origins[rowIndex], BuiltInOperators.LATE_REASON);
           }
           hasOpenWindow = false;

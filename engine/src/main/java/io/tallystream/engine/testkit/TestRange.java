@@ -6,6 +6,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.protocol.Block;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.PlanRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,13 @@ public record TestRange(PlanRange plan, List<ByteSlice> blocks) {
   /** Encodes {@code records} as frames of stream 0 of one site, with consecutive sequences. */
   public static TestRange encodeRange(
       int rangeIndex, long siteId, long firstSequence, Columns records, int frameRecordCount) {
+    return encodeRange(
+        rangeIndex, new StreamKey(siteId, 0), firstSequence, records, frameRecordCount);
+  }
+
+  /** Encodes {@code records} as frames of {@code stream}, with consecutive sequences. */
+  public static TestRange encodeRange(
+      int rangeIndex, StreamKey stream, long firstSequence, Columns records, int frameRecordCount) {
     List<ByteSlice> blocks = new ArrayList<>();
     int rowCount = records.getRowCount();
     int start = 0;
@@ -25,7 +33,7 @@ public record TestRange(PlanRange plan, List<ByteSlice> blocks) {
       ByteWriter bodies = new ByteWriter(0);
       while (start < rowCount && runs.getRunCount() < FRAMES_PER_BLOCK) {
         int count = Math.min(frameRecordCount, rowCount - start);
-        runs.addRun(siteId, 0, firstSequence + start, count, 0);
+        runs.addRun(stream.siteId(), stream.streamId(), firstSequence + start, count, 0);
         records.writeRows(start, count, bodies);
         start += count;
       }

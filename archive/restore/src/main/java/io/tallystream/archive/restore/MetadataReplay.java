@@ -5,6 +5,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.TimelineView;
 import io.tallystream.coordinator.metadata.disks.WorkerDiskState;
+import io.tallystream.coordinator.metadata.time.TimeState;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.TimelineMarks;
@@ -123,7 +124,9 @@ final class MetadataReplay {
   private void applyEntry(ByteSlice encoded, ArchiveManifest manifest, long lastBatch) {
     MetadataEntry entry = parseEntry(encoded);
     // The restored workers have only the backup's checkpoints, so no later release applies.
+    // Idle time after an omitted batch must not expire the keys of that batch's resends.
     if (entry.hasRelease()
+        || (hasOmittedAllocation && entry.hasIdleExpiryTimeMillis())
         || new TimelineView(metadata)
             .containsEntry(TimelineMarks.createEntryMark(entry.getLink()))) {
       return;
@@ -184,8 +187,7 @@ final class MetadataReplay {
   /** Keeps windows open for the acknowledged records that were not archived. */
   private PossibleLoss.Builder createLoss(ArchiveManifest claim) {
     WorkerDiskState disks = metadata.getWorkerDisks();
-    long startTimeMillis =
-        Math.max(0, metadata.getLastHeader().getTimes().getEarliestArrivalMillis());
+    long startTimeMillis = TimeState.getResendTimeMillis(metadata.getLastHeader());
     return PossibleLoss.newBuilder()
         .setNumber(disks.getLatestLoss().getNumber() + 1)
         .setStartTimeMillis(

@@ -1,6 +1,7 @@
 package io.tallystream.cluster.job;
 
 import io.tallystream.api.data.JobSchemas;
+import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.KeyBound;
@@ -8,8 +9,12 @@ import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.engine.JobVersions;
+import io.tallystream.metering.SessionTotalsJob;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
 
 /** One version of a job, with the pipeline that its parameters define. */
 public record LoadedJob(String name, Job job, JobParameters parameters, Pipeline pipeline) {
@@ -25,30 +30,56 @@ public record LoadedJob(String name, Job job, JobParameters parameters, Pipeline
     runCheck(() -> JobVersions.checkResetsAreNamed(pipeline));
   }
 
-  /** Refuses a {@link KeyBound} that is a time in the future, because no upgrade can lower it. */
-  public void checkBoundHasPassed() {
-    pipeline.listStages().stream()
-        .flatMap(stage -> stage.keyBound().stream())
-        .filter(LoadedJob::isInFuture)
-        .findFirst()
-        .ifPresent(
-            bound -> {
-              throw new ConfigurationException(
-                  "job=%s: %s=%s must not be in the future"
-                      .formatted(name, KeyBound.CLOSED_THROUGH, bound.formatValue()));
-            });
+  /** Refuses a new cluster whose window is on an input field that the watermark does not follow. */
+  public void checkWindowUsesEventTime() {
+    Schema input = pipeline.source().getInputSchema();
+    String fieldName = pipeline.window().map(window -> window.timeField().name()).orElse("");
+    if (input.findFieldIndex(fieldName) > input.findEventTimeIndex()) {
+      throw new ConfigurationException(
+          "job=%s: the window's field=%s must be the input's first timestamp field, because the watermark follows that field; declare it before field=%s"
+              .formatted(name, fieldName, input.getField(input.findEventTimeIndex()).name()));
+    }
+  }
+
+  /**
+   * Refuses a {@link KeyBound} after {@code nowMillis}, because no upgrade can lower it.
+   *
+   * @param previousBounds the bounds that are already in force, which stay valid
+   */
+  public void checkBoundsHavePassed(List<KeyBound> previousBounds, long nowMillis) {
+    for (KeyBound bound : listBounds()) {
+      if (!previousBounds.contains(bound) && isInFuture(bound, nowMillis)) {
+        throw new ConfigurationException(
+            "job=%s: %s=%s must not be in the future; the time is %s"
+                .formatted(
+                    name,
+                    KeyBound.CLOSED_THROUGH,
+                    bound.formatValue(),
+                    Instant.ofEpochMilli(nowMillis).atZone(getZone())));
+      }
+    }
+  }
+
+  public List<KeyBound> listBounds() {
+    return pipeline.listStages().stream().flatMap(stage -> stage.keyBound().stream()).toList();
   }
 
   public JobSchemas getSchemas() {
     return pipeline.getSchemas();
   }
 
-  private static boolean isInFuture(KeyBound bound) {
+  private boolean isInFuture(KeyBound bound, long nowMillis) {
+    long today = LocalDate.ofInstant(Instant.ofEpochMilli(nowMillis), getZone()).toEpochDay();
     return switch (bound.keyField().type()) {
-      case DATE -> bound.lastClosedValue() > LocalDate.now(ZoneOffset.UTC).toEpochDay();
-      case TIMESTAMP -> bound.lastClosedValue() > System.currentTimeMillis();
+      // Sessions start until the end of their day.
+      case DATE -> bound.lastClosedValue() > (job instanceof SessionTotalsJob ? today - 1 : today);
+      case TIMESTAMP -> bound.lastClosedValue() > nowMillis;
       default -> false;
     };
+  }
+
+  private ZoneId getZone() {
+    return TimeOptions.findZone(parameters).orElse(ZoneOffset.UTC);
   }
 
   private void runCheck(Runnable check) {

@@ -185,6 +185,8 @@ public final class JobRoutes {
       ByteSlice jar = getJar(version);
       List<LookupTableState> loadedTables =
           coordinator.getMetadata().getJobRegistry().listLoadedTables();
+      long reachedMillis =
+          coordinator.getTime().findTimeStatus().orElseThrow().computeReachedMillis();
       boolean awaitsSeal = coordinator.getMetadata().getSourceRegistry().awaitsEvictedKeyDecision();
 
       runJobCode(
@@ -198,7 +200,7 @@ public final class JobRoutes {
                     JobCommands.parseUpgrade(command).getVersion().getJobName())) {
               probe.checkUpgrade(command, version, jar);
             }
-            return validator.validateCommand(command, version, jar, loadedTables);
+            return validator.validateCommand(command, version, jar, loadedTables, reachedMillis);
           },
           valid ->
               findRefusal(valid)

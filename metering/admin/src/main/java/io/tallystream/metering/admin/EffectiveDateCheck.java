@@ -3,6 +3,7 @@ package io.tallystream.metering.admin;
 import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.TimeOptions;
 import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.metering.CycleDayChanges;
 import io.tallystream.metering.PeriodTotalsJob;
@@ -22,7 +23,7 @@ final class EffectiveDateCheck {
 
   private final JobClient client;
 
-  /** The file's changes whose date has begun, and which the table lacks. */
+  /** The file's changes whose date a valid record can have reached, and which the table lacks. */
   private final Map<Long, NavigableMap<Long, Integer>> pastChanges = new HashMap<>();
 
   EffectiveDateCheck(JobClient client) {
@@ -37,14 +38,17 @@ final class EffectiveDateCheck {
       CycleDayUpload.TotalsReader totals,
       Map<Long, NavigableMap<Long, Integer>> changesBySubscriber)
       throws IOException {
-    long today =
+    JobParameters parameters = new JobParameters(client.getStatus().parameters());
+    long maxEventTimeMillis =
+        TimeOptions.parseOptions(parameters)
+            .getMaxEventTimeMillis(client.getTimeStatus().computeLatestMillis());
+    long lastValidDay =
         LocalDate.ofInstant(
-                Instant.ofEpochMilli(client.getTimeStatus().planTimeMillis()),
-                PeriodTotalsJob.getTimeZone(new JobParameters(client.getStatus().parameters())))
+                Instant.ofEpochMilli(maxEventTimeMillis), PeriodTotalsJob.getTimeZone(parameters))
             .toEpochDay();
     changesBySubscriber.forEach(
         (subscriberId, changes) ->
-            pastChanges.put(subscriberId, new TreeMap<>(changes.headMap(today, true))));
+            pastChanges.put(subscriberId, new TreeMap<>(changes.headMap(lastValidDay, true))));
     removeLoadedChanges();
     if (pastChanges.isEmpty()) {
       return;
@@ -107,7 +111,7 @@ final class EffectiveDateCheck {
       long subscriberId, LocalDate periodStart, LocalDate effectiveDate) {
     if (!periodStart.isBefore(computeEarliestStart(effectiveDate))) {
       throw new MalformedDataException(
-          "nothing was changed, because effective_date=%s of subscriber_id=%s has begun, and its totals of the period from %s may hold later usage; give a future date, or use --retroactive, which leaves billed usage in that period"
+          "nothing was changed, because effective_date=%s of subscriber_id=%s has begun or is within max_future_time, and its totals of the period from %s may hold later usage; give a later date, or use --retroactive, which leaves billed usage in that period"
               .formatted(effectiveDate, Digits.decodeDigits(subscriberId), periodStart));
     }
   }

@@ -23,6 +23,11 @@ public record TimeStatus(
     @Nullable Long planningDelayMillis,
     boolean billingHeld,
     String watermarkHeldBy) {
+  /** Returns the later of plan time and the agreed clocks, by which records count as future. */
+  public long computeLatestMillis() {
+    return clockMillis == null ? planTimeMillis : Math.max(planTimeMillis, clockMillis);
+  }
+
   /**
    * Returns the latest time that plan time, the agreed clocks and the workers' clocks have reached.
    */

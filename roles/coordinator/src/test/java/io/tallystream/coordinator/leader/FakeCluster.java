@@ -155,6 +155,10 @@ final class FakeCluster {
     simulator.runUntil(description, 150_000, condition);
   }
 
+  void shiftCoordinatorClock(long shiftMillis) {
+    coordinatorHost.shiftWallClock(shiftMillis);
+  }
+
   void restartCoordinator() {
     Coordinator previous = coordinator;
     coordinatorHost.killProcess();

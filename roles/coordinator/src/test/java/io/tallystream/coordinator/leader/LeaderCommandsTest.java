@@ -55,6 +55,24 @@ class LeaderCommandsTest {
   }
 
   @Test
+  void dropsCommandAfterItsTimeoutWhilePlanTimeStandsStill() {
+    cluster.setStalled(true);
+    cluster.planBatch(10);
+    cluster.planBatch(10);
+    cluster.shiftCoordinatorClock(-3_600_000);
+    long deadlineMillis = cluster.getMetadata().getLastHeader().getCutTimeMillis() + 5_000;
+    List<OptionalLong> results =
+        submitCommands(UPGRADE.toBuilder().setDeadlineMillis(deadlineMillis).build());
+
+    cluster.simulator.runFor(6_000);
+    cluster.setStalled(false);
+    cluster.publishBatches(2);
+
+    assertThat(results).containsExactly(OptionalLong.empty());
+    assertThat(cluster.getMetadata().getJobRegistry().getVersion().getNumber()).isZero();
+  }
+
+  @Test
   void dropsCommandThatAwaitsABatchPastItsDeadline() {
     cluster.setStalled(true);
     cluster.planBatch(10);

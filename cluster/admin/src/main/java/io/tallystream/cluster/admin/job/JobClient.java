@@ -44,11 +44,16 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the job of a running cluster. It finds the leader and retries through failovers. */
 public final class JobClient {
+  private static final String CANCELLED_OUTCOME =
+      "it is cancelled, unless 'tally job status' shows it or lists it as pending";
   private static final int READ_SLACK_MILLIS = 3000;
 
   private final ClusterConfig config;
@@ -120,9 +125,7 @@ public final class JobClient {
         JobCommands.createUpgrade(UUID.randomUUID().toString(), upgrade.build());
     // Only the leader's validation shows whether the new code or options raise a bound of closeBy.
     JsonNode answer =
-        callLeader(
-            JobRoutes.COMMANDS_PATH + "?" + JobRoutes.DEFER_CLOSE_NAME + "=true",
-            encodeCommand(command));
+        sendCommand(JobRoutes.COMMANDS_PATH + "?" + JobRoutes.DEFER_CLOSE_NAME + "=true", command);
     if (!answer.has(JobRoutes.DEFER_CLOSE_NAME)) {
       return recordBatch(answer);
     }
@@ -174,18 +177,18 @@ public final class JobClient {
 
   /** Returns once a batch has set plan time to the coordinators' clocks. */
   public void acceptClocks() {
-    callLeader(
+    sendCommand(
         TimeRoutes.ACCEPT_PATH,
-        encodeCommand(ControlCommand.newBuilder().setId(UUID.randomUUID().toString()).build()));
+        ControlCommand.newBuilder().setId(UUID.randomUUID().toString()).build());
   }
 
   /** Dismisses the rejects that match {@code filter}, and returns the batch that does so. */
   public long dismissRejects(RejectFilter filter) {
     ControlCommand dismissal = RejectFilters.createDismissal(UUID.randomUUID().toString(), filter);
     return recordBatch(
-        callLeader(
+        sendCommand(
             DismissalRoute.PATH,
-            encodeCommand(dismissal),
+            dismissal,
             "it is cancelled, unless it is already in the metadata log; 'tally ledger rejects' shows the outcome once publication has caught up"));
   }
 
@@ -265,15 +268,37 @@ public final class JobClient {
 
   /** Returns the batch in which {@code command} is planned. */
   public long submitCommand(ControlCommand command) {
-    return recordBatch(callLeader(JobRoutes.COMMANDS_PATH, encodeCommand(command)));
+    return recordBatch(sendCommand(JobRoutes.COMMANDS_PATH, command));
   }
 
-  /** Adds the deadline after which this client no longer waits for {@code command}. */
-  private byte[] encodeCommand(ControlCommand command) {
-    return command.toBuilder()
-        .setDeadlineMillis(getTimeStatus().planTimeMillis() + timeout.toMillis())
-        .build()
-        .toByteArray();
+  private JsonNode sendCommand(String path, ControlCommand command) {
+    return sendCommand(path, command, CANCELLED_OUTCOME);
+  }
+
+  /**
+   * Sends {@code command} with the deadline after which this client no longer waits. Plan time can
+   * stand still, so each retry derives the deadline from the remaining timeout.
+   */
+  private JsonNode sendCommand(String path, ControlCommand command, String timeoutOutcome) {
+    ControlCommand.Builder attempt =
+        command.toBuilder()
+            .setDeadlineMillis(getTimeStatus().planTimeMillis() + timeout.toMillis());
+    long endNanos = System.nanoTime() + timeout.toNanos();
+    AtomicBoolean isRetry = new AtomicBoolean();
+    return pollLeader(
+        () -> {
+          if (isRetry.getAndSet(true)) {
+            Optional<JsonNode> status = tryCallLeader(TimeRoutes.TIME_PATH, null);
+            if (status.isEmpty()) {
+              return Optional.empty();
+            }
+            attempt.setDeadlineMillis(
+                Json.convertJson(status.get(), TimeStatus.class).planTimeMillis()
+                    + TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime()));
+          }
+          return tryCallLeader(path, attempt.build().toByteArray());
+        },
+        describeTimeout(timeoutOutcome));
   }
 
   private static byte[] readJar(Path jarFile, String jobName) throws IOException {
@@ -297,19 +322,22 @@ public final class JobClient {
   }
 
   JsonNode callLeader(String path, byte @Nullable [] body) {
-    return callLeader(
-        path, body, "it is cancelled, unless 'tally job status' shows it or lists it as pending");
+    return pollLeader(
+        () -> tryCallLeader(path, body),
+        body == null
+            ? "no leader answered within %d s".formatted(timeout.toSeconds())
+            : describeTimeout(CANCELLED_OUTCOME));
   }
 
-  private JsonNode callLeader(String path, byte @Nullable [] body, String timeoutOutcome) {
+  private String describeTimeout(String outcome) {
+    return "no leader confirmed the change within %d s; %s. See 'tally cluster status' for the cause"
+        .formatted(timeout.toSeconds(), outcome);
+  }
+
+  private JsonNode pollLeader(Supplier<Optional<JsonNode>> request, String timeoutMessage) {
     List<JsonNode> answers = new ArrayList<>();
-    if (!Polling.waitUntil(
-        timeout, () -> tryCallLeader(path, body).map(answers::add).isPresent())) {
-      throw new ClusterException(
-          body == null
-              ? "no leader answered within %d s".formatted(timeout.toSeconds())
-              : "no leader confirmed the change within %d s; %s. See 'tally cluster status' for the cause"
-                  .formatted(timeout.toSeconds(), timeoutOutcome));
+    if (!Polling.waitUntil(timeout, () -> request.get().map(answers::add).isPresent())) {
+      throw new ClusterException(timeoutMessage);
     }
     return answers.get(0);
   }

@@ -92,15 +92,21 @@ public final class DeterminismScanner {
     enqueueClass(Type.getInternalName(jobClass));
   }
 
+  /** Checks the job of a new cluster: {@link #checkNewCode}, and what no upgrade can repair. */
+  public static void checkJob(LoadedJob loaded) {
+    checkNewCode(loaded);
+    loaded.checkWindowUsesEventTime();
+    loaded.checkBoundsHavePassed(List.of(), System.currentTimeMillis());
+  }
+
   /**
    * Checks new code, and throws a {@link ConfigurationException} that names the first such call,
    * change of {@link SharedStateAnalysis shared state} or use of a {@link HashOrderAnalysis JVM's
    * hash order}.
    */
-  public static void checkJob(LoadedJob loaded) {
+  public static void checkNewCode(LoadedJob loaded) {
     loaded.checkTimeOptions();
     loaded.checkResetsAreNamed();
-    loaded.checkBoundHasPassed();
     DeterminismScanner scanner = scanJob(loaded, FORBIDDEN_NEW_CALL);
     HashOrderAnalysis.checkClasses(scanner.scannedClasses, scanner.loader);
     SharedStateAnalysis.checkClasses(scanner.scannedClasses, scanner.loader);

@@ -76,7 +76,8 @@ public final class UpgradeProbe {
               ControlCommand.parseFrom(request.command()),
               JobVersion.parseFrom(request.version()),
               ByteSlice.wrap(request.jar()),
-              List.of());
+              List.of(),
+              System.currentTimeMillis());
     } catch (RuntimeException invalid) {
       // The coordinator's own validation reports it.
     }

@@ -23,6 +23,7 @@ import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.LookupTableState;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class CommandValidatorTest {
+  private static final long NOW_MILLIS = Instant.parse("2026-03-10T03:00:00Z").toEpochMilli();
   private static final int PARTITION_COUNT = 1000;
 
   private final CommandValidator validator =
@@ -89,7 +91,8 @@ class CommandValidatorTest {
                     createUpgrade(PeriodTotalsJob.NAME, Map.of(), ""),
                     JobVersion.getDefaultInstance(),
                     ByteSlice.EMPTY,
-                    loaded))
+                    loaded,
+                    NOW_MILLIS))
         .hasMessageContaining("\"cycle_days\" was loaded with other fields");
   }
 
@@ -106,7 +109,8 @@ class CommandValidatorTest {
                     createUpgrade(SessionTotalsJob.NAME, options, ""),
                     JobVersion.getDefaultInstance(),
                     ByteSlice.EMPTY,
-                    List.of()));
+                    List.of(),
+                    NOW_MILLIS));
 
     assertThat(isClose)
         .rejects(Map.of("require_session_start_date", "true"))
@@ -116,7 +120,7 @@ class CommandValidatorTest {
 
   private ControlCommand validateCommand(ControlCommand command) {
     return validator.validateCommand(
-        command, JobVersion.getDefaultInstance(), ByteSlice.EMPTY, List.of());
+        command, JobVersion.getDefaultInstance(), ByteSlice.EMPTY, List.of(), NOW_MILLIS);
   }
 
   private static ControlCommand createChunk(long cycleDay, int partitionCount) {

@@ -6,6 +6,7 @@ import io.tallystream.coordinator.leader.state.WorkerRegistry;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.disks.WorkerDiskState;
+import io.tallystream.coordinator.metadata.time.TimeState;
 import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.protocol.InputAlarms;
 import io.tallystream.protocol.proto.DirectoryVersion;
@@ -121,7 +122,7 @@ public final class DiskLossDetector {
     long oldestBatch = Math.max(1, metadata.getReleasedBatch());
     long startTimeMillis =
         metadata.hasPlan(oldestBatch)
-            ? Math.max(0, metadata.getHeader(oldestBatch).getTimes().getEarliestArrivalMillis())
+            ? TimeState.getResendTimeMillis(metadata.getHeader(oldestBatch))
             : 0;
     if (logged.hasOpenLoss()) {
       previous

@@ -22,10 +22,13 @@ public final class ControlCommandQueue {
       ControlCommand command,
       boolean changesSchema,
       boolean closesPeriod,
+      long submittedMillis,
+      long timeoutMillis,
       Consumer<OptionalLong> onResult) {}
 
   private final Metadata metadata;
   private final LongSupplier planTimeMillis;
+  private final LongSupplier monotonicMillis;
   private final SchemaBarrier schemaBarrier;
   private final List<Submission> submissions = new ArrayList<>();
 
@@ -33,7 +36,11 @@ public final class ControlCommandQueue {
   private final Set<String> proposedIds = new HashSet<>();
 
   public ControlCommandQueue(
-      Metadata metadata, LongSupplier planTimeMillis, SchemaBarrier schemaBarrier) {
+      Metadata metadata,
+      LongSupplier planTimeMillis,
+      LongSupplier monotonicMillis,
+      SchemaBarrier schemaBarrier) {
+    this.monotonicMillis = monotonicMillis;
     this.schemaBarrier = schemaBarrier;
     this.metadata = metadata;
     this.planTimeMillis = planTimeMillis;
@@ -51,7 +58,13 @@ public final class ControlCommandQueue {
       return;
     }
     submissions.add(
-        new Submission(command, JobCommands.changesSchema(command), closesPeriod, onResult));
+        new Submission(
+            command,
+            JobCommands.changesSchema(command),
+            closesPeriod,
+            monotonicMillis.getAsLong(),
+            command.getDeadlineMillis() - planTimeMillis.getAsLong(),
+            onResult));
     completePlanned();
   }
 
@@ -105,8 +118,7 @@ public final class ControlCommandQueue {
   public void completePlanned() {
     for (Submission submission : List.copyOf(submissions)) {
       OptionalLong batch = metadata.findCommandBatch(submission.command().getId());
-      if ((batch.isPresent() || isExpired(submission.command()))
-          && submissions.remove(submission)) {
+      if ((batch.isPresent() || isExpired(submission)) && submissions.remove(submission)) {
         proposedIds.remove(submission.command().getId());
         submission.onResult().accept(batch);
       }
@@ -158,9 +170,13 @@ public final class ControlCommandQueue {
     return submission.closesPeriod() && metadata.getIntentBatch() < metadata.getPlannedBatch();
   }
 
-  private boolean isExpired(ControlCommand command) {
+  /** Plan time can stand still, so the monotonic clock measures the timeout too. */
+  private boolean isExpired(Submission submission) {
+    ControlCommand command = submission.command();
     return command.hasDeadlineMillis()
         && !proposedIds.contains(command.getId())
-        && planTimeMillis.getAsLong() > command.getDeadlineMillis();
+        && (planTimeMillis.getAsLong() > command.getDeadlineMillis()
+            || monotonicMillis.getAsLong() - submission.submittedMillis()
+                > submission.timeoutMillis());
   }
 }

@@ -124,14 +124,25 @@ public final class BatchPlanner {
         || StateMemoryPolicy.countFittingRecords(state, context.metadata) == 0;
   }
 
+  private boolean isIdleTimeDue(BatchTimes times) {
+    return context.metadata.getLastHeader().hasTimes()
+        && times.getExpiryTimeMillis() - context.metadata.getExpiryTimeMillis()
+            >= IDLE_LOG_INTERVAL_MILLIS;
+  }
+
+  /** Only a batch evicts keys, so one replaces the entry of idle time while heaps are short. */
+  private boolean isEvictionDue(BatchTimes times) {
+    return isIdleTimeDue(times)
+        && state.publication.getPublishedBatch() == context.metadata.getPlannedBatch()
+        && !StateMemoryPolicy.listHeapShortages(state).isEmpty();
+  }
+
   /** The next leader continues from the logged expiry time. */
   private void logIdleTimeIfDue(BatchTimes times, Runnable onFinished) {
-    long expiryTimeMillis = times.getExpiryTimeMillis();
-    if (context.metadata.getLastHeader().hasTimes()
-        && expiryTimeMillis - context.metadata.getExpiryTimeMillis() >= IDLE_LOG_INTERVAL_MILLIS) {
+    if (isIdleTimeDue(times)) {
       context.appendEntry(
           MetadataEntry.newBuilder()
-              .setIdleExpiryTimeMillis(expiryTimeMillis)
+              .setIdleExpiryTimeMillis(times.getExpiryTimeMillis())
               .setIdleKeyExpiryPauseMillis(times.getKeyExpiryPauseMillis()),
           onFinished);
     } else {
@@ -176,6 +187,7 @@ public final class BatchPlanner {
     if (allocation.getRangesCount() == 0
         && allocation.getCommandsCount() == 0
         && allocation.getComparisonResultsCount() == 0
+        && !isEvictionDue(allocation.getTimes())
         && !timePlanner.hasWaitingSource()
         && !timePlanner.endsSourceBacklog(allocation)
         && !timePlanner.changesHeldJump(allocation)) {

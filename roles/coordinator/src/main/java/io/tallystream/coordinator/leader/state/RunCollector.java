@@ -207,7 +207,8 @@ public final class RunCollector {
       recordCount += runs.getCount(runIndex);
       if (runs.getMaxEventTime(runIndex) != 0
           && !(ignoresDuplicates && isDuplicateRun(runs, runIndex))) {
-        minEventTimeMillis = Math.min(minEventTimeMillis, runs.getMinEventTime(runIndex));
+        minEventTimeMillis =
+            Math.min(minEventTimeMillis, runs.computeEventTimeLowerBound(runIndex));
       }
     }
     return new PendingBlock(

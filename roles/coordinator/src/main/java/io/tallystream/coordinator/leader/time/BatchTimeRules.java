@@ -1,17 +1,20 @@
 package io.tallystream.coordinator.leader.time;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.coordinator.metadata.time.TimeState;
+import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.config.EventTimeLimits;
+import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.TimeZoneRules;
 import io.tallystream.protocol.time.ZoneRulesCodec;
-import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -72,6 +75,67 @@ public final class BatchTimeRules {
   }
 
   /**
+   * Limits the windows that {@code times} keeps closed to those that a watermark had closed, if the
+   * batch lowers that of {@code previous} to {@code planTimeMillis}.
+   */
+  static void recordLoweredWatermark(
+      BatchHeader previous, long planTimeMillis, BatchTimes.Builder times) {
+    BatchTimes logged = previous.getTimes();
+    // A watermark that was lowered before feature level 5 is unknown.
+    boolean isKnown = !logged.hasReopenedFromMillis() || logged.hasMaxLoweredWatermarkMillis();
+    if (isKnown
+        && previous.hasWatermarkMillis()
+        && previous.getWatermarkMillis() > planTimeMillis) {
+      times.setMaxLoweredWatermarkMillis(
+          Math.max(logged.getMaxLoweredWatermarkMillis(), previous.getWatermarkMillis()));
+    }
+  }
+
+  /**
+   * Returns the {@code resend_time_millis} of the batch after {@code previous}.
+   *
+   * @param waitMillis the longest time for which an unplanned record may have waited, if known
+   * @param workerClockMillis a time that at most half of the workers' clocks precede, if known
+   */
+  static long computeResendTimeMillis(
+      BatchHeader previous,
+      long earliestArrivalMillis,
+      OptionalLong waitMillis,
+      OptionalLong workerClockMillis) {
+    long boundMillis =
+        waitMillis.isPresent() && workerClockMillis.isPresent()
+            ? workerClockMillis.getAsLong() - waitMillis.getAsLong()
+            : TimeState.getResendTimeMillis(previous);
+    return Math.max(0, Math.min(earliestArrivalMillis, boundMillis));
+  }
+
+  /** Returns whether only a clock without a majority may make a record of {@code ranges} valid. */
+  static boolean hasDisputedEventTime(
+      List<AllocatedRange> ranges, BatchTimes times, PlanClock.Reading clock) {
+    long disputedMillis =
+        times.getLatestArrivalMillis()
+            - Math.max(
+                clock.planTimeMillis() + clock.heldJumpMillis(), clock.earliestClockMillis());
+    if (clock.agreedMillis().isPresent() || disputedMillis <= PlanClock.TOLERANCE_MILLIS) {
+      return false;
+    }
+    long maxMillis = times.getMaxEventTimeMillis();
+    RunList runs = new RunList();
+    for (AllocatedRange range : ranges) {
+      for (ByteString encodedRuns : range.getBlockRunsList()) {
+        runs.readBlockRuns(encodedRuns);
+        for (int index = 0; index < runs.getRunCount(); index++) {
+          if (runs.getMaxEventTime(index) > maxMillis - disputedMillis
+              && runs.computeEventTimeLowerBound(index) <= maxMillis) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
    * Returns the rules of the job's time zone. They change only with the job's version, and then
    * never to those of an older database.
    */
@@ -80,10 +144,12 @@ public final class BatchTimeRules {
     TimeZoneRules logged = previous.getTimes().getZoneRules();
     if (previous.getTimes().hasZoneRules()
         && previous.getJobVersion().getNumber() == versionNumber
-        && findZone(parameters).map(ZoneId::getId).equals(Optional.of(logged.getZoneId()))) {
+        && TimeOptions.findZone(parameters)
+            .map(ZoneId::getId)
+            .equals(Optional.of(logged.getZoneId()))) {
       return Optional.of(logged);
     }
-    return findZone(parameters)
+    return TimeOptions.findZone(parameters)
         .map(zone -> ZoneRulesCodec.encodeRules(zone, options.minEventTimeMillis()))
         .map(
             local ->
@@ -114,14 +180,5 @@ public final class BatchTimeRules {
         : Math.max(
             previousMillis + 2 * runningMillis,
             Math.min(planTimeMillis - MAX_PAST_STALL_MILLIS, latestEventTimeMillis));
-  }
-
-  private static Optional<ZoneId> findZone(JobParameters parameters) {
-    try {
-      return Optional.ofNullable(parameters.values().get(TimeOptions.TIME_ZONE)).map(ZoneId::of);
-    } catch (DateTimeException otherMeaning) {
-      // The option belongs to the job, which validates it and may give it another format.
-      return Optional.empty();
-    }
   }
 }

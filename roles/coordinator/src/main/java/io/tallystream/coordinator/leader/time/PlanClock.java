@@ -39,7 +39,7 @@ public final class PlanClock {
    * @param agreedMillis the time on which a majority of the clocks agree
    * @param earliestClockMillis {@code agreedMillis}, or without it the earliest clock
    * @param latestClockMillis the later of {@code agreedMillis} and the time before a backward jump,
-   *     or without agreement the latest clock
+   *     or without agreement the steady time, and without that the latest clock
    * @param heldJumpMillis how far a jump that is held back has put the clocks ahead; otherwise 0
    */
   public record Reading(
@@ -208,7 +208,9 @@ public final class PlanClock {
         Math.max(previous.getCutTimeMillis(), timeMillis),
         OptionalLong.empty(),
         earliestMillis,
-        Collections.max(clocks.values()),
+        steadyTimes.isEmpty()
+            ? Collections.max(clocks.values())
+            : timeMillis + previous.getTimes().getHeldJumpMillis(),
         previous.getTimes().getHeldJumpMillis(),
         alarms);
   }

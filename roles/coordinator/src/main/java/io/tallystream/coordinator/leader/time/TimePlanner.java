@@ -41,6 +41,9 @@ public final class TimePlanner {
           "time_option_invalid",
           "Correct or rename the option with `tally job upgrade --job-option NAME=VALUE`.");
 
+  /** The times of the allocation that was started after {@code previousBatch}. */
+  private record Arrival(long previousBatch, long earliestMillis, long expiryTimeMillis) {}
+
   private final LeaderContext context;
   private final ClusterState state;
   private final String nodeName;
@@ -57,6 +60,7 @@ public final class TimePlanner {
   private final ReportTimes reportTimes = new ReportTimes();
   private OptionalLong firstExpiryTimeMillis = OptionalLong.empty();
   private Optional<StreamTimes.Stream> slowestStream = Optional.empty();
+  private Optional<Arrival> lastArrival = Optional.empty();
   private List<Alarm> raisedAlarms = List.of();
 
   /** When event time was last held. The watermark waits for all earlier input. */
@@ -161,7 +165,7 @@ public final class TimePlanner {
     TimeOptions options = parseOptions(parameters);
     BatchAllocation.Builder allocation =
         BatchTimeRules.createAllocation(
-            skipEarlierIdleTime(previous),
+            skipIdleTime(previous),
             reading,
             firstExpiryTimeMillis.getAsLong() + progress.getRunningMillis(),
             progress.findWaitMillis(nowMillis),
@@ -183,6 +187,21 @@ public final class TimePlanner {
             .setExpiryDelayMillis(progress.getExpiryDelayMillis(nowMillis));
     BatchTimeRules.selectZoneRules(previous, version.getNumber(), parameters, options)
         .ifPresent(times::setZoneRules);
+    if (context.metadata.getFormatVersion() >= 5) {
+      BatchTimeRules.recordLoweredWatermark(previous, allocation.getCutTimeMillis(), times);
+      times.setResendTimeMillis(
+          BatchTimeRules.computeResendTimeMillis(
+              previous,
+              times.getEarliestArrivalMillis(),
+              progress.findWaitMillis(nowMillis),
+              workerClocks.findMedianMillis()));
+    }
+    lastArrival =
+        Optional.of(
+            new Arrival(
+                previous.getBatch(),
+                times.getEarliestArrivalMillis(),
+                times.getExpiryTimeMillis()));
     if (acceptClocks) {
       progress.clearWatermarks();
       sources.clearWatermarks();
@@ -255,6 +274,7 @@ public final class TimePlanner {
    */
   public boolean defersRanges(List<AllocatedRange> ranges, BatchTimes times) {
     return workerClocks.contradictsTimes(ranges, times)
+        || BatchTimeRules.hasDisputedEventTime(ranges, times, readClock())
         || context.alarms.isRaised(INVALID_OPTION)
         || context.metadata.getSourceRegistry().awaitsEvictedKeyDecision();
   }
@@ -301,8 +321,21 @@ public final class TimePlanner {
     }
   }
 
-  /** The idle time of an earlier leader preceded this one's outage, so it must not shorten that. */
-  private BatchHeader skipEarlierIdleTime(BatchHeader previous) {
+  /**
+   * Idle time that preceded an outage must not shorten it. Returns {@code previous} with the times
+   * of a later empty allocation, or without the idle time of an earlier leader.
+   */
+  private BatchHeader skipIdleTime(BatchHeader previous) {
+    Optional<Arrival> idle =
+        lastArrival.filter(arrival -> arrival.previousBatch() == previous.getBatch());
+    if (previous.hasTimes() && idle.isPresent()) {
+      return previous.toBuilder()
+          .setTimes(
+              previous.getTimes().toBuilder()
+                  .setEarliestArrivalMillis(idle.get().earliestMillis())
+                  .setExpiryTimeMillis(idle.get().expiryTimeMillis()))
+          .build();
+    }
     long startMillis = firstExpiryTimeMillis.orElseThrow();
     return previous.hasTimes() && previous.getTimes().getExpiryTimeMillis() < startMillis
         ? previous.toBuilder()

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /**
  * Compares the coordinators' clocks with the workers'. The coordinators alone cannot tell clocks
  * that were wrong at their start from an outage. A worker's clock can delay input, but never
- * changes a time of a plan.
+ * changes a result of a batch.
  */
 final class WorkerClocks {
   private static final AlarmType CLOCKS_DIFFER =
@@ -93,15 +93,26 @@ final class WorkerClocks {
         > eventTimes.length / 2;
   }
 
+  /** Returns the lower median of the live workers' clocks, if any has reported. */
+  OptionalLong findMedianMillis() {
+    long[] clocks = listSortedClocks(context.getMonotonicMillis());
+    return clocks.length == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(clocks[(clocks.length - 1) / 2]);
+  }
+
+  private long[] listSortedClocks(long nowMillis) {
+    return state.workers.getWorkers().stream()
+        .filter(worker -> worker.isLive() && worker.getReport().hasWallClockMillis())
+        .mapToLong(
+            worker ->
+                worker.getReport().getWallClockMillis() + nowMillis - worker.getReportMillis())
+        .sorted()
+        .toArray();
+  }
+
   private OptionalLong findDifferingMedian(PlanClock.Reading reading, long nowMillis) {
-    long[] clocks =
-        state.workers.getWorkers().stream()
-            .filter(worker -> worker.isLive() && worker.getReport().hasWallClockMillis())
-            .mapToLong(
-                worker ->
-                    worker.getReport().getWallClockMillis() + nowMillis - worker.getReportMillis())
-            .sorted()
-            .toArray();
+    long[] clocks = listSortedClocks(nowMillis);
     if (clocks.length == 0) {
       return OptionalLong.empty();
     }

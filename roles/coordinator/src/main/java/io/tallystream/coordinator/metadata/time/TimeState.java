@@ -3,6 +3,7 @@ package io.tallystream.coordinator.metadata.time;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
+import io.tallystream.protocol.proto.BatchTimes;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.time.StreamTimes;
@@ -24,6 +25,14 @@ public final class TimeState {
   /** Returns the expiry time of a batch; release 0.1 used its plan time. */
   public static long getBatchExpiryTimeMillis(BatchHeader header) {
     return header.hasTimes() ? header.getTimes().getExpiryTimeMillis() : header.getCutTimeMillis();
+  }
+
+  /** Returns the time from which senders must resend if the input after a batch is lost, or 0. */
+  public static long getResendTimeMillis(BatchHeader header) {
+    BatchTimes times = header.getTimes();
+    return times.hasResendTimeMillis()
+        ? times.getResendTimeMillis()
+        : Math.max(0, times.getEarliestArrivalMillis());
   }
 
   /** Returns the latest logged expiry time, given the header of the latest plan. */

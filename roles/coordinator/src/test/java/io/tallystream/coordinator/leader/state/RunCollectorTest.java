@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.tallystream.coordinator.leader.TestCluster;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.proto.RunPage;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
@@ -32,6 +33,28 @@ class RunCollectorTest {
 
     assertThat(cluster.state.runs.getPendingRecordCount()).isZero();
     assertThat(cluster.state.runs.listPendingRuns()).isEmpty();
+  }
+
+  @Test
+  void boundsTheEventTimesOfARunWhoseShortSpanIsNotStored() {
+    TestCluster cluster = TestCluster.createSettled(3, 1, Map.of());
+    RunList runs = new RunList();
+    runs.addRun(1, 1, 0, 5, 100_000);
+    runs.setMinEventTime(90_500);
+    cluster.storeBlocks(0, 0, 1).storeBlocks(1, 0, 1);
+    RunPage page =
+        RunPage.newBuilder()
+            .setBlocks(TestCluster.createBlocks(0, 1))
+            .addBlockRuns(runs.encodeRuns())
+            .addBlockBytes(1)
+            .build();
+    cluster.state.runs.addPage(page);
+
+    assertThat(
+            cluster.state.runs.listPending(
+                SegmentId.fromProto(page.getBlocks().getSegment()), 0, 1))
+        .singleElement()
+        .satisfies(block -> assertThat(block.minEventTimeMillis()).isBetween(90_000L, 90_500L));
   }
 
   @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.TimeOptions;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
@@ -11,6 +13,7 @@ import io.tallystream.protocol.proto.TimeZoneRules;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +65,79 @@ class BatchTimeRulesTest {
     assertThat(allocation.getWatermarkMillis()).isEqualTo(NOW_MILLIS);
     assertThat(allocation.getTimes().getReopenedFromMillis()).isEqualTo(NOW_MILLIS);
     assertThat(allocation.getTimes().getAcceptBatch()).isEqualTo(8);
+  }
+
+  @Test
+  void recordsTheHighestLoweredWatermarkUnlessAnEarlierOneIsUnknown() {
+    BatchTimes.Builder times = BatchTimes.newBuilder();
+    BatchTimeRules.recordLoweredWatermark(FROZEN, NOW_MILLIS, times);
+    assertThat(times.getMaxLoweredWatermarkMillis()).isEqualTo(FUTURE_MILLIS);
+
+    BatchHeader.Builder lowered =
+        FROZEN.toBuilder()
+            .setWatermarkMillis(NOW_MILLIS)
+            .setTimes(times.setReopenedFromMillis(NOW_MILLIS));
+    BatchTimeRules.recordLoweredWatermark(lowered.build(), NOW_MILLIS - 1, times);
+    assertThat(times.getMaxLoweredWatermarkMillis()).isEqualTo(FUTURE_MILLIS);
+
+    lowered.setTimes(times.clearMaxLoweredWatermarkMillis());
+    BatchTimeRules.recordLoweredWatermark(lowered.build(), NOW_MILLIS - 1, times);
+    assertThat(times.hasMaxLoweredWatermarkMillis()).isFalse();
+  }
+
+  @Test
+  void resendTimeFollowsTheEarlierOfTheCoordinatorsAndTheWorkers() {
+    OptionalLong waitMillis = OptionalLong.of(500);
+
+    assertThat(
+            BatchTimeRules.computeResendTimeMillis(
+                FROZEN, FUTURE_MILLIS, waitMillis, OptionalLong.of(NOW_MILLIS)))
+        .isEqualTo(NOW_MILLIS - 500);
+    assertThat(
+            BatchTimeRules.computeResendTimeMillis(
+                FROZEN, NOW_MILLIS, waitMillis, OptionalLong.of(FUTURE_MILLIS)))
+        .isEqualTo(NOW_MILLIS);
+  }
+
+  @Test
+  void resendTimeDoesNotAdvanceWhileThePlanningDelayIsUnknown() {
+    BatchHeader previous =
+        BatchHeader.newBuilder().setTimes(BatchTimes.newBuilder().setResendTimeMillis(7)).build();
+    OptionalLong workerMillis = OptionalLong.of(NOW_MILLIS);
+
+    assertThat(
+            BatchTimeRules.computeResendTimeMillis(
+                previous, NOW_MILLIS, OptionalLong.empty(), workerMillis))
+        .isEqualTo(7);
+    assertThat(
+            BatchTimeRules.computeResendTimeMillis(
+                BatchHeader.getDefaultInstance(), NOW_MILLIS, OptionalLong.empty(), workerMillis))
+        .isZero();
+  }
+
+  @Test
+  void disputesOnlyEventTimesThatOneOfTwoClocksMakesValid() {
+    PlanClock.Reading clock =
+        new PlanClock.Reading(
+            NOW_MILLIS, OptionalLong.empty(), NOW_MILLIS, FUTURE_MILLIS, 0, List.of());
+    BatchTimes times =
+        BatchTimes.newBuilder()
+            .setLatestArrivalMillis(FUTURE_MILLIS)
+            .setMaxEventTimeMillis(FUTURE_MILLIS + DAY_MILLIS)
+            .build();
+    LongPredicate isDisputed =
+        timeMillis -> {
+          RunList runs = new RunList();
+          runs.addRun(1, 1, 0, 1, timeMillis);
+          return BatchTimeRules.hasDisputedEventTime(
+              List.of(AllocatedRange.newBuilder().addBlockRuns(runs.encodeRuns()).build()),
+              times,
+              clock);
+        };
+
+    assertThat(isDisputed)
+        .accepts(NOW_MILLIS + DAY_MILLIS + 1, FUTURE_MILLIS)
+        .rejects(NOW_MILLIS + DAY_MILLIS, FUTURE_MILLIS + 2 * DAY_MILLIS);
   }
 
   @Test

@@ -1,0 +1,12 @@
+# The cluster made punctual records `late`
+
+Independent, model-run tests of clocks and windows found these cases.
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| A backlog of frames that span up to 10 s | A block stores no such span, and the leader took the frame's latest time for its earliest. | It subtracts 10 s, which also covers stored blocks. A backlog keeps up to 10 s more of windows open. | `RunCollectorTest` |
+| A window on the input's second timestamp | The watermark follows the first. | A new cluster refuses the job. A running one keeps it, since no upgrade can change a window, and so does a job that computes the field. | `LoadedJobTest` |
+| `time accept` after clocks that were ahead | It closed every window that had started. | From feature level 5, the plan has the lowered watermark, and only windows that it had closed stay closed. | `BatchContextsTest`, `BatchTimeRulesTest` |
+| The recovery from clocks that were behind | The watermark passed the rejects before their correction. | Corrections count in [adjustment rows](bug-late-reject-cannot-be-billed.md). | `WindowAdjustmentsTest` |
+| A site's slow clock | `send` did not sort rows that its clock put in the future. | Without a hold, it sorts by the rows' times alone. | `regressions/slow_sender_clock_makes_file_late.py` |
+| A lowered `min_event_time` | With a site's credential, the check of a file's order skipped rows before the configured value. | It checks all rows from 2001, or from a lower configured value. Rows before that can still be late, and can be corrected. | `regressions/lowered_min_event_time_makes_rows_late.py` |
