@@ -448,11 +448,20 @@ class UnreportedInputTest extends ScenarioTestBase {
     others.removeAll(pair);
     ActiveFault firstIsolation = separateFromOtherNodes(List.of(getWorker(4)));
     simulator.runFor(15_000);
-    ActiveFault pairIsolation = separateFromOtherNodes(pair);
+    // The followers confirm the membership of the emptied worker, which the leader never sees.
+    List<SimulatedNode> reachable = new ArrayList<>(cluster.listNodes(Role.COORDINATOR));
+    reachable.remove(getLeader());
+    List<SimulatedNode> unreachable = new ArrayList<>(cluster.listNodes());
+    unreachable.removeIf(node -> reachable.contains(node) || pair.contains(node));
+    ActiveFault confirmation =
+        faults.separateHosts(Faults.listHosts(pair), Faults.listHosts(unreachable));
     ActiveFault sitesReachOnlyPair = separateSitesFrom(others);
     SimulatedDisk disk = getWorker(1).getHost().getDisk();
     SimulatedDisk.Image formerImage = disk.copyImage();
     wipeNodes(List.of(getWorker(1)));
+    simulator.runFor(1_000);
+    ActiveFault pairIsolation = separateFromOtherNodes(pair);
+    confirmation.endFault();
     firstIsolation.endFault();
     int acknowledgedCount = getAcknowledgedCount();
     run.waitUntil("input on the pair", () -> getAcknowledgedCount() > acknowledgedCount + 100);
