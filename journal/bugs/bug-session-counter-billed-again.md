@@ -7,7 +7,7 @@ Independent, model-run tests found the first two cases. The others were known is
 | A session reported 1,000 and then 1,500 bytes in another rating group, and was billed 2,500. | The rating group was part of the session's key. | It is now state, and another group is rejected as `rating_group_changed`. |
 | The correction of an evicted session's reject billed its whole counter again. | The export gave it a new id, like a record that is in no total. | Such rejects keep their own ids, unless they are exported with `--bill-anyway`. |
 | After a change of account, a delayed update made the new account's later month negative. | The second stage joined the current account. | The first stage joins it, and remembers the account of each period's first update. With counters that never decrease, all moved usage is a part of that update's increase. |
-| A restart was missed if its counters arrived first. | Only a later and lower update was refused. | An earlier and higher one is refused too. |
+| A restart was missed if its counters arrived first. | Only a later and lower update was refused. | An earlier and higher one is refused too, unless [the later one is dated in the future](bug-misdated-update-rejects-session.md). |
 
 Billing each increase to its update's rating group was not chosen. The groups' totals would depend on the order of arrival, and a source with one counter per group would be billed too little without a reject.
 
@@ -16,4 +16,4 @@ A restart whose counters pass the old ones between two updates looks exactly lik
 
 The cost is the account id in each session's state and in each forwarded row. Sessions are now partitioned by subscriber, for which the job API has `partitionByFirstField`.
 
-Tests: `SessionTotalsJobTest`, `regressions/session_correction_bills_counter_again.py` and `regressions/rating_group_change_bills_counter_again.py`.
+Tests: `SessionTotalsJobTest`, `SessionTotalsVersion1Test` (expected to fail for the cases that a cluster of release 0.4 keeps), `regressions/session_correction_bills_counter_again.py` and `regressions/rating_group_change_bills_counter_again.py`.

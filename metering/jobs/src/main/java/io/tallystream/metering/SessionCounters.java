@@ -1,5 +1,6 @@
 package io.tallystream.metering;
 
+import static io.tallystream.metering.RecentUpdates.COUNTER_DECREASED;
 import static io.tallystream.metering.UsageRecord.DOWNLINK_BYTES;
 import static io.tallystream.metering.UsageRecord.EVENT_TIME;
 import static io.tallystream.metering.UsageRecord.RATING_GROUP;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +42,6 @@ final class SessionCounters {
       Schema.of(
           SUBSCRIBER_ID, BILLING_PERIOD, RATING_GROUP, UPLINK_DELTA, DOWNLINK_DELTA, RECORD_COUNT);
 
-  private static final String COUNTER_DECREASED = "counter_decreased";
   private static final Field LATEST_PERIOD = Field.ofDate("latest_period");
   private static final Field LATEST_EVENT_TIME = Field.ofTimestamp("latest_event_time");
 
@@ -68,10 +69,14 @@ final class SessionCounters {
   /** The rows of {@code sessions} must have their subscriber's {@link #ACCOUNT_ID}. */
   static Pipeline defineStage(KeyedStream sessions) {
     return sessions.process(
-        List.of(RATING_GROUP, UPLINK_BYTES, DOWNLINK_BYTES),
-        List.of(LATEST_PERIOD, LATEST_EVENT_TIME, EARLIER_PERIODS, SessionAccounts.PERIOD_ACCOUNTS),
+        List.of(RATING_GROUP, UPLINK_BYTES, DOWNLINK_BYTES, LATEST_EVENT_TIME),
+        Stream.concat(
+                Stream.of(LATEST_PERIOD, EARLIER_PERIODS, SessionAccounts.PERIOD_ACCOUNTS),
+                RecentUpdates.listPrivateFields().stream())
+            .toList(),
         (update, session) -> {
           checkUpdate(update, session);
+          RecentUpdates.addUpdate(update, session);
           session.setLong(RATING_GROUP, update.getLong(RATING_GROUP));
           applyUpdate(update, session, selectAccount(update, session));
         });
@@ -93,10 +98,13 @@ final class SessionCounters {
     if (update.getLong(RATING_GROUP) != session.getLong(RATING_GROUP)) {
       throw new RecordRejectedException("rating_group_changed");
     }
-    Counters previous = readCounters(session);
-    if (update.getLong(EVENT_TIME) < session.getLong(LATEST_EVENT_TIME)
-        && !previous.takeMaximum(readCounters(update)).equals(previous)) {
-      throw new RecordRejectedException(COUNTER_DECREASED);
+    if (update.getLong(EVENT_TIME) <= session.getLong(LATEST_EVENT_TIME)) {
+      Counters counters = readCounters(update);
+      Map.Entry<Long, Counters> earlier =
+          readPeriods(session).lowerEntry(update.getLong(BILLING_PERIOD));
+      if (earlier != null && !counters.takeMaximum(earlier.getValue()).equals(counters)) {
+        throw new RecordRejectedException(COUNTER_DECREASED);
+      }
     }
   }
 
