@@ -63,6 +63,22 @@ final class CallGraph {
     return Objects.requireNonNull(ownersByMethod.get(method));
   }
 
+  /**
+   * Returns the first class, from the owner of {@code call} up through its superclasses, that
+   * declares the method or is not one of the job's own.
+   */
+  String resolveOwner(MethodInsnNode call) {
+    String owner = call.owner;
+    ClassNode node = classesByName.get(owner);
+    while (node != null
+        && node.methods.stream()
+            .noneMatch(method -> method.name.equals(call.name) && method.desc.equals(call.desc))) {
+      owner = node.superName;
+      node = classesByName.get(owner);
+    }
+    return owner;
+  }
+
   /** Returns the methods that an instruction may run, including inherited and overriding ones. */
   List<MethodNode> listCallees(AbstractInsnNode instruction) {
     List<MethodNode> callees = new ArrayList<>();

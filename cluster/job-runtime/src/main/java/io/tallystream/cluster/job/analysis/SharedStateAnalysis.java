@@ -233,10 +233,11 @@ final class SharedStateAnalysis extends MethodAnalysis {
         case SHARED -> SHARED;
       };
     }
-    if (ThreadLocalBuffers.isThreadLocal(call.owner) && call.name.equals("get")) {
+    String owner = graph.resolveOwner(call);
+    if (ThreadLocalBuffers.isThreadLocal(owner) && call.name.equals("get")) {
       return ThreadLocalBuffers.returnsBuffer(call) ? result : SHARED;
     }
-    String name = call.owner + "." + call.name;
+    String name = owner + "." + call.name;
     String change = "calls %s on an object".formatted(name.replace('/', '.'));
     if (CHANGES_FIRST_ARGUMENT.matcher(name).matches()) {
       checkNotShared(call, receiver, change);

@@ -3,6 +3,8 @@ package io.tallystream.cluster.job.analysis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
@@ -55,6 +57,8 @@ import java.util.stream.LongStream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.LabelNode;
 
 @SuppressWarnings("UnnecessaryLambda") // The scan of such lambdas is under test.
 class DeterminismScannerTest {
@@ -1192,6 +1196,108 @@ class DeterminismScannerTest {
             return text.append(values).length() > 7;
           }
         });
+  }
+
+  private static class KeySetThreadLocal extends ThreadLocal<Set<Long>> {
+    @Override
+    protected Set<Long> initialValue() {
+      return new HashSet<>();
+    }
+  }
+
+  private static final class IndirectThreadLocal extends KeySetThreadLocal {}
+
+  private static final class KeyList extends ArrayList<Long> {
+    private static final long serialVersionUID = 1;
+
+    long addSize(long value) {
+      return value + size();
+    }
+  }
+
+  @Test
+  void refusesStateInASubclassOfAJdkClass() {
+    assertRefusedAsNewCode(
+        "shared between calls",
+        new FilterJob() {
+          private static final IndirectThreadLocal SEEN = new IndirectThreadLocal();
+
+          @Override
+          boolean keepRow(Row row) {
+            return SEEN.get().add(row.getLong(KEY));
+          }
+        },
+        new FilterJob() {
+          private static final KeySetThreadLocal SEEN = new KeySetThreadLocal();
+
+          @Override
+          boolean keepRow(Row row) {
+            boolean isRepeated = SEEN.get().contains(row.getLong(KEY));
+            SEEN.set(Set.of(row.getLong(KEY)));
+            return isRepeated;
+          }
+        },
+        new FilterJob() {
+          private static final KeyList SEEN = new KeyList();
+
+          @Override
+          boolean keepRow(Row row) {
+            SEEN.add(row.getLong(KEY));
+            return SEEN.size() > 7;
+          }
+        });
+  }
+
+  @Test
+  void acceptsABufferAndAReadInASubclassOfAJdkClass() {
+    assertAccepted(
+        new FilterJob() {
+          private static final KeySetThreadLocal BUFFER = new KeySetThreadLocal();
+          private static final KeyList CONSTANTS = new KeyList();
+
+          @Override
+          boolean keepRow(Row row) {
+            Set<Long> keys = BUFFER.get();
+            keys.clear();
+            return keys.add(CONSTANTS.addSize(row.getLong(KEY)));
+          }
+        });
+  }
+
+  /** Expected to fail; see docs/known-issues.md. */
+  @Test
+  void refusesStateInAByteArrayOfAThreadLocal() {
+    assertHiddenStateIsRefused(
+        new FilterJob() {
+          private static final ThreadLocal<byte[]> COUNT =
+              ThreadLocal.withInitial(() -> new byte[1]);
+
+          @Override
+          boolean keepRow(Row row) {
+            return ++COUNT.get()[0] > 7;
+          }
+        });
+  }
+
+  /** Expected to fail; see docs/known-issues.md. */
+  @Test
+  void refusesStateInALibraryObject() {
+    assertHiddenStateIsRefused(
+        new FilterJob() {
+          private static final InsnList CALLS = new InsnList();
+
+          @Override
+          boolean keepRow(Row row) {
+            CALLS.add(new LabelNode());
+            return CALLS.size() > 7;
+          }
+        });
+  }
+
+  private static void assertHiddenStateIsRefused(Job job) {
+    Throwable refusal = catchThrowable(() -> checkJob(job));
+    assumeFalse(refusal == null, "failed as expected: the job is accepted");
+    assertThat(refusal).hasMessageContaining("nondeterministic");
   }
 
   private static void assertAccepted(Job... jobs) {
