@@ -20,3 +20,9 @@ It names the earlier periods with rows that are on no invoice, and the next late
 **Tests.** `InvoiceIT`, `InvoiceHistoryTest` and `regressions/failed_export_prints_next_position.py`. `RecordsIT` and `StoredFormatsIT` invoiced open periods, and now invoice closed ones.
 
 **Cost.** An invoice takes one batch, needs a cluster that publishes, and scans the periods after the latest invoiced one. An export without `--period` is not logged.
+
+**The override.** An independent, model-run test of this fix found that `--ignore-earlier-invoices` led to usage on two invoices: the export still demanded the earlier periods, and a discarded invoice could still be repeated.
+A forced invoice now lists no passed periods, and `InvoiceHistory` omits the invoices that end after its position. `InvoiceHistoryTest` and `regressions/forced_invoice_demands_invoiced_period.py` show it.
+
+**Open.** The first logged invoice, if it has a position, names no earlier period (`known-bugs/first_logged_invoice_omits_closed_period.py`). Release 0.4.0 stored neither its invoices nor its earlier closes.
+Demanding every earlier period would invoice most of them twice, so a fix needs the operator to state the last invoiced period.

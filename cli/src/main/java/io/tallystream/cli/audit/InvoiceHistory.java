@@ -2,6 +2,7 @@ package io.tallystream.cli.audit;
 
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cluster.routes.InvoiceRoutes.Invoice;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +14,18 @@ import java.util.TreeSet;
  * exactly one invoice.
  */
 record InvoiceHistory(List<Invoice> invoices) {
+  /** Omits the discarded invoices, which end after the position of a later forced one. */
+  InvoiceHistory {
+    List<Invoice> validInvoices = new ArrayList<>();
+    for (Invoice invoice : invoices) {
+      if (invoice.forced()) {
+        validInvoices.removeIf(earlier -> earlier.lastBatch() > invoice.afterBatch());
+      }
+      validInvoices.add(invoice);
+    }
+    invoices = List.copyOf(validInvoices);
+  }
+
   /** Returns the invoice that an export with these options repeats. */
   Optional<Invoice> findRepeated(String period, long afterBatch) {
     return findInvoice(period).filter(invoice -> invoice.afterBatch() == afterBatch);

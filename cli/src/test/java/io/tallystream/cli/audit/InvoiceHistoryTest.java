@@ -62,6 +62,20 @@ class InvoiceHistoryTest {
     history.checkNext("2026-05-01", 20);
   }
 
+  @Test
+  void omitsTheInvoicesAfterThePositionOfAForcedOne() {
+    InvoiceHistory history =
+        createHistory(
+            JANUARY,
+            createInvoice("2026-03-01", 5, 9, "2026-02-01"),
+            new Invoice("", "2026-02-01", 5, 12, List.of(), true));
+
+    assertThat(history.findRepeated("2026-01-01", 0)).contains(JANUARY);
+    assertThat(history.findRepeated("2026-03-01", 5)).isEmpty();
+    assertThat(history.findLatestPeriod()).contains("2026-02-01");
+    history.checkNext("2026-03-01", 12);
+  }
+
   private static InvoiceHistory createHistory(Invoice... invoices) {
     return new InvoiceHistory(List.of(invoices));
   }
