@@ -7,3 +7,11 @@
   A dismissal would not do, because an earlier export can still be sent. The values of every billed own id are now compared, also of a reversed one, so a file whose conflicting row was billed with `--bill-anyway` is refused instead of reported as reversed.
 - **Tests.** `CorrectionIdsTest`, `regressions/replace_keeps_corrected_reject.py`, `regressions/reversed_file_keeps_its_correction.py`.
 - **Cost.** Reversing a file with unbilled rows takes one more update of the registry. Later corrections are rejected from feature level 5.
+
+## The first fix took every unbilled id for a reject of the file
+
+- **Found by** an independent, model-run test of that fix.
+- **Symptom.** Reversing a file that reused an id credited the correction of the id's first record. A file with a filtered row in each of 120,000 streams filled the source registry with closed ids, and was not credited.
+- **Fix.** For the ids that a file states itself, `FileRejects` compares the ledger's stored rejects with the file's rows. Only the corrections of equal ones are reversed and closed, and at most 4,096 runs are closed.
+- **Tests.** `regressions/reversal_credits_correction_of_other_record.py`, `regressions/reversal_of_filtered_file_fills_registry.py`, `regressions/reversal_limits_closed_ids.py`.
+- **Cost.** One scan of the stored rejects. A correction whose reject is deleted must be reversed by its id. Above the limit, open rejects must be dismissed first. Closed ids are still never deleted.

@@ -7,3 +7,11 @@
   and is refused if rows were appended or reversed since. With the latest name, the file keeps its ids only if the archive shows every row billed.
 - **Tests.** In `regressions/`: `replace_ignores_missing_batches.py`, `replace_of_rejected_file_bills_nothing.py`, `restore_step_changes_replaced_files.py`, `replacement_bills_one_version.py`.
 - **Cost.** Billing a reversed replacement again needs its latest name, which the refusal prints.
+
+## Two repetitions still dropped appended rows
+
+- **Found by** an independent, model-run test of that fix.
+- **Cause.** A replacement that only added rows kept its name, so the name showed no repetition. After an unknown column had become a field, the file's hash matched none of its registered versions.
+- **Fix.** A replacement that sends under the name that it was given logs its version, and the refusal offers the next name. The file is also hashed without the columns that its entry ignored.
+- **Tests.** `regressions/repeated_appending_replacement_drops_rows.py`, `regressions/repeated_replacement_drops_rows_after_appended_field.py`.
+- **Cost.** One registry key for such a name, which release 0.4.0 ignores, and one more pass over the file.

@@ -70,7 +70,7 @@ final class RecordsReverseCommand implements Callable<Integer> {
       }
       if (result.unknown() > 0) {
         options.printNote(
-            "%d records were not reversed and may be billed, in batches that the archive lacks or under the ids that they had before --billed-rows."
+            "%d records were not reversed and may be billed, in batches that the archive lacks, as corrections, or under the ids that they had before --billed-rows."
                 .formatted(result.unknown()));
       }
       return result.refused() + result.unknown() > 0

@@ -96,7 +96,9 @@ final class InvoiceRegistrar {
     long lastBatch = Math.max(minBatch, ledger.waitForBatch(0));
     // A first invoice with a position follows invoices that release 0.4.0 exported without a log.
     Optional<LocalDate> latestPeriod = history.findLatestPeriod().map(LocalDate::parse);
-    boolean passesPeriods = !overrides.ignoresEarlierInvoices && latestPeriod.map(period::isAfter).orElse(afterBatch == 0);
+    boolean passesPeriods =
+        !overrides.ignoresEarlierInvoices
+            && latestPeriod.map(period::isAfter).orElse(afterBatch == 0);
     return new Invoice(
         outputName.getName(),
         period.toString(),

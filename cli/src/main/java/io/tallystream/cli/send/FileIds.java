@@ -23,23 +23,32 @@ class FileIds implements RecordReverser.Selection {
   private final IdStore acceptedIds;
   private final RecordIdSet ownIds;
   private final RecordIdSet assignedIds;
+  private final FileRejects rejects;
   private final RecordIdSet closedIds = new RecordIdSet();
 
   /**
    * {@code assignedIds} are those of {@code ownIds} that the registry has assigned. Any other one
-   * may be that of a site's future record, so it is never closed.
+   * may be that of a site's future record, so it is never closed. {@code rejects} covers those.
    */
-  FileIds(SourceStore registry, IdStore acceptedIds, RecordIdSet ownIds, RecordIdSet assignedIds) {
+  FileIds(
+      SourceStore registry,
+      IdStore acceptedIds,
+      RecordIdSet ownIds,
+      RecordIdSet assignedIds,
+      FileRejects rejects) {
     this.registry = registry;
     this.acceptedIds = acceptedIds;
     this.ownIds = ownIds;
     this.assignedIds = assignedIds;
+    this.rejects = rejects;
   }
 
   @Override
   public RecordIdSet listIds() {
     RecordIdSet ids = new RecordIdSet();
-    Queue<RecordIdSet> pendingSets = new ArrayDeque<>(List.of(ownIds));
+    ids.addAll(ownIds);
+    Queue<RecordIdSet> pendingSets =
+        new ArrayDeque<>(List.of(ownIds.subtractIds(rejects.listUnmatchedIds())));
     while (!pendingSets.isEmpty()) {
       RecordIdSet next = pendingSets.remove();
       ids.addAll(next);
@@ -85,25 +94,32 @@ class FileIds implements RecordReverser.Selection {
         : acceptedIds.countIds(listIds().subtractIds(found.getAcceptedIds()));
   }
 
-  /**
-   * A billed id has no correction, so closing the corrections of a whole run changes nothing for
-   * it, and keeps the set small.
-   */
-  private RecordIdSet listOpenIds(BilledIds found) {
-    RecordIdSet archivedIds = found.getAcceptedIds();
-    RecordIdSet unbilledIds = found.listUnbilledIds();
-    RecordIdSet correctableIds = new RecordIdSet();
-    archivedIds.listRanges().stream()
+  /** Returns the runs of {@code ids} that contain one of {@code memberIds}. */
+  static RecordIdSet selectRuns(RecordIdSet ids, RecordIdSet memberIds) {
+    RecordIdSet runs = new RecordIdSet();
+    ids.listRanges().stream()
         .filter(
             range ->
-                !unbilledIds
+                !memberIds
                     .listOffsets(
                         range.stream().siteId(),
                         range.stream().streamId(),
                         range.firstSequence(),
                         range.count())
                     .isEmpty())
-        .forEach(correctableIds::addIds);
+        .forEach(runs::addIds);
+    return runs;
+  }
+
+  /**
+   * A billed id has no correction, so closing the corrections of a whole run changes nothing for
+   * it, and keeps the set small.
+   */
+  private RecordIdSet listOpenIds(BilledIds found) {
+    RecordIdSet archivedIds = found.getAcceptedIds();
+    RecordIdSet correctableIds =
+        selectRuns(archivedIds.subtractIds(rejects.getStatedIds()), found.listUnbilledIds());
+    correctableIds.addAll(rejects.listCorrectableRuns(archivedIds));
     RecordIdSet openIds = new RecordIdSet();
     if (!assignedIds.subtractIds(archivedIds).isEmpty()) {
       openIds.addAll(assignedIds);

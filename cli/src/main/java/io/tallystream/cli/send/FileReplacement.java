@@ -60,6 +60,7 @@ final class FileReplacement {
   private final ByteString unfinishedValue;
   private final List<FileEntry> entries;
   private final long batch;
+  private final FileVersion version;
 
   /** The index of the new file's entry, which equals the number of replaced entries. */
   private final int number;
@@ -79,7 +80,11 @@ final class FileReplacement {
               .formatted(originalName));
     }
     batch = target.reverser().waitForEarlierInput();
-    number = entries.size() - (continuesLatestEntry(rows) ? 1 : 0);
+    // A replacement bills the values of every column, also of one that was unknown.
+    List<FileVersion> prefixes =
+        rows.hashPrefixes(entries.get(entries.size() - 1).getVersionsList(), List.of());
+    version = prefixes.get(prefixes.size() - 1);
+    number = entries.size() - (continuesLatestEntry(rows, prefixes) ? 1 : 0);
   }
 
   Declaration createDeclaration() {
@@ -97,8 +102,17 @@ final class FileReplacement {
    * sender came first.
    */
   boolean commitAndReverse(Registration registration, ChunkSpool spool) throws IOException {
+    SourceUpdate.Builder update =
+        registration.update().orElse(SourceUpdate.getDefaultInstance()).toBuilder();
+    if (getNewName().equals(request.sourceName())) {
+      ByteString value = target.registry().readValue(formatVersionKey());
+      if (!value.equals(version.toByteString())) {
+        update.addChanges(
+            SourceCommands.createChange(formatVersionKey(), value, version.toByteString()));
+      }
+    }
     if (number == 0) {
-      return registration.commitUpdate(target.registry());
+      return commitUpdate(registration, update);
     }
     boolean isNew = number == entries.size();
     if (isNew && !request.allowsRejects()) {
@@ -114,8 +128,6 @@ final class FileReplacement {
     FileIds ids = collectIds(replacedEntries);
     BilledIds before = target.reverser().findRecords(ids, batch);
     checkReversible(before, collectIds(entries.subList(firstUnreversedNumber, number)));
-    SourceUpdate.Builder update =
-        registration.update().orElse(SourceUpdate.getDefaultInstance()).toBuilder();
     if (isNew) {
       UnfinishedReplacement unfinished =
           UnfinishedReplacement.newBuilder()
@@ -126,10 +138,7 @@ final class FileReplacement {
           SourceCommands.createChange(unfinishedKey, unfinishedValue, unfinished.toByteString()));
       ids.addClosure(before, update);
     }
-    if (update.getChangesCount() > 0
-        && !new Registration(
-                registration.ids(), Optional.of(update.build()), registration.eviction())
-            .commitUpdate(target.registry())) {
+    if (!commitUpdate(registration, update)) {
       return false;
     }
     RecordReverser.Result result =
@@ -170,42 +179,68 @@ final class FileReplacement {
     return ReplacementNames.formatName(originalName, number);
   }
 
+  private boolean commitUpdate(Registration registration, SourceUpdate.Builder update) {
+    return update.getChangesCount() == 0
+        || new Registration(
+                registration.ids(), Optional.of(update.build()), registration.eviction())
+            .commitUpdate(target.registry());
+  }
+
+  private String formatVersionKey() {
+    return FileKeys.formatReplacingVersionKey(
+        FileRows.deriveNameStream(request.sourceName()).siteId());
+  }
+
+  private String getNextName() {
+    return ReplacementNames.formatName(originalName, entries.size());
+  }
+
   /**
    * Returns whether {@code rows} are sent under the latest name. The command that registered that
-   * name gave an earlier one, so a command that gives the latest is no repetition of it.
+   * name gave an earlier one, or else it has logged its version.
    */
-  private boolean continuesLatestEntry(FileRows rows) throws IOException {
+  private boolean continuesLatestEntry(FileRows rows, List<FileVersion> prefixes)
+      throws IOException {
     FileEntry latest = entries.get(entries.size() - 1);
     FileVersion latestVersion = latest.getVersions(latest.getVersionsCount() - 1);
-    // A replacement bills the values of every column, also of one that was unknown.
-    List<FileVersion> prefixes = rows.hashPrefixes(latest.getVersionsList(), List.of());
-    FileVersion version = prefixes.get(prefixes.size() - 1);
     if (!unfinishedValue.isEmpty()) {
       return version.equals(latestVersion);
     }
+    // The entry's versions leave out the columns that have become fields since.
+    List<FileVersion> ownVersions =
+        List.of(version, rows.hashPrefixes(List.of(), latest.getIgnoredColumnsList()).get(0));
+    boolean hasLatestName = request.sourceName().equals(latest.getSourceName());
     boolean isRepetition =
-        entries.size() > 1
-            && !request.sourceName().equals(latest.getSourceName())
-            && latest.getVersionsList().contains(version);
-    if (isRepetition && !version.equals(latestVersion)) {
+        hasLatestName
+            ? ownVersions.stream()
+                .map(FileVersion::toByteString)
+                .anyMatch(target.registry().readValue(formatVersionKey())::equals)
+            : entries.size() > 1
+                && !request.sourceName().equals(getNextName())
+                && ownVersions.stream().anyMatch(latest.getVersionsList()::contains);
+    if (isRepetition && !ownVersions.contains(latestVersion)) {
       throw createRepetitionRefusal(latest, "rows were appended since");
     }
-    if (!prefixes.contains(latestVersion)) {
+    if (!isRepetition && !prefixes.contains(latestVersion)) {
       return false;
     }
     FileIds ids = collectIds(List.of(latest));
     BilledIds found = target.reverser().findRecords(ids, batch);
     long reversedCount = found.getReversedIds().countIds();
     long billedCount = found.listUnreversedIds().countIds();
-    long unknownCount = ids.countUnknownIds(found);
     if (isRepetition) {
       if (reversedCount > 0) {
         throw createRepetitionRefusal(latest, reversedCount + " of its records are reversed");
       }
-      if (unknownCount > 0) {
+      if (ids.countUnknownIds(found) > 0) {
         throw createRepetitionRefusal(latest, "the archive lacks the batches of its records");
       }
-      return true;
+      if (!version.equals(latestVersion)) {
+        return false;
+      }
+      if (!hasLatestName) {
+        return true;
+      }
     }
     if (reversedCount > 0 && billedCount > 0) {
       throw createRefusal(
@@ -262,13 +297,18 @@ final class FileReplacement {
           0,
           CorrectionIds.CONSECUTIVE_SEQUENCE_COUNT);
     }
-    return new FileIds(target.registry(), target.acceptedIds(), ids, ids);
+    return new FileIds(
+        target.registry(), target.acceptedIds(), ids, ids, new FileRejects(new RecordIdSet()));
   }
 
-  private static MalformedDataException createRepetitionRefusal(FileEntry latest, String change) {
+  private MalformedDataException createRepetitionRefusal(FileEntry latest, String change) {
+    String latestName = latest.getSourceName();
     return createRefusal(
-        "this file has already replaced the earlier one, but %s; give --source-name='%s', without --replace to send only its missing rows, or with --replace to bill exactly this file again"
-            .formatted(change, latest.getSourceName()));
+        "this file has already replaced the earlier one, but %s; give --source-name='%s' without --replace to send only its missing rows, or --source-name='%s' with --replace to bill exactly this file again"
+            .formatted(
+                change,
+                latestName,
+                latestName.equals(request.sourceName()) ? getNextName() : latestName));
   }
 
   private static MalformedDataException createRefusal(String reason) {

@@ -1,10 +1,13 @@
 package io.tallystream.cli.send;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.cli.audit.StoredRejects;
 import io.tallystream.cli.records.ArchivedJob;
 import io.tallystream.cli.records.BilledIds;
 import io.tallystream.cli.records.RecordReverser;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.sources.SourceStore;
@@ -16,10 +19,17 @@ import java.util.function.Consumer;
 public record FileReversal(
     ClusterConfig config, Duration timeout, SourceStore registry, Consumer<String> notes) {
   public RecordReverser.Result reverseFile(SentFile file, RecordReverser reverser, long batch)
-      throws IOException {
+      throws IOException, InterruptedException {
     IdStore acceptedIds = new ClusterIdStore(config, new AcceptedIds(config, null), timeout);
+    FileRejects rejects = new FileRejects(file.getIds().subtractIds(file.getAssignedIds()));
+    new StoredRejects(config, timeout)
+        .visitPages(rejects.getStatedIds(), batch, page -> rejects.addPage(page, file));
+    if (countCorrections(rejects.listForeignIds(), acceptedIds) > 0) {
+      throw new MalformedDataException(
+          "a record with one of the file's ids was rejected with other values than the file has, and then corrected; see 'tally ledger rejects --include-closed' (nothing was reversed)");
+    }
     FileIds ids =
-        new FileIds(registry, acceptedIds, file.getIds(), file.getAssignedIds()) {
+        new FileIds(registry, acceptedIds, file.getIds(), file.getAssignedIds(), rejects) {
           @Override
           public void checkOriginals(Columns originals) {
             file.checkValues(selectRows(originals, file.getIds()));
@@ -27,11 +37,28 @@ public record FileReversal(
         };
     BilledIds before = reverser.findRecords(ids, batch);
     ArchivedJob.describeMissingBatches(before.getMissingBatches()).ifPresent(notes);
+    long unverifiedCount =
+        countCorrections(
+            before.listUnbilledIds().intersectIds(rejects.listUnmatchedIds()), acceptedIds);
+    if (unverifiedCount > 0) {
+      notes.accept(
+          "%d of the file's ids have a correction whose reject is no longer stored, so it may be another record's and stays billed. Find it with 'tally records get', and reverse it by its id."
+              .formatted(unverifiedCount));
+    }
     RecordIdSet skippedIds = file.getSkippedIds();
     long unknownCount =
-        ids.countUnknownIds(before) + skippedIds.countIds() - acceptedIds.countIds(skippedIds);
+        unverifiedCount
+            + ids.countUnknownIds(before)
+            + skippedIds.countIds()
+            - acceptedIds.countIds(skippedIds);
     return RecordReverser.Result.compareLookups(
         before, reverser.reverseRecords(ids, before), file.getIds().countIds(), unknownCount);
+  }
+
+  private static long countCorrections(RecordIdSet ids, IdStore acceptedIds) {
+    return ids.isEmpty()
+        ? 0
+        : CorrectionIds.listPossibleIds(ids).stream().mapToLong(acceptedIds::countIds).sum();
   }
 
   private static Columns selectRows(Columns records, RecordIdSet ids) {

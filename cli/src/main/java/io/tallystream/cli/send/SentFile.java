@@ -3,6 +3,7 @@ package io.tallystream.cli.send;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.MalformedDataException;
@@ -10,6 +11,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.cli.records.ArchivedJob;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.formats.RecordReader;
+import io.tallystream.ledger.audit.RejectExport.AddedField;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.FileEntry;
@@ -116,12 +118,8 @@ public final class SentFile {
    * @param billedRecords ids, and the input fields that each record was billed with
    */
   public void checkValues(Columns billedRecords) {
-    List<Field> fields = billedRecords.getSchema().fields();
-    int idFieldCount = JobSchemas.RECORD_ID_FIELDS.size();
-    int fieldCount = fields.size() - idFieldCount;
-    Columns inputs = new Columns(new Schema(fields.subList(idFieldCount, fields.size())), 0);
-    RowBatch.appendProjection(
-        billedRecords, IntStream.range(idFieldCount, fields.size()).toArray(), inputs);
+    Columns inputs = selectInputs(billedRecords, billedRecords.getSchema().getFieldCount());
+    int fieldCount = inputs.getSchema().getFieldCount();
     long[] hashes = hashRows(inputs, fieldCount);
     for (int row = 0; row < hashes.length; row++) {
       StreamKey stream = StreamKey.fromRow(billedRecords, row);
@@ -132,6 +130,53 @@ public final class SentFile {
                 .formatted(stream.siteId(), stream.streamId(), sequence));
       }
     }
+  }
+
+  /**
+   * Returns for each row of the reject export whether the file has its values under its rejected
+   * id. A reject has no value in the fields that the job has gained since.
+   */
+  boolean[] compareRejects(Columns page) {
+    Columns inputs = selectInputs(page, AddedField.BATCH.getIndex(page) - 1);
+    int streamField = AddedField.STREAM_ID.getIndex(page);
+    int sequenceField = AddedField.SEQUENCE.getIndex(page);
+    boolean[] matches = new boolean[page.getRowCount()];
+    hashesByFieldCount.forEach(
+        (fieldCount, hashesByStream) -> {
+          if (fieldCount > inputs.getSchema().getFieldCount()) {
+            return;
+          }
+          long[] hashes = hashRows(inputs, fieldCount);
+          for (int row = 0; row < hashes.length; row++) {
+            Long2LongMap fileHashes =
+                hashesByStream.get(
+                    new StreamKey(page.getLong(0, row), page.getLong(streamField, row)));
+            matches[row] |=
+                fileHashes != null
+                    && fileHashes.getOrDefault(page.getLong(sequenceField, row), ~hashes[row])
+                        == hashes[row]
+                    && hasNoValuesFrom(inputs, row, fieldCount);
+          }
+        });
+    return matches;
+  }
+
+  private static boolean hasNoValuesFrom(Columns inputs, int row, int firstField) {
+    return IntStream.range(firstField, inputs.getSchema().getFieldCount())
+        .allMatch(
+            field ->
+                inputs.getSchema().getField(field).type() == FieldType.STRING
+                    ? inputs.getUtf8(field, row).length() == 0
+                    : inputs.getLong(field, row) == 0);
+  }
+
+  /** Returns the fields of {@code records} after the id and before {@code endField}. */
+  private static Columns selectInputs(Columns records, int endField) {
+    List<Field> fields = records.getSchema().fields();
+    int idFieldCount = JobSchemas.RECORD_ID_FIELDS.size();
+    Columns inputs = new Columns(new Schema(fields.subList(idFieldCount, endField)), 0);
+    RowBatch.appendProjection(records, IntStream.range(idFieldCount, endField).toArray(), inputs);
+    return inputs;
   }
 
   private void addChunk(RecordReader.Chunk chunk) {

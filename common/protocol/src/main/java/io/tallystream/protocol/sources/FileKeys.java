@@ -48,6 +48,14 @@ public final class FileKeys {
     return UNFINISHED_PREFIX + HEX.toHexDigits(sourceHash);
   }
 
+  /**
+   * Returns the key of the {@code FileVersion} that the latest {@code --replace} sent under the
+   * very name that it was given, from the hash of that name.
+   */
+  public static String formatReplacingVersionKey(long sourceHash) {
+    return "file/replacing-version/" + HEX.toHexDigits(sourceHash);
+  }
+
   public static UnfinishedReplacement parseUnfinished(ByteString value) {
     return ByteStrings.parseMessage(UnfinishedReplacement.parser(), ByteStrings.toSlice(value));
   }

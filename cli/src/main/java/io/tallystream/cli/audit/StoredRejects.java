@@ -1,0 +1,31 @@
+package io.tallystream.cli.audit;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.StreamKey;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads the open rejects, and the corrected and dismissed ones that the ledger still stores. */
+public record StoredRejects(ClusterConfig config, Duration timeout) {
+  /** Passes on pages of the export as of {@code batch} or later, which cover {@code ids}. */
+  public void visitPages(RecordIdSet ids, long batch, Consumer<Columns> consumer)
+      throws IOException, InterruptedException {
+    List<Long> siteIds = ids.listStreams().stream().map(StreamKey::siteId).distinct().toList();
+    if (siteIds.isEmpty()) {
+      return;
+    }
+    LedgerConnection ledger = new LedgerConnection(config, timeout);
+    ledger.waitUntilVisible(batch);
+    String filter = siteIds.size() == 1 ? "&site_id=" + siteIds.get(0) : "";
+    try (LedgerConnection.RowSource source =
+        ledger.openRows("/v1/rejects?include_closed=1" + filter)) {
+      for (Columns page = new Columns(source.schema(), 0); source.readPage(page); page.clear()) {
+        consumer.accept(page);
+      }
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.tallystream.cli.send;
+
+import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.ledger.audit.RejectExport.AddedField;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.StreamKey;
+
+/**
+ * The stored rejects under the ids that a file's rows state. Another record may have used such an
+ * id first, so a reject and its correction belong to the file only if the values are equal.
+ */
+final class FileRejects {
+  /** The closed corrections of each run take about 480 bytes of the source registry, for good. */
+  private static final int MAX_CLOSED_RUN_COUNT = 4096;
+
+  private final RecordIdSet statedIds;
+  private final RecordIdSet matchingIds = new RecordIdSet();
+  private final RecordIdSet openMatchingIds = new RecordIdSet();
+  private final RecordIdSet differingIds = new RecordIdSet();
+
+  FileRejects(RecordIdSet statedIds) {
+    this.statedIds = statedIds;
+  }
+
+  /** Compares a page of the reject export with {@code file}. */
+  void addPage(Columns page, SentFile file) {
+    int reasonField = AddedField.BATCH.getIndex(page) - 1;
+    boolean[] matches = file.compareRejects(page);
+    for (int row = 0; row < page.getRowCount(); row++) {
+      StreamKey stream =
+          new StreamKey(
+              page.getLong(0, row), page.getLong(AddedField.STREAM_ID.getIndex(page), row));
+      long sequence = page.getLong(AddedField.SEQUENCE.getIndex(page), row);
+      if (statedIds.containsId(stream, sequence)
+          && !CorrectionIds.isReusedId(page.getString(reasonField, row))) {
+        (matches[row] ? matchingIds : differingIds).addIds(stream, sequence, 1);
+        if (matches[row]
+            && page.getString(AddedField.RESOLUTION.getIndex(page), row).equals("open")) {
+          openMatchingIds.addIds(stream, sequence, 1);
+        }
+      }
+    }
+  }
+
+  RecordIdSet getStatedIds() {
+    return statedIds;
+  }
+
+  /** Returns the stated ids that no stored reject proves to be rejected rows of the file. */
+  RecordIdSet listUnmatchedIds() {
+    return statedIds.subtractIds(matchingIds);
+  }
+
+  /** Returns the stated ids under which only another record is rejected. */
+  RecordIdSet listForeignIds() {
+    return differingIds.subtractIds(matchingIds);
+  }
+
+  /**
+   * Returns the runs of the stated ids in {@code archivedIds} whose corrections are to be closed.
+   * Above the limit, those are only the runs with an open reject.
+   */
+  RecordIdSet listCorrectableRuns(RecordIdSet archivedIds) {
+    RecordIdSet candidateIds = archivedIds.intersectIds(statedIds).subtractIds(listForeignIds());
+    RecordIdSet runs = FileIds.selectRuns(candidateIds, matchingIds);
+    if (runs.countIntervals() > MAX_CLOSED_RUN_COUNT) {
+      runs = FileIds.selectRuns(candidateIds, openMatchingIds);
+    }
+    if (runs.countIntervals() > MAX_CLOSED_RUN_COUNT) {
+      throw new MalformedDataException(
+          "the file has open rejects in %d runs of consecutive ids, and the limit is %d; run 'tally ledger dismiss' for them, send no export of them, and repeat the command"
+              .formatted(runs.countIntervals(), MAX_CLOSED_RUN_COUNT));
+    }
+    return runs;
+  }
+}
