@@ -47,12 +47,12 @@ public final class ArchiveRoutes {
         "PUT",
         "/v1/archive/pause",
         Access.ADMIN,
-        createHandler.apply((archive, request) -> archive.setPaused(true)));
+        createHandler.apply((archive, request) -> archive.runRequest(/* needsConfirmedLog= */ false, () -> archive.setPaused(true))));
     routes.addRoute(
         "PUT",
         "/v1/archive/resume",
         Access.ADMIN,
-        createHandler.apply((archive, request) -> archive.setPaused(false)));
+        createHandler.apply((archive, request) -> archive.runRequest(/* needsConfirmedLog= */ true, () -> archive.setPaused(false))));
   }
 
   private static ArchiveController.Result enableArchive(
@@ -63,7 +63,7 @@ public final class ArchiveRoutes {
     } catch (IllegalArgumentException invalid) {
       return new ArchiveController.Result(false, String.valueOf(invalid.getMessage()));
     }
-    return archive.enableArchive(url);
+    return archive.runRequest(/* needsConfirmedLog= */ true, () -> archive.enableArchive(url));
   }
 
   private static HttpResponse createResponse(

@@ -191,6 +191,25 @@ public final class ArchiveController {
             : archive.getFenceReason());
   }
 
+  /**
+   * Runs an operator's {@code request}, unless the resolution of a fork could undo its result.
+   *
+   * @param needsConfirmedLog whether the request is done only once the log has been compared with
+   *     the ledger, since an old log may already have the requested state
+   */
+  public Result runRequest(boolean needsConfirmedLog, Supplier<Result> request) {
+    if (context.metadata().getTimeline().isForked()) {
+      return new Result(
+          false,
+          "the history has forked, so the archive was not changed; run 'tally cluster resolve-fork', and repeat the command");
+    }
+    if (haltCondition.getAsBoolean()) {
+      return Result.PENDING;
+    }
+    Result result = request.get();
+    return result.done() && needsConfirmedLog && !isLogConfirmed() ? Result.PENDING : result;
+  }
+
   public Result enableArchive(String url) {
     if (url.equals(archive.getUrl())) {
       return archive.isPaused() || !archive.getFenceReason().isEmpty()
