@@ -40,7 +40,7 @@ final class ExportOptions {
         summary.publishedBatch());
     if (summary.excludedCount() > 0) {
       progress.printf(
-          "%s: %d records whose id another record has, or that were corrected or dismissed; do not send them.%n",
+          "%s: %d records whose id another record has, that were corrected, dismissed or reversed, or that are source errors; do not send them.%n",
           outputDirectory.resolve(RecordExporter.EXCLUDED_FILE), summary.excludedCount());
     }
 
@@ -53,6 +53,13 @@ final class ExportOptions {
       progress.printf(
           "%s: %d rejects of those batches.%n",
           outputDirectory.resolve(RecordExporter.REJECTS_FILE), summary.rejectCount());
+    }
+    if (summary.reversalCount() > 0) {
+      progress.printf(
+          "%s: the ids of %d records up to batch %d that a later batch reverses; repeat their `tally records reverse` or `tally send --replace`.%n",
+          outputDirectory.resolve(RecordExporter.REVERSALS_FILE),
+          summary.reversalCount(),
+          summary.publishedBatch());
     }
 
     for (IntervalSet.Interval batches : summary.unlistedBatches()) {

@@ -33,6 +33,8 @@ final class FieldNames {
   private final Map<Integer, String> similarNamesByField = new HashMap<>();
 
   private boolean rejectExport;
+  private boolean strict;
+  private @Nullable String lastUnknownName;
   private long unknownNameCount;
   private int namedFieldCount;
 
@@ -89,6 +91,12 @@ final class FieldNames {
   }
 
   void markUnknown(String name) {
+    if (name.equals(RecordReader.STRICT_MARKER_FIELD)
+        || name.equals(FormulaEscape.markColumnName(RecordReader.STRICT_MARKER_FIELD))) {
+      strict = true;
+      return;
+    }
+    lastUnknownName = name;
     unknownNameCount++;
     for (int fieldIndex = firstAddedField; fieldIndex < firstOmissibleField; fieldIndex++) {
       if (NameSimilarity.isSimilar(name, schema.getField(fieldIndex).name())) {
@@ -142,8 +150,13 @@ final class FieldNames {
                     : "; found the unknown field " + FieldValues.quoteText(unknownName)));
       }
     }
+    if (strict && lastUnknownName != null) {
+      throw new MalformedDataException(
+          "the job lacks the exported field %s; repeat the 'tally job upgrade' that appended it, or remove that column to bill the records without it"
+              .formatted(FieldValues.quoteText(lastUnknownName)));
+    }
     for (int fieldIndex = 0;
-        unknownName != null && fieldIndex < firstOmissibleField;
+        !strict && unknownName != null && fieldIndex < firstOmissibleField;
         fieldIndex++) {
       // Input that was valid before an upgrade added a field stays valid, unless a name is similar.
       String misspelling =

@@ -27,6 +27,9 @@ public final class RecordReader {
   /** The site id and stream id of records that have none; see {@link #allowMissingIds}. */
   public static final long NO_ID = FieldNames.OMITTED;
 
+  /** Input with this field is refused if it has any other field that the schema lacks. */
+  public static final String STRICT_MARKER_FIELD = "tallystream_strict";
+
   public static final int MAX_CHUNK_STRING_BYTES = 32 << 20;
   private static final int MAX_CHUNK_CELL_COUNT = 6 << 20;
 

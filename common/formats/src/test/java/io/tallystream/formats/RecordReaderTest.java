@@ -24,6 +24,17 @@ class RecordReaderTest {
   }
 
   @Test
+  void refusesUnknownFieldOnlyWithStrictMarker() throws IOException {
+    String header = "site_id,stream_id,sequence,volume,";
+    assertThatThrownBy(() -> openReader(header + "fee,'tallystream_strict\n1,1,0,7,5,\"\""))
+        .hasMessageContaining("the job lacks the exported field \"fee\"");
+    for (String suffix : List.of("fee\n1,1,0,7,5", "'tallystream_strict\n1,1,0,7,\"\"")) {
+      assertThat(openReader(header + suffix).readChunk(10, 10).runs())
+          .containsExactly(new Run(1, 1, 0, 0, 1));
+    }
+  }
+
+  @Test
   void refusesIncompleteId() {
     assertThatThrownBy(() -> openReader("site_id,volume\n1,7").readChunk(10, 10))
         .hasMessageStartingWith("line 2: missing stream_id, sequence");

@@ -3,6 +3,7 @@ package io.tallystream.cluster.recovery;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
+import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.engine.BlockRecords;
 import io.tallystream.formats.RowWriter;
@@ -22,13 +23,14 @@ import java.util.Map;
 
 /**
  * Exports the unpublished records of the workers' blocks, so that sending them bills each usage
- * once. A record whose id belongs to another one, or whose correction exists, is written
- * separately.
+ * once. A record whose id belongs to another one, or that was corrected, dismissed or reversed, is
+ * written separately, as is a source error.
  */
 final class BlockExporter {
   private static final String CORRECTED_REASON = "corrected";
   private static final String PARTLY_CORRECTED_REASON = "partly_corrected";
   private static final String DISMISSED_REASON = "dismissed";
+  private static final String REVERSED_REASON = "reversed";
 
   // A candidate for a repeated id is the record's hash, with one of these ranks in its low bits.
   private static final int REJECTED_RANK = 0;
@@ -51,6 +53,8 @@ final class BlockExporter {
   private final RecordIdSet writtenRepeatedIds = new RecordIdSet();
   private final Map<StreamKey, Long2LongMap> candidatesByStream = new HashMap<>();
   private final RecordIdSet dismissedIds;
+  private final RecordIdSet reversedIds;
+  private final RecordIdSet writtenSourceErrorIds = new RecordIdSet();
   private List<PartialCorrections> partialCorrections = List.of();
   private long recordCount;
   private long excludedCount;
@@ -59,7 +63,9 @@ final class BlockExporter {
       JobSchemas schemas,
       PublishedInput published,
       AbandonedBatches abandoned,
+      RecordIdSet reversedIds,
       BlockSource source) {
+    this.reversedIds = reversedIds;
     this.schemas = schemas;
     this.published = published;
     this.abandoned = abandoned;
@@ -126,7 +132,14 @@ final class BlockExporter {
     RecordIdSet awaitedIds =
         published.getAwaitedIds(
             new IntervalSet.Interval(index, index + 1).toBlockInterval(segment));
-    Columns rows = BlockRecords.decodeRecords(block, schemas).rows();
+    BlockRecords records = BlockRecords.decodeRecords(block, schemas);
+    if (records.skippedFieldCount() > 0) {
+      throw new ClusterException(
+          ("block %d of segment %s has %d appended fields that no readable metadata log or schema-version file names, so the export is incomplete;"
+                  + " copy a worker's intact schema-version file into the data directory of another worker, and export again")
+              .formatted(index, segment, records.skippedFieldCount()));
+    }
+    Columns rows = records.rows();
     for (int row = 0; row < rows.getRowCount(); row++) {
       StreamKey stream = StreamKey.fromRow(rows, row);
       long sequence = rows.getLong(RecordIdSet.SEQUENCE_FIELD, row);
@@ -177,7 +190,8 @@ final class BlockExporter {
 
   private void writeBlock(ByteSlice block, RowWriter recordWriter, RowWriter excludedWriter)
       throws IOException {
-    Columns rows = BlockRecords.decodeRecords(block, schemas).rows();
+    BlockRecords decoded = BlockRecords.decodeRecords(block, schemas);
+    Columns rows = decoded.rows();
     Columns records = new Columns(rows.getSchema(), rows.getRowCount());
     Columns excluded = new Columns(rows.getSchema(), 0);
     for (int row = 0; row < rows.getRowCount(); row++) {
@@ -199,6 +213,9 @@ final class BlockExporter {
       if (reason.isEmpty()) {
         reason = getClosedRejectReason(stream, sequence);
       }
+      if (reason.isEmpty() && reversedIds.containsId(stream, sequence)) {
+        reason = REVERSED_REASON;
+      }
       if (reason.isEmpty()) {
         records.appendRow(rows, row);
       } else {
@@ -207,10 +224,30 @@ final class BlockExporter {
             rows.getSchema().getFieldCount() - 1, excluded.getRowCount() - 1, reason);
       }
     }
+    appendSourceErrors(decoded.sourceErrors(), excluded);
     recordWriter.writeRows(records);
     excludedWriter.writeRows(excluded);
     recordCount += records.getRowCount();
     excludedCount += excluded.getRowCount();
+  }
+
+  /** Appends each unpublished row of {@code sourceErrors} once, even if it was resent. */
+  private void appendSourceErrors(Columns sourceErrors, Columns excluded) {
+    for (int row = 0; row < sourceErrors.getRowCount(); row++) {
+      StreamKey stream = StreamKey.fromRow(sourceErrors, row);
+      long sequence = sourceErrors.getLong(RecordIdSet.SEQUENCE_FIELD, row);
+      if (published.containsId(stream, sequence)
+          || writtenSourceErrorIds.containsId(stream, sequence)) {
+        continue;
+      }
+      writtenSourceErrorIds.addIds(stream, sequence, 1);
+      excluded.appendRow(sourceErrors, row);
+      String reason = getClosedRejectReason(stream, sequence);
+      if (!reason.isEmpty()) {
+        excluded.setString(
+            excluded.getSchema().getFieldCount() - 1, excluded.getRowCount() - 1, reason);
+      }
+    }
   }
 
   /** Returns how the reject of this record was closed, or an empty string. */

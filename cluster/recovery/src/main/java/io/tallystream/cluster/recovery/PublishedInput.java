@@ -1,16 +1,20 @@
 package io.tallystream.cluster.recovery;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.api.data.Columns;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.ReversalCommands;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.DeferredBlock;
+import io.tallystream.protocol.proto.Reversal;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -19,6 +23,7 @@ final class PublishedInput {
   private final Metadata metadata;
   private final SegmentBlocks unpublishedBlocks = new SegmentBlocks();
   private final RecordIdSet unpublishedIds = new RecordIdSet();
+  private final RecordIdSet laterReversedIds = new RecordIdSet();
   private final Map<BlockInterval, ByteString> awaitedRunsByBlock = new HashMap<>();
 
   PublishedInput(Metadata metadata, long publishedBatch) {
@@ -31,6 +36,16 @@ final class PublishedInput {
         batch++) {
       BatchPlan plan = metadata.getPlan(batch);
       plan.getRangesList().forEach(range -> unpublishedBlocks.addBlocks(range.getBlocks()));
+      for (Reversal reversal : ReversalCommands.listReversals(metadata.getHeader(batch))) {
+        Columns rows = ReversalCommands.decodeRecords(reversal);
+        BitSet repeatedRows = ReversalCommands.getRepeatedRows(reversal);
+        for (int row = 0; row < rows.getRowCount(); row++) {
+          if (!repeatedRows.get(row)) {
+            laterReversedIds.addIds(
+                StreamKey.fromRow(rows, row), rows.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1);
+          }
+        }
+      }
       RunList runs = RunList.decodeRuns(plan.getManifest().getAcceptedRuns());
       for (int run = 0; run < runs.getRunCount(); run++) {
         unpublishedIds.addIds(
@@ -44,6 +59,13 @@ final class PublishedInput {
         .getPending()
         .getRanges()
         .forEach(range -> unpublishedBlocks.addBlocks(range.toBlockInterval()));
+  }
+
+  /**
+   * Returns the ids of the published records that a batch after {@code publishedBatch} reverses.
+   */
+  RecordIdSet collectAbandonedReversals() {
+    return laterReversedIds.subtractIds(unpublishedIds);
   }
 
   /** Returns whether the outcome of every record of a block is published. */

@@ -12,6 +12,7 @@ import io.tallystream.coordinator.logcopy.CommittedLog;
 import io.tallystream.coordinator.logcopy.ReplicatedMetadata;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.TimelineView;
+import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RowWriter;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.ledger.audit.AuditSchemas;
@@ -27,6 +28,7 @@ import io.tallystream.protocol.membership.MembershipFile;
 import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.proto.TimelineUpdate;
 import io.tallystream.protocol.proto.WorkerMember;
+import io.tallystream.protocol.schema.SchemaTracker;
 import io.tallystream.protocol.schema.SchemaVersions;
 import io.tallystream.runtime.process.OverlayDisk;
 import io.tallystream.runtime.security.OwnerOnlyFiles;
@@ -54,6 +56,7 @@ public final class RecordExporter {
   public static final String REJECTS_FILE = "abandoned-rejects.csv";
   public static final String IDS_FILE = "abandoned-ids.csv";
   public static final String EXCLUDED_FILE = "excluded-records.csv";
+  public static final String REVERSALS_FILE = "abandoned-reversals.csv";
 
   /**
    * What was written.
@@ -62,6 +65,7 @@ public final class RecordExporter {
    * @param publishedTime the plan time of that batch, if it is known
    * @param abandonedIdCount the records of abandoned batches, whether or not a worker still has
    *     them
+   * @param reversalCount the records up to {@code publishedBatch} that a later batch reverses
    * @param unlistedBatches the abandoned batches that no audit trail has, so that their ids are
    *     unknown
    */
@@ -72,6 +76,7 @@ public final class RecordExporter {
       long excludedCount,
       long rejectCount,
       long abandonedIdCount,
+      long reversalCount,
       List<IntervalSet.Interval> unlistedBatches) {}
 
   private final ClusterConfig config;
@@ -82,6 +87,9 @@ public final class RecordExporter {
   private final long coordinatorBatch;
   private final AbandonedBatches abandoned;
 
+  /** Includes the closed ids of reversed files, whose remaining rows must not be billed either. */
+  private final RecordIdSet reversedIds = new RecordIdSet();
+
   /** Those of the configuration file, of the log and of an abandoned history. */
   private final Map<String, WorkerMember> workersByName = new LinkedHashMap<>();
 
@@ -91,10 +99,8 @@ public final class RecordExporter {
     this.afterBatch = afterBatch;
     Metadata coordinatorLog = readCoordinatorLog(config);
     Metadata latestLog = readLatestLog(config, coordinatorLog);
-    schemas =
-        SchemaVersions.applyVersion(
-            JobLoader.loadJob(config.job()).getSchemas(),
-            latestLog.getJobRegistry().findSchemas().orElseGet(SchemaVersion::getDefaultInstance));
+    reversedIds.addAll(latestLog.getReversedIds().getIds());
+    reversedIds.addAll(latestLog.getSourceRegistry().getClosedIds());
     coordinatorBatch = coordinatorLog.getIntentBatch();
     // Restored coordinators still have the plans that the latest log has released.
     metadata =
@@ -103,7 +109,6 @@ public final class RecordExporter {
                 .isPresent()
             ? coordinatorLog
             : latestLog;
-    abandoned = new AbandonedBatches(schemas.getRejectSchema());
     workersByName.putAll(Members.mergeWorkers(config.spec(), metadata.getMembership()));
     for (Path directory :
         listDirectories(config, config.spec().nodes().stream().map(NodeSpec::name))) {
@@ -113,6 +118,30 @@ public final class RecordExporter {
             .forEach(worker -> workersByName.putIfAbsent(worker.getName(), worker));
       }
     }
+    schemas =
+        SchemaVersions.applyVersion(
+            JobLoader.loadJob(config.job()).getSchemas(), readWidestSchema(latestLog));
+    abandoned = new AbandonedBatches(schemas.getRejectSchema());
+  }
+
+  /** A node stores a schema before any data that uses it, and may outlive every log that has it. */
+  private SchemaVersion readWidestSchema(Metadata latestLog) throws IOException {
+    SchemaVersion widest =
+        latestLog.getJobRegistry().findSchemas().orElseGet(SchemaVersion::getDefaultInstance);
+    for (Path directory :
+        listDirectories(
+            config,
+            Stream.concat(workersByName.keySet().stream(), streamNames(config, Role.LEDGER)))) {
+      try (OverlayDisk disk = new OverlayDisk(directory)) {
+        SchemaVersion stored = new SchemaTracker(disk).getVersion();
+        if (stored.getInputFieldsCount() > widest.getInputFieldsCount()
+            || (stored.getInputFieldsCount() == widest.getInputFieldsCount()
+                && stored.getNumber() > widest.getNumber())) {
+          widest = stored;
+        }
+      }
+    }
+    return widest;
   }
 
   /** Returns whether a leader's {@code epoch} belongs to a later timeline than the stored log. */
@@ -160,10 +189,15 @@ public final class RecordExporter {
     OwnerOnlyFiles.createDirectories(outputDirectory);
     long auditedBatch = readAuditTrails(outputDirectory, afterBatch.orElse(Long.MAX_VALUE));
     long publishedBatch = afterBatch.orElse(auditedBatch);
-    BlockExporter blocks = exportBlocks(publishedBatch, outputDirectory);
+    PublishedInput published = new PublishedInput(metadata, publishedBatch);
+    BlockExporter blocks = exportBlocks(published, outputDirectory);
     abandoned.removeCorrectedIds(blocks::isCorrected);
-    writeIds(outputDirectory.resolve(IDS_FILE), abandoned.getIds());
-    for (String name : List.of(RECORDS_FILE, EXCLUDED_FILE, REJECTS_FILE, IDS_FILE, ".")) {
+    RecordIdSet abandonedIds = abandoned.getIds().subtractIds(reversedIds);
+    writeIds(outputDirectory.resolve(IDS_FILE), abandonedIds);
+    RecordIdSet reversals = published.collectAbandonedReversals();
+    writeIds(outputDirectory.resolve(REVERSALS_FILE), reversals);
+    for (String name :
+        List.of(RECORDS_FILE, EXCLUDED_FILE, REJECTS_FILE, IDS_FILE, REVERSALS_FILE, ".")) {
       try (FileChannel channel = FileChannel.open(outputDirectory.resolve(name))) {
         channel.force(true);
       }
@@ -177,7 +211,8 @@ public final class RecordExporter {
         blocks.getRecordCount(),
         blocks.getExcludedCount(),
         abandoned.getRejectCount(),
-        abandoned.getIds().countIds(),
+        abandonedIds.countIds(),
+        reversals.countIds(),
         abandoned.listUnlistedBatches(metadata.getIntentBatch()));
   }
 
@@ -260,12 +295,17 @@ public final class RecordExporter {
     }
   }
 
-  private BlockExporter exportBlocks(long publishedBatch, Path outputDirectory) throws IOException {
+  private BlockExporter exportBlocks(PublishedInput published, Path outputDirectory)
+      throws IOException {
     BlockExporter exporter =
-        new BlockExporter(
-            schemas, new PublishedInput(metadata, publishedBatch), abandoned, this::visitBlocks);
-    List<Field> fields = schemas.getRejectSchema().fields();
-    Schema recordSchema = new Schema(fields.subList(0, fields.size() - 1));
+        new BlockExporter(schemas, published, abandoned, reversedIds, this::visitBlocks);
+    List<Field> fields = new ArrayList<>(schemas.getRejectSchema().fields());
+    fields.remove(fields.size() - 1);
+    if (schemas.inputSchema().fields().stream().anyMatch(Field::added)) {
+      // The marker replaces the column of the empty reason.
+      fields.add(Field.ofString(RecordReader.STRICT_MARKER_FIELD));
+    }
+    Schema recordSchema = new Schema(fields);
     try (OutputStream recordsFile = Files.newOutputStream(outputDirectory.resolve(RECORDS_FILE));
         OutputStream excludedFile = Files.newOutputStream(outputDirectory.resolve(EXCLUDED_FILE))) {
       RowWriter records = TextFormat.CSV.openRoundTripWriter(recordsFile, recordSchema);

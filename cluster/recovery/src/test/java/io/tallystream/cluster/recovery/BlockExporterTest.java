@@ -1,6 +1,7 @@
 package io.tallystream.cluster.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
@@ -23,6 +24,7 @@ import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.ReversalCommands;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.SegmentId;
@@ -38,6 +40,7 @@ import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.QuarantinedRecord;
 import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.protocol.proto.TimelineMark;
+import io.tallystream.protocol.site.Placeholder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -65,6 +68,7 @@ class BlockExporterTest {
   private final Metadata metadata = new Metadata();
   private AbandonedBatches abandoned = new AbandonedBatches(SCHEMAS.getRejectSchema());
   private final List<ByteSlice> blocks = new ArrayList<>();
+  private final RecordIdSet reversedIds = new RecordIdSet();
   private final Set<Integer> deletedIndexes = new HashSet<>();
 
   @Test
@@ -302,6 +306,54 @@ class BlockExporterTest {
     assertThat(ids.containsId(new StreamKey(1, 1), 0)).isTrue();
   }
 
+  @Test
+  void excludesReversedRecord() throws IOException {
+    planBlock(addBlock(1, 0, 10, 11));
+    reversedIds.addIds(new StreamKey(1, 1), 0, 1);
+    assertExport(0, List.of("1,1,1,11,"), List.of("1,1,0,10,reversed"));
+  }
+
+  @Test
+  void listsOnlyLaterReversalsOfPublishedRecords() {
+    planBlock(addBlock(1, 0, 10));
+    planBlock(addBlock(1, 1, 11));
+    Columns rows = BlockRecords.decodeRecords(blocks.get(0), SCHEMAS).rows();
+    rows.appendRow(BlockRecords.decodeRecords(blocks.get(1), SCHEMAS).rows(), 0);
+    metadata.applyEntry(
+        Metadata.encodeEntry(
+            MetadataEntry.newBuilder()
+                .setAllocation(
+                    BatchAllocation.newBuilder()
+                        .setPreviousPlanHash(metadata.getLastHeader().getPlanHash())
+                        .addCommands(ReversalCommands.createCommand("reversal", rows, 0)))));
+
+    assertThat(new PublishedInput(metadata, 1).collectAbandonedReversals().listRanges())
+        .containsExactly(new RecordIdSet.Range(new StreamKey(1, 1), 0, 1));
+    assertThat(new PublishedInput(metadata, 3).collectAbandonedReversals().listRanges()).isEmpty();
+  }
+
+  @Test
+  void listsEachUnpublishedSourceErrorOnce() throws IOException {
+    planBlock(addEncodedBlock(1, 0, 1, new Placeholder("published").encodeBody()));
+    addEncodedBlock(1, 0, 1, new Placeholder("published").encodeBody());
+    addEncodedBlock(1, 1, 1, new Placeholder("invalid").encodeBody());
+    addEncodedBlock(1, 1, 1, new Placeholder("invalid").encodeBody());
+    addEncodedBlock(1, 2, 1, new Placeholder("").encodeBody());
+    assertExport(1, List.of(), List.of("1,1,1,0,source_error: invalid"));
+  }
+
+  @Test
+  void refusesBlockWithUnknownAppendedField() {
+    Columns rows =
+        new Columns(Schema.of(AMOUNT, Field.ofInteger("fee").asOptional().withAdded(true)), 1);
+    rows.setLong(1, rows.addRows(1), 5);
+    ByteWriter body = new ByteWriter(0);
+    rows.writeRows(0, 1, body);
+    addEncodedBlock(1, 0, 1, body.asSlice());
+    assertThatThrownBy(() -> assertExport(0, List.of(), List.of()))
+        .hasMessageContaining("1 appended fields");
+  }
+
   private StoredAudit.Visitor createVisitor() throws IOException {
     return abandoned.createVisitor(createNullWriter());
   }
@@ -311,11 +363,15 @@ class BlockExporterTest {
     for (long amount : amounts) {
       rows.setLong(0, rows.addRows(1), amount);
     }
-    RunList runs = new RunList();
-    runs.addRun(1, streamId, firstSequence, amounts.length, 0);
     ByteWriter body = new ByteWriter(0);
     rows.writeRows(0, amounts.length, body);
-    blocks.add(new Block(ByteStrings.toSlice(runs.encodeRuns()), body.asSlice()).encodeBlock());
+    return addEncodedBlock(streamId, firstSequence, amounts.length, body.asSlice());
+  }
+
+  private int addEncodedBlock(long streamId, long firstSequence, int recordCount, ByteSlice body) {
+    RunList runs = new RunList();
+    runs.addRun(1, streamId, firstSequence, recordCount, 0);
+    blocks.add(new Block(ByteStrings.toSlice(runs.encodeRuns()), body).encodeBlock());
     return blocks.size() - 1;
   }
 
@@ -363,6 +419,7 @@ class BlockExporterTest {
         SCHEMAS,
         new PublishedInput(metadata, publishedBatch),
         abandoned,
+        reversedIds,
         visitor -> {
           for (int index = 0; index < blocks.size(); index++) {
             if (!deletedIndexes.contains(index)) {

@@ -47,12 +47,16 @@ public final class ArchiveRoutes {
         "PUT",
         "/v1/archive/pause",
         Access.ADMIN,
-        createHandler.apply((archive, request) -> archive.runRequest(/* needsConfirmedLog= */ false, () -> archive.setPaused(true))));
+        createHandler.apply(
+            (archive, request) ->
+                archive.runRequest(/* needsConfirmedLog= */ false, () -> archive.setPaused(true))));
     routes.addRoute(
         "PUT",
         "/v1/archive/resume",
         Access.ADMIN,
-        createHandler.apply((archive, request) -> archive.runRequest(/* needsConfirmedLog= */ true, () -> archive.setPaused(false))));
+        createHandler.apply(
+            (archive, request) ->
+                archive.runRequest(/* needsConfirmedLog= */ true, () -> archive.setPaused(false))));
   }
 
   private static ArchiveController.Result enableArchive(

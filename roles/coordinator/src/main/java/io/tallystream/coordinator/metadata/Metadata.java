@@ -214,6 +214,10 @@ public final class Metadata {
     return timeline;
   }
 
+  public ReversedIds getReversedIds() {
+    return reversedIds;
+  }
+
   public SourceRegistry getSourceRegistry() {
     return sources;
   }

@@ -54,6 +54,11 @@ public final class ReversedIds {
     return command.toBuilder().setPayload(planned.toByteString()).build();
   }
 
+  /** Returns the ids of every planned reversal. The caller must not change the set. */
+  public RecordIdSet getIds() {
+    return ids;
+  }
+
   public void writeSnapshot(MetadataSnapshot.Builder snapshot) {
     if (encodedIds == null) {
       encodedIds = ids.encodeRuns();
