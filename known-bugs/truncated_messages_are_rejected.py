@@ -1,4 +1,4 @@
-"""J12, its second part. A source has fetched 100 records without ids and is paused before a worker gets them. The broker loses those messages in a power loss, and
+"""A source has fetched 100 records without ids and is paused before a worker gets them. The broker loses those messages in a power loss, and
 stores 100 new ones at their offsets, which a second source bills. The first source then sends its records, and they are rejected as `offset_not_admitted` instead of billed.
 
 --control kills the broker without truncating its log."""

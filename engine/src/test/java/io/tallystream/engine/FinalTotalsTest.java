@@ -283,7 +283,7 @@ class FinalTotalsTest {
     assertThat(tester.getLedgerRows()).containsExactly(createRow("a", 1, 50));
   }
 
-  /** Expected to fail; see docs/known-issues.md. */
+  /** Expected to fail; see the known issues in README.md. */
   @Test
   void billsOnlyTheIncreaseOfACounterThatWasEvictedWithoutOutput() {
     Pipeline pipeline = createCounterPipeline(100);

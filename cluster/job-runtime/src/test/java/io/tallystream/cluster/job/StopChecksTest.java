@@ -42,7 +42,7 @@ class StopChecksTest {
     assertThat(isStopped("loop", false)).isFalse();
   }
 
-  /** Expected to fail; see docs/known-issues.md. */
+  /** Expected to fail; see the known issues in README.md. */
   @Test
   void stopsALoopInsideTheJdk() throws Exception {
     assumeTrue(isStopped("regex", true), "failed as expected: the match ran to its end");

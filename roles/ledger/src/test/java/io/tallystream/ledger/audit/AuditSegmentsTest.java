@@ -83,7 +83,7 @@ class AuditSegmentsTest {
     }
   }
 
-  /** Expected to fail; see docs/known-issues.md. */
+  /** Expected to fail; see the known issues in README.md. */
   @Test
   void retainsEveryBatchIfEachHasARejectedRecord() throws IOException {
     rejectInterval = 1;
