@@ -143,11 +143,12 @@ def parse_receiver(receiver: str) -> tuple[str, int]:
 
 
 def raise_if_from_signal_handler(problem: OSError) -> None:
-    """A handler's TimeoutError differs from a socket's only in the module that raised it."""
-    *_, (frame, _) = traceback.walk_tb(problem.__traceback__)
-    module_name = frame.f_globals.get("__name__", "").partition(".")[0]
-    if frame.f_globals is not globals() and module_name not in sys.stdlib_module_names:
-        raise problem
+    """A signal handler is the only function that gets the frame of its caller as an argument."""
+    frames = [frame for frame, _ in traceback.walk_tb(problem.__traceback__)]
+    for caller, callee in itertools.pairwise(frames):
+        for value in callee.f_locals.values():
+            if any(item is caller for item in (value if isinstance(value, tuple) else [value])):
+                raise problem
 
 
 def describe_problem(problem: OSError) -> str:

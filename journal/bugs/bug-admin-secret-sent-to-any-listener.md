@@ -12,3 +12,5 @@ A false listener can choose the nonce, but the name binds the token to the stopp
 
 Cost: one more loopback request per admin request. `curl` with the secret still trusts the port, and `docs/security.md` says so.
 Tests: `regressions/commands_send_secret_to_any_listener.py`, and `HttpServerTest.acceptsOnlyTheTokenOfItsOwnNameAndNonce`.
+
+An independent, model-run test of this fix ran the new `tally` as root against another user's nodes of 0.4.0, and got no answer. The listener is now compared with the owner of `admin.secret`, not with the command's user.

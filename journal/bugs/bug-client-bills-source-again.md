@@ -13,3 +13,6 @@ Creating a spool only on an explicit request would also cover the loss of the pa
 
 Cost: programs that use the removed method must change. A move to a cluster with another id needs `withClusterId` or `tally spool forget-cluster`. After the loss of both state files an agent stops, even if its newest cursor survived.
 The spool's state has two more trailing fields, which 0.4.0 ignores.
+
+An independent, model-run test of this fix added one address to the receivers, and the spool forgot its cluster. It now does so only if all receivers are replaced (`regressions/spool_forgets_cluster_with_new_receiver.py`).
+The same test showed that a client of 0.4.0 drops the mark of a lost cursor if it opens the spool before the cursor is set. That stays: the mark would need a format that 0.4.0 refuses.

@@ -7,6 +7,9 @@ Independent, model-run tests of the clients found four hangs.
 | The worker is paused during a publication query. | The query was repeated on the same connection for ever. | The client moves after 20 s. That time doubles, because 40,000 sites rightly wait during a ledger outage. | `regressions/publication_query_waits_for_paused_worker.py` |
 | `flush` follows an `awaitPublication` that timed out. | The wait stayed among the pending sends. | A wait ends with its call, and no other call waits for it. | `TallyClientTest.flushesAfterAWaitForPublicationHasTimedOut` |
 | A callback calls `getStatus`. | The event loop waited for itself. | The getter runs at once, and the calls that must wait throw. | `TallyClientTest.answersGettersInACallback` |
-| A signal handler raises `TimeoutError` in the Python client. | It passed for the socket's. | An error that a frame outside the client and the standard library raised is passed on. | `regressions/python_client_ignores_signal_timeout.py` |
+| A signal handler raises `TimeoutError` in the Python client. | It passed for the socket's. | An error that a signal handler raised is passed on. | `regressions/python_client_ignores_signal_timeout.py` |
 
 Cost: a few more connections while publication is stopped.
+
+The first fix for signals took every error from a module outside the client and the standard library for a handler's. An independent, model-run test of it used a subclass of `socket`, and the client stopped resending.
+It now looks for a function that got its caller's frame as an argument.

@@ -5,3 +5,5 @@ Both wrote a new file before the node could delete its reserve.
 
 The pid file is now overwritten in place, and a child whose pid cannot be recorded is killed. `bin/tally` reads the node's command line from a pipe. It costs nothing.
 Tests: `regressions/start_on_full_disk_loses_process.py` and `regressions/node_needs_temporary_space.py`.
+
+An independent, model-run test of this fix found that a here-string in `bin/tally` still needed a temporary file with bash 5.0. It is a pipe now.

@@ -237,7 +237,8 @@ final class SpoolStore implements Closeable {
               : listsConfigured && !clusterId.isEmpty();
       if (!keepsReceivers) {
         receivers = List.of();
-        clusterId = "";
+        // Only a wholly different list is a move to another cluster.
+        clusterId = Collections.disjoint(configured, configuredReceivers) ? "" : clusterId;
       }
       configuredReceivers = configured;
     }

@@ -58,7 +58,12 @@ public final class SocketOwners {
    * process's user. A socket can be missed while others open or close.
    */
   public Map<Socket, Boolean> readTrust(Collection<Socket> sockets) throws IOException {
-    long ownUserId = readOwnUserId();
+    return readTrust(sockets, readOwnUserId());
+  }
+
+  /** As {@link #readTrust(Collection)}, with {@code trustedUserId} for this process's user. */
+  public Map<Socket, Boolean> readTrust(Collection<Socket> sockets, long trustedUserId)
+      throws IOException {
     Set<Socket> remaining = new HashSet<>(sockets);
     Map<Socket, Boolean> trustBySocket = new HashMap<>();
     List<Table> orderedTables = tables;
@@ -68,7 +73,7 @@ public final class SocketOwners {
         readOwners(table, remaining)
             .forEach(
                 (socket, userId) ->
-                    trustBySocket.put(socket, userId == ownUserId || userId == ROOT_USER_ID));
+                    trustBySocket.put(socket, userId == trustedUserId || userId == ROOT_USER_ID));
         remaining.removeAll(trustBySocket.keySet());
       }
       if (trustBySocket.isEmpty()) {
