@@ -51,19 +51,11 @@ class KafkaEpochBoundaryIT extends KafkaTestBase {
     kafka.sendRecords("replaced", "4", 2);
 
     Matcher advice =
-        Pattern.compile("confirm-epoch (\\d+) (\\d+) (\\d+)")
+        Pattern.compile("tally (kafka confirm-epoch --\\S+ \\S+ \\d+ \\d+ \\d+)")
             .matcher(readTopic("replaced").errors());
     assertThat(advice.find()).isTrue();
     kafka.assertRecordCount("4", 3);
-    Tally.runTally(
-            "kafka",
-            "confirm-epoch",
-            "-d",
-            kafka.cluster.directory,
-            advice.group(1),
-            advice.group(2),
-            advice.group(3))
-        .requireSuccess();
+    Tally.runTally((Object[]) advice.group(1).split(" ", -1)).requireSuccess();
     readTopic("replaced").requireSuccess();
     kafka.assertRecordCount("4", 5);
   }

@@ -168,7 +168,7 @@ class SessionTotalsJobTest extends AbstractSessionTotalsTest {
     assertThat(tester.getLedgerRows()).containsExactly(createRow("1", JANUARY, 0, 0, 9000, 0, 4));
   }
 
-  /** Expected to fail; see docs/known-issues.md. */
+  /** Expected to fail; see the known issues in README.md. */
   @Test
   void reportsRestartThatArrivesAfterFourLaterUpdates() {
     addHourlyUpdate(0, 5000);
@@ -177,7 +177,7 @@ class SessionTotalsJobTest extends AbstractSessionTotalsTest {
     assertRestartIsReported(6000, 6);
   }
 
-  /** Expected to fail; see docs/known-issues.md. */
+  /** Expected to fail; see the known issues in README.md. */
   @Test
   void reportsRestartThatArrivesFirstAndIsDatedInTheFuture() {
     addHourlyUpdate(25, 100);
@@ -185,7 +185,7 @@ class SessionTotalsJobTest extends AbstractSessionTotalsTest {
     assertRestartIsReported(5000, 2);
   }
 
-  /** Expected to fail; see docs/known-issues.md. */
+  /** Expected to fail; see the known issues in README.md. */
   @Test
   void reportsRestartWhoseCounterPassesTheOldOneBetweenUpdates() {
     addHourlyUpdate(0, 5000);

@@ -17,7 +17,7 @@ class SessionTotalsVersion1Test extends AbstractSessionTotalsTest {
     super(Map.of());
   }
 
-  /** Expected to fail; see docs/known-issues.md. */
+  /** Expected to fail; see the known issues in README.md. */
   @Test
   void reportsRestartedCounterThatArrivesBeforeEarlierUpdate() {
     addUpdate("1", 1, 100);
@@ -30,7 +30,7 @@ class SessionTotalsVersion1Test extends AbstractSessionTotalsTest {
     assertThat(reasons).containsExactly("counter_decreased");
   }
 
-  /** Expected to fail; see docs/known-issues.md. */
+  /** Expected to fail; see the known issues in README.md. */
   @Test
   void subtractsMovedUsageFromAccountThatWasBilledForIt() {
     tester.loadLookupTable(SessionTotalsJob.ACCOUNTS, List.of(createRow("1", "former")));
@@ -49,7 +49,7 @@ class SessionTotalsVersion1Test extends AbstractSessionTotalsTest {
         .containsExactly(createRow("former", JANUARY, 0, 500, 500, 1));
   }
 
-  /** Expected to fail; see docs/known-issues.md. */
+  /** Expected to fail; see the known issues in README.md. */
   @Test
   void rejectsUpdateWithAnotherRatingGroup() {
     Instant time = Instant.parse("2025-12-31T00:00:00Z");
@@ -65,7 +65,7 @@ class SessionTotalsVersion1Test extends AbstractSessionTotalsTest {
     assertThat(tester.getLedgerRows()).containsExactly(createRow("1", DECEMBER, 7, 0, 1000, 0, 1));
   }
 
-  /** Expected to fail; see docs/known-issues.md. */
+  /** Expected to fail; see the known issues in README.md. */
   @Test
   void reportsRestartedCounterThatArrivesAfterLaterUpdate() {
     addHourlyUpdate(1, 5000);

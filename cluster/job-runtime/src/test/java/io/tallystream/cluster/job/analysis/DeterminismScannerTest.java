@@ -1264,7 +1264,7 @@ class DeterminismScannerTest {
         });
   }
 
-  /** Expected to fail; see docs/known-issues.md. */
+  /** Expected to fail; see the known issues in README.md. */
   @Test
   void refusesStateInAByteArrayOfAThreadLocal() {
     assertHiddenStateIsRefused(
@@ -1279,7 +1279,7 @@ class DeterminismScannerTest {
         });
   }
 
-  /** Expected to fail; see docs/known-issues.md. */
+  /** Expected to fail; see the known issues in README.md. */
   @Test
   void refusesStateInALibraryObject() {
     assertHiddenStateIsRefused(
