@@ -13,3 +13,13 @@ Two clusters whose first deliveries start within the same second can still both 
 **Tests.** `DeliverIT`, `regressions/second_cluster_delivers_to_same_topic.py`, `regressions/corrected_clock_stops_delivery.py`.
 
 **Cost.** Each transaction waits for its events' offsets before it writes the cursor. The first start reads the whole topic.
+
+## Marks without a last event
+
+Another independent, model-run test upgraded a delivery from release 0.4, and recreated the topic. The next delivery exited with 0, and the topic had 10 of 110 events.
+
+**Cause.** After an upgrade or a reset, a mark has only an end offset until its partition gets an event, and the checks compared only the last event's offset.
+
+**Fix.** Such a partition must not end before the stored end offset (`Mark.getMinEndOffset`). `PartitionMarksTest` shows it.
+
+**Cost.** The loss of only another writer's messages there also stops the delivery. A loss stays undetected if other writers refill the partition to that offset before the next check.

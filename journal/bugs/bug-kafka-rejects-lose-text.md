@@ -11,3 +11,6 @@ that release 0.4 rejected is still a duplicate. The others get ids from the posi
 **Tests.** `FrameEncoderTest`, `regressions/kafka_reject_truncates_records.py`.
 
 **Cost.** A message with several rejects opens a stream. A topic without any ids now becomes rejects unless the first run has `--missing-ids=offset`.
+
+**Open.** Another independent, model-run test found that those streams count toward `max_site_openings_per_hour`. Past that limit, the rejects and the group's commit wait, with the alarm `site_openings_limited`
+(`known-bugs/overflow_rejects_stall_commits.py`). No fix was tried.

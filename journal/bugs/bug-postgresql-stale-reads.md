@@ -11,3 +11,5 @@ Each shard replaces both functions when it opens, so the format stays 4.
 **Tests.** `SqlViewsTest`.
 
 **Cost.** After the primary's clock is set back, queries fail until the next renewal.
+
+**Open.** Another independent, model-run test found that `find_changes` stays after a rollback to release 0.4 and depends on the view `changes`, so `pg_restore --clean` of that release's dump fails. No fix was tried.

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
@@ -37,7 +38,9 @@ import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -122,6 +125,10 @@ public final class KafkaSource implements AutoCloseable {
   private final boolean continuous;
   private final boolean verifiesCommits;
   private final Set<TopicPartition> partitionsAwaitingUpgrade = ConcurrentHashMap.newKeySet();
+
+  /** The value checksums of the messages that {@link #verifier} has read, unless continuous. */
+  private final Map<MessageFingerprint, Integer> valueChecksums = new HashMap<>();
+
   private volatile List<TopicIdentity> knownTopics;
   private boolean caughtUp;
 
@@ -429,7 +436,7 @@ public final class KafkaSource implements AutoCloseable {
   private Map<TopicPartition, MessageFingerprint> readFingerprints(
       Map<TopicPartition, IntervalSet.Interval> ranges) {
     try {
-      return LastMessageReader.readLastMessages(options, ranges, MessageFingerprint::fromMessage);
+      return LastMessageReader.readLastMessages(options, ranges, this::summarizeMessage);
     } catch (RetriableException unavailable) {
       if (unavailable instanceof CorruptRecordException) {
         return Map.of();
@@ -440,6 +447,27 @@ public final class KafkaSource implements AutoCloseable {
         return Map.of();
       }
       throw new NetworkException("cannot read the last committed messages", failure);
+    }
+  }
+
+  private MessageFingerprint summarizeMessage(ConsumerRecord<byte[], byte[]> message) {
+    MessageFingerprint fingerprint = MessageFingerprint.fromMessage(message);
+    if (!continuous) {
+      valueChecksums.put(fingerprint, MessageFingerprint.computeValueChecksum(message));
+    }
+    return fingerprint;
+  }
+
+  /**
+   * Has a commit logged with its value checksum, which Kafka does not store. A run without lag
+   * exits before a consumer has read the last message again.
+   */
+  private void recordVerifiedCommit(TopicInspector.Progress progress) {
+    OffsetAndMetadata commit = progress.commit();
+    StoredPosition stored = commit == null ? null : StoredPosition.parseCommit(commit);
+    Integer checksum = stored == null ? null : valueChecksums.get(stored.lastMessage());
+    if (commit != null && checksum != null && commit.offset() == progress.endOffset()) {
+      auditor.recordConfirmed(progress.partition(), commit, OptionalInt.of(checksum));
     }
   }
 
@@ -488,6 +516,9 @@ public final class KafkaSource implements AutoCloseable {
           offset == auditor.getReadableEnd(progress.partition(), progress.endOffset())
               && !start.needsCommit()
               && inHistory;
+      if (inHistory && !start.needsCommit()) {
+        recordVerifiedCommit(progress);
+      }
       // Another source's commit may name a batch after the snapshot; an earlier checkpoint does
       // not.
       if (snapshot != null && isInLog) {

@@ -5,7 +5,9 @@ import io.tallystream.kafka.registry.TopicRefusedException;
 import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.proto.KafkaTopic;
 import io.tallystream.protocol.sources.kafka.AdmittedOffsets;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -33,18 +35,23 @@ final class MirrorCheck {
       Function<Map<TopicPartition, Interval>, Map<TopicPartition, Integer>> checksumReader) {
     Map<TopicPartition, Interval> ranges = new HashMap<>();
     Map<TopicPartition, Integer> expectedChecksums = new HashMap<>();
+    List<Integer> unverifiablePartitions = new ArrayList<>();
     for (Map.Entry<Integer, Long> end : new TreeMap<>(request.endOffsets()).entrySet()) {
       int partition = end.getKey();
       PositionLog.Entry entry = confirmed.get(partition);
       long confirmedOffset = entry == null ? 0 : entry.position().offset();
       MessageFingerprint last = entry == null ? null : entry.position().lastMessage();
-      if (new AdmittedOffsets(original, partition).countAdmitted(confirmedOffset, end.getValue())
-          > 0) {
+      AdmittedOffsets admitted = new AdmittedOffsets(original, partition);
+      if (admitted.countAdmitted(confirmedOffset, end.getValue()) > 0) {
         throw new TopicRefusedException(
             "topic=%s partition=%s is confirmed only up to offset=%s, so --end-offsets=%s=%s could skip unbilled records. Run its source with --until-caught-up, and take the offsets from 'tally kafka status' again. If its brokers are lost, pass --skip-verification, and have the sites resend that period"
                 .formatted(
                     original.getName(), partition, confirmedOffset, partition, end.getValue()));
       } else if (entry == null || last == null || last.offset() >= confirmedOffset) {
+        if (entry != null
+            && admitted.countAdmitted(entry.position().startOffset(), confirmedOffset) > 0) {
+          unverifiablePartitions.add(partition);
+        }
         continue;
       } else if (last.offset() >= end.getValue()) {
         throw new TopicRefusedException(
@@ -53,7 +60,9 @@ final class MirrorCheck {
                     original.getName(), partition, confirmedOffset, partition, end.getValue()));
       }
       Long startOffset = request.startOffsets().get(partition);
-      if (startOffset != null && entry.valueChecksum().isPresent()) {
+      if (entry.valueChecksum().isEmpty()) {
+        unverifiablePartitions.add(partition);
+      } else if (startOffset != null) {
         TopicPartition mirrorPartition = new TopicPartition(mirrorName, partition);
         ranges.put(
             mirrorPartition,
@@ -74,5 +83,11 @@ final class MirrorCheck {
                         original.getName()));
           }
         });
+    // This refusal is last, because --skip-verification also disables the other checks.
+    if (!unverifiablePartitions.isEmpty()) {
+      throw new TopicRefusedException(
+          "topic=%s has no checksum of the last billed message in partitions=%s, so --offsets cannot be verified there. Run its source with --until-caught-up, and repeat this command. If that message is deleted or the group's offset was reset, compare the messages yourself, and pass --skip-verification"
+              .formatted(original.getName(), unverifiablePartitions));
+    }
   }
 }

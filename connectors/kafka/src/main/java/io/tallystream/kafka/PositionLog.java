@@ -34,7 +34,16 @@ final class PositionLog {
    *
    * @param valueChecksum that of the last message, which unlike its fingerprint holds in a mirror
    */
-  record Entry(int partition, StoredPosition position, OptionalInt valueChecksum) {}
+  record Entry(int partition, StoredPosition position, OptionalInt valueChecksum) {
+    /** A consumer that resumes at a commit has not yet seen the last message's value. */
+    Entry inheritChecksum(@Nullable Entry previous) {
+      return valueChecksum.isEmpty()
+              && previous != null
+              && Objects.equals(previous.position().lastMessage(), position.lastMessage())
+          ? new Entry(partition, position, previous.valueChecksum())
+          : this;
+    }
+  }
 
   private final SourceStore store;
   private final UUID groupHash;
@@ -68,7 +77,9 @@ final class PositionLog {
 
   /** Queues {@code entry} for {@link #logPositions}, and never blocks. */
   void recordConfirmed(Entry entry) {
-    pendingByKey.put(getKeyPrefix(entry.position().topicId()) + entry.partition(), entry);
+    pendingByKey.compute(
+        getKeyPrefix(entry.position().topicId()) + entry.partition(),
+        (key, pending) -> entry.inheritChecksum(pending));
   }
 
   /** Logs the queued entries that differ from the loaded ones. Blocks while no leader answers. */
@@ -78,7 +89,7 @@ final class PositionLog {
     entriesByKey.forEach(
         (key, entry) -> {
           ByteString logged = getValue(key);
-          ByteString value = encodeEntry(entry, parseEntry(logged));
+          ByteString value = encodeEntry(entry.inheritChecksum(parseEntry(logged)));
           if (value.equals(logged)) {
             pendingByKey.remove(key, entry);
           } else {
@@ -111,16 +122,11 @@ final class PositionLog {
     return valuesByKey.getOrDefault(key, ByteString.EMPTY);
   }
 
-  /** A consumer that resumes at a commit has not yet seen the last message's value. */
-  private static ByteString encodeEntry(Entry entry, @Nullable Entry logged) {
+  private static ByteString encodeEntry(Entry entry) {
     KafkaPosition.Builder encoded =
         KafkaPosition.newBuilder()
             .setPartition(entry.partition())
             .setPosition(entry.position().formatText());
-    if (logged != null
-        && Objects.equals(logged.position().lastMessage(), entry.position().lastMessage())) {
-      logged.valueChecksum().ifPresent(encoded::setValueChecksum);
-    }
     entry.valueChecksum().ifPresent(encoded::setValueChecksum);
     return encoded.build().toByteString();
   }

@@ -158,7 +158,11 @@ class FrameEncoderTest {
     cursor.seekTo(new OffsetAndMetadata(0));
     addMessage(0, 0, value);
     addMessage(0, 1, RECORD);
-    assertThat(describeFrames())
+    List<String> frames = describeFrames();
+    assertThat(frames)
+        .filteredOn(frame -> frame.startsWith(OVERFLOW_SITE_PREFIX))
+        .allMatch(frame -> frame.endsWith(" reject"));
+    assertThat(frames)
         .filteredOn(frame -> !frame.startsWith(OVERFLOW_SITE_PREFIX))
         .containsExactly("9/20000000000 0+1 reject", "9/20000000000 1+1 data");
   }
@@ -166,6 +170,10 @@ class FrameEncoderTest {
   @Test
   void keepsAllOfALargeMessageInBoundedReasons() {
     String text = "\u20ac".repeat(100_000);
+    addMessage(0, 0, text);
+    assertThat(describeFrames())
+        .filteredOn(frame -> !frame.startsWith(OVERFLOW_SITE_PREFIX))
+        .containsExactly("9/20000000000 0+1 reject");
     addMessage(0, 0, text);
     List<String> reasons = takeReasons();
     assertThat(

@@ -1,10 +1,12 @@
 package io.tallystream.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallystream.kafka.registry.Adoption;
 import io.tallystream.protocol.proto.KafkaTopic;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.Collectors;
@@ -12,11 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** The original is confirmed up to offset 100, and the mirror has its last message at offset 79. */
 class MirrorCheckTest {
-  private static final PositionLog.Entry CONFIRMED =
-      new PositionLog.Entry(
-          0,
-          StoredPosition.parseText("tallystream-3 cluster kafka A 100 -1 0 last=99/1"),
-          OptionalInt.of(79));
+  private static final PositionLog.Entry CONFIRMED = createEntry(" last=99/1", OptionalInt.of(79));
 
   @Test
   void acceptsOnlyTheOffsetAfterTheLastBilledMessage() {
@@ -34,10 +32,43 @@ class MirrorCheckTest {
     assertThatThrownBy(() -> checkOffsets(80, 99)).hasMessageContaining("billed up to offset=100");
   }
 
+  @Test
+  void refusesABilledPartitionWithoutAValueChecksum() {
+    for (String suffix : List.of(" last=99/1", " last=120/1", "")) {
+      assertThatThrownBy(() -> checkOffsets(createEntry(suffix, OptionalInt.empty()), 80, 100))
+          .hasMessageContaining("no checksum of the last billed message in partitions=[0]");
+    }
+  }
+
+  @Test
+  void acceptsAPartitionWithoutABilledMessage() {
+    assertThatCode(() -> checkOffsets(createEntry(" start=100 v1=0", OptionalInt.empty()), 80, 100))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void inheritsAChecksumOnlyForTheSameLastMessage() {
+    assertThat(createEntry(" last=99/1", OptionalInt.empty()).inheritChecksum(CONFIRMED))
+        .isEqualTo(CONFIRMED);
+    PositionLog.Entry replaced = createEntry(" last=99/2", OptionalInt.empty());
+    assertThat(replaced.inheritChecksum(CONFIRMED)).isEqualTo(replaced);
+  }
+
+  private static PositionLog.Entry createEntry(String positionSuffix, OptionalInt valueChecksum) {
+    return new PositionLog.Entry(
+        0,
+        StoredPosition.parseText("tallystream-3 cluster kafka A 100 -1 0" + positionSuffix),
+        valueChecksum);
+  }
+
   private static void checkOffsets(long startOffset, long endOffset) {
+    checkOffsets(CONFIRMED, startOffset, endOffset);
+  }
+
+  private static void checkOffsets(PositionLog.Entry entry, long startOffset, long endOffset) {
     MirrorCheck.checkOffsets(
         KafkaTopic.getDefaultInstance(),
-        Map.of(0, CONFIRMED),
+        Map.of(0, entry),
         "copy",
         new Adoption.Request(
             Map.of(0, startOffset),

@@ -135,11 +135,14 @@ final class EventTopic implements AutoCloseable {
       for (Map.Entry<Integer, Long> end : readEndOffsets().entrySet()) {
         PartitionMarks.Mark mark = marks.getMark(end.getKey());
         TopicPartition partition = new TopicPartition(destination.topic(), end.getKey());
-        if (mark.lastOffset() >= end.getValue()
+        if (end.getValue() < mark.getMinEndOffset()
             || (mark.lastOffset() >= 0 && !hasLastEvent(consumer, partition, mark))) {
           return Optional.of(
-              "key=%s at partition=%s offset=%s"
-                  .formatted(mark.lastKey(), end.getKey(), mark.lastOffset()));
+              "%spartition=%s offset=%s"
+                  .formatted(
+                      mark.lastOffset() < 0 ? "" : "key=" + mark.lastKey() + " at ",
+                      end.getKey(),
+                      mark.getMinEndOffset() - 1));
         }
       }
     }

@@ -24,6 +24,14 @@ final class PartitionMarks {
    */
   record Mark(long endOffset, long lastOffset, String lastKey) {
     static final Mark NONE = new Mark(0, -1, "");
+
+    /**
+     * Returns the lowest end offset of a partition that has lost no event. After a reset or a
+     * cursor of release 0.4, the last event is unknown, and may directly precede {@code endOffset}.
+     */
+    long getMinEndOffset() {
+      return lastOffset < 0 ? endOffset : lastOffset + 1;
+    }
   }
 
   private final NavigableMap<Integer, Mark> marksByPartition = new TreeMap<>();
@@ -57,21 +65,24 @@ final class PartitionMarks {
 
   /** Returns false, and changes nothing, if Kafka has given an earlier event's offset again. */
   boolean addEvent(int partition, long offset, String key) {
-    if (offset <= getMark(partition).lastOffset()) {
+    if (offset < getMark(partition).getMinEndOffset()) {
       return false;
     }
     marksByPartition.put(partition, new Mark(offset + 1, offset, key));
     return true;
   }
 
-  /** Returns false if a partition now ends before its last event. */
+  /** Returns false, and changes nothing, if a partition now ends before its last event. */
   boolean updateEndOffsets(Map<Integer, Long> endOffsets) {
+    if (endOffsets.entrySet().stream()
+        .anyMatch(end -> end.getValue() < getMark(end.getKey()).getMinEndOffset())) {
+      return false;
+    }
     endOffsets.forEach(
         (partition, endOffset) -> {
           Mark mark = getMark(partition);
           marksByPartition.put(partition, new Mark(endOffset, mark.lastOffset(), mark.lastKey()));
         });
-    return marksByPartition.values().stream()
-        .allMatch(mark -> mark.lastOffset() < mark.endOffset());
+    return true;
   }
 }
