@@ -14,3 +14,5 @@ From plan version 5, a correction counts in the adjustment row of each closed wi
 The cost is one packed column in the shuffle blocks of jobs with windows, and one resident row per corrected key and window. A slide of 1 ms leaves no key for that row, so such a job's corrections are still `late`.
 
 Tests: `WindowAdjustmentsTest` and `regressions/cut_off_site_is_never_billed.py`.
+
+An independent, model-run test of this fix found that a correction changed the last window that `closeBy` had closed: the bound was compared with the adjustment row's `window_start`, 1 ms above it. That row was not evicted either, and `finalizeWhen` had the same gap. Both now read the window's own start (`WindowKeyMapper`), which changes no other row and no format. Tests: `WindowAdjustmentsTest` and `regressions/correction_changes_closed_window.py`.

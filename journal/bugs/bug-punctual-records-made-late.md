@@ -9,4 +9,6 @@ Independent, model-run tests of clocks and windows found these cases.
 | `time accept` after clocks that were ahead | It closed every window that had started. | From feature level 5, the plan has the lowered watermark, and only windows that it had closed stay closed. | `BatchContextsTest`, `BatchTimeRulesTest` |
 | The recovery from clocks that were behind | The watermark passed the rejects before their correction. | Corrections count in [adjustment rows](bug-late-reject-cannot-be-billed.md). | `WindowAdjustmentsTest` |
 | A site's slow clock | `send` did not sort rows that its clock put in the future. | Without a hold, it sorts by the rows' times alone. | `regressions/slow_sender_clock_makes_file_late.py` |
-| A lowered `min_event_time` | With a site's credential, the check of a file's order skipped rows before the configured value. | It checks all rows from 2001, or from a lower configured value. Rows before that can still be late, and can be corrected. | `regressions/lowered_min_event_time_makes_rows_late.py` |
+| A lowered `min_event_time` | With a site's credential, the check of a file's order skipped rows before the configured value. | If the file has no row from the configured value on, it checks all rows from 2001. | `regressions/lowered_min_event_time_makes_rows_late.py` |
+
+The first fix of the last case checked every site's file from 2001. An independent, model-run test of that fix found that one row of a reset clock, which the cluster would reject, then made `send` refuse an ordered file. The earlier rows now count only in a file that the configured value would reject whole (`regressions/implausible_row_refuses_site_file.py`). The cost: a site still cannot read the current value, so the earlier rows of a file that has both kinds can be `late`, as in 0.4.0, and need a correction (`known-bugs/mixed_backfill_makes_rows_late.py`).

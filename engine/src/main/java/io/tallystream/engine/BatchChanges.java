@@ -11,6 +11,7 @@ import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.engine.operator.RowDigest;
+import io.tallystream.engine.operator.WindowKeyMapper;
 import io.tallystream.protocol.proto.LookupChange;
 import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
@@ -47,6 +48,7 @@ final class BatchChanges {
   private final StateRow stateRow;
   private final KeyTombstones tombstones;
   private final FieldResets fieldResets;
+  private final WindowKeyMapper keyMapper;
 
   /** The index of the key field that {@link Pipeline#closeBy} names, or -1 without a bound. */
   private final int boundField;
@@ -78,6 +80,7 @@ final class BatchChanges {
             .keyBound()
             .map(bound -> layout.stateSchema.getFieldIndex(bound.keyField().name()))
             .orElse(-1);
+    keyMapper = new WindowKeyMapper(pipeline);
     recorder = new ChangeRecorder(layout);
     tombstones = new KeyTombstones(pipeline.keyFields());
     changedOutput = new Columns(layout.outputSchema, 0);
@@ -425,7 +428,7 @@ final class BatchChanges {
 
   private boolean isClosed(RowStore rows, int rowIndex) {
     return boundField >= 0
-        && rows.getLong(boundField, rowIndex)
+        && keyMapper.mapCell(boundField, rows.getLong(boundField, rowIndex))
             <= pipeline.keyBound().orElseThrow().lastClosedValue();
   }
 

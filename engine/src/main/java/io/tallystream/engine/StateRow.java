@@ -8,6 +8,7 @@ import io.tallystream.api.job.MutableRow;
 import io.tallystream.api.job.RecordRejectedException;
 import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.RowView;
+import io.tallystream.engine.operator.WindowKeyMapper;
 import io.tallystream.table.RowStore;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,10 @@ final class StateRow extends RowView implements KeyedState {
   private final LostFieldGuard lostFieldGuard;
   private final EventBuffer events;
   private final @Nullable ForwardBuffer forwarded;
+
+  /** Null unless the job has both a window and {@code finalizeWhen}. */
+  private final @Nullable WindowKeyMapper keyMapper;
+
   private RowStore rows;
   private int rowIndex;
   private boolean outputSet;
@@ -47,6 +52,12 @@ final class StateRow extends RowView implements KeyedState {
     lostFieldGuard = new LostFieldGuard(program);
     events = new EventBuffer(program.pipeline.eventOutputs());
     forwarded = program.nextStage == null ? null : new ForwardBuffer(program.nextStage);
+    keyMapper =
+        program.pipeline.window().isPresent()
+                && program.pipeline.finalPredicate().isPresent()
+                && !program.pipeline.restartsFinalKeys()
+            ? new WindowKeyMapper(program.pipeline)
+            : null;
     this.rows = rows;
     outputFieldCount = layout.outputSchema.getFieldCount();
   }
@@ -193,7 +204,8 @@ final class StateRow extends RowView implements KeyedState {
   @Override
   protected long getCell(int fieldIndex) {
     recordRead(fieldIndex);
-    return rows.getLong(fieldIndex, rowIndex);
+    long value = rows.getLong(fieldIndex, rowIndex);
+    return keyMapper == null ? value : keyMapper.mapCell(fieldIndex, value);
   }
 
   @Override

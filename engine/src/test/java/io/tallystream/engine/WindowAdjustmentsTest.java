@@ -6,6 +6,8 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
+import io.tallystream.api.job.JobParameters;
+import io.tallystream.api.job.KeyBound;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.RecordStream;
 import io.tallystream.api.job.Window;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -78,10 +81,48 @@ class WindowAdjustmentsTest {
     assertThat(rejectCount).isEqualTo(1);
   }
 
+  @Test
+  void rejectsACorrectionOfTheLastWindowThatCloseByHasClosed() {
+    JobParameters parameters =
+        new JobParameters(Map.of(KeyBound.CLOSED_THROUGH, "1970-01-01T00:01:30Z"));
+    startJob(Pipeline.readFrom(SCHEMA), counts -> counts.closeBy(Window.START, parameters));
+    runBatch(200_000, CORRECTIONS);
+
+    assertThat(countsByStart).isEmpty();
+    assertThat(rejectCount).isEqualTo(1);
+  }
+
+  @Test
+  void rejectsACorrectionOfAWindowThatFinalizeWhenMatches() {
+    startJob(
+        Pipeline.readFrom(SCHEMA),
+        counts -> counts.finalizeWhen(row -> row.getLong(Window.START) == 100_000));
+    runBatch(200_000, CORRECTIONS);
+
+    assertThat(countsByStart).isEmpty();
+    assertThat(rejectCount).isEqualTo(1);
+  }
+
+  @Test
+  void keepsAnAdjustmentRowOpenIfFinalizeWhenMatchesOnlyLaterWindows() {
+    startJob(
+        Pipeline.readFrom(SCHEMA),
+        counts -> counts.finalizeWhen(row -> row.getLong(Window.START) > 100_000));
+    runBatch(200_000, CORRECTIONS);
+    runBatch(200_000, CORRECTIONS);
+
+    assertThat(countsByStart).isEqualTo(Map.of(90_001L, 2L, 100_001L, 2L));
+    assertThat(rejectCount).isZero();
+  }
+
   private void startJob(RecordStream input) {
+    startJob(input, UnaryOperator.identity());
+  }
+
+  private void startJob(RecordStream input, UnaryOperator<Pipeline> addRetention) {
     Window window =
         Window.ofSliding(TIME, Duration.ofSeconds(20), Duration.ofSeconds(10), Duration.ZERO);
-    pipeline = input.keyBy(KEY).aggregate(window, Aggregate.count("count"));
+    pipeline = addRetention.apply(input.keyBy(KEY).aggregate(window, Aggregate.count("count")));
     runner = new LocalRunner(JobCompiler.compileJob(parameters -> pipeline, 2), 2);
   }
 

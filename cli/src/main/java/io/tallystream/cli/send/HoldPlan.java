@@ -66,13 +66,12 @@ record HoldPlan(
     long latenessMillis = job.pipeline().window().get().latenessMillis();
     long configuredMinMillis = TimeOptions.parseOptions(job.parameters()).minEventTimeMillis();
     boolean isSite = isSiteCredential(target.credential());
-    // An upgrade may have lowered min_event_time, and a site cannot read its current value.
-    EventTimeOrder order =
-        scanWholeFile(
-            spool,
-            isSite
-                ? Math.min(configuredMinMillis, TimeOptions.DEFAULTS.minEventTimeMillis())
-                : configuredMinMillis);
+    EventTimeOrder order = scanWholeFile(spool, configuredMinMillis);
+    // A site cannot read the current min_event_time. A file without a row from the configured value
+    // on can be billed only if an upgrade has lowered it, so its earlier rows must be ordered.
+    if (isSite && order.minMillis() == Long.MAX_VALUE) {
+      order = scanWholeFile(spool, TimeOptions.DEFAULTS.minEventTimeMillis());
+    }
     boolean isOneFrame =
         order.runCount() <= 1 && spool.getStringByteCount() <= MAX_FRAME_STRING_BYTES;
     if (isOneFrame) {

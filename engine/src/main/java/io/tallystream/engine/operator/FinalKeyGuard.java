@@ -54,12 +54,14 @@ final class FinalKeyGuard extends Operator {
   /** A state row with the key of an input row and no state, which notes what was read. */
   private final class KeyRow extends RowView {
     private final int[] inputFields;
+    private final WindowKeyMapper keyMapper;
     int rowIndex;
     boolean hasReadKey;
     boolean hasReadState;
 
     KeyRow(Pipeline pipeline) {
       super(pipeline.getStateSchema());
+      keyMapper = new WindowKeyMapper(pipeline);
       Schema inputSchema = input.getColumns().getSchema();
       inputFields =
           pipeline.keyFields().stream()
@@ -75,7 +77,8 @@ final class FinalKeyGuard extends Operator {
     @Override
     protected long getCell(int fieldIndex) {
       return noteRead(fieldIndex)
-          ? input.getColumns().getLong(inputFields[fieldIndex], rowIndex)
+          ? keyMapper.mapCell(
+              fieldIndex, input.getColumns().getLong(inputFields[fieldIndex], rowIndex))
           : 0;
     }
 

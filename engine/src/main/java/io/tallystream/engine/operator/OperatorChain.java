@@ -51,7 +51,7 @@ public final class OperatorChain {
         .ifPresent(
             bound ->
                 chain.steps.add(
-                    new Step(new ClosedKeyGuard(chain.output, bound), Optional.empty())));
+                    new Step(new ClosedKeyGuard(chain.output, pipeline, bound), Optional.empty())));
     if (pipeline.finalPredicate().isPresent() && !pipeline.restartsFinalKeys()) {
       chain.steps.add(new Step(new FinalKeyGuard(chain.output, pipeline), Optional.empty()));
     }
