@@ -11,3 +11,6 @@ owner, and refuses to write if it cannot.
 
 `RestoreTest.namesEachDamagedObjectWithoutAClaim` and `DirectoryObjectStoreTest.givesNewObjectsAndDirectoriesToTheOwnerOfTheStore` show them. A restore now
 replays the metadata twice.
+
+One case remains open, which an independent, model-run test of the fixes found. The coordinators' snapshots, `cluster.conf` and the host bundles are written after the claim.
+A disk that fills just then fails the restore with the former cluster fenced, and the error does not say so. `known-bugs/restore_on_full_disk_fences_cluster.py` shows it.

@@ -6,9 +6,23 @@ Three independent, model-run tests found one case each.
 |---|---|---|
 | A cluster that restarted on empty directories took over its archive, and its backups replaced the only copy of the totals. | A store without a batch counted as unused if its claim had the same cluster id. | A store with a backup is refused. The first claim names an entry of its metadata log, and only that log adopts it. |
 | A ledger node uploaded to a copy of the archive, and the real one could not be restored. | The leader trusted the reported files. | The leader reads one byte of each upload before it writes the manifest. |
-| After a move, a restore from the former store lacked the later batches. | The move wrote nothing there. | Each leader marks the former stores once they answer. `restore` and `verify` refuse a marked one, unless a later claim follows or `--ignore-move` is given. |
+| After a move, a restore from the former store lacked the later batches. | The move wrote nothing there. | Each leader marks the former stores once they answer. `restore` and `verify` refuse a marked one, unless `--ignore-move` is or was given. |
 
 A logged random id would not tell a copy from its original, and neither would the chain's position while the copy is current. The uploaded file does.
 
 `ArchiveIdentityTest` shows all three. The costs: one small read for each batch and ledger node, and three additions that release 0.4 ignores, `log_mark`,
 `moves/` and the snapshot's `moves`. A former store that never answers a leader gets no marker.
+
+## Two gaps in the first fix of moves
+
+An independent, model-run test of the fixes found both.
+
+| Case | Cause | Fix |
+|---|---|---|
+| After a mistaken restore and the documented move to an empty store, a restore from the former store succeeded with 100 of 200 records. | Any claim after the marker's position voided it, even one that preceded the move. | Only `restore --ignore-move` voids a marker, with an object in `ignored-moves/`. A restore also checks the markers again before its claim. |
+| A cluster that was rolled back to before a move continued in the former store, with lower totals and no alarm. | The leader reads only manifests. | After the marker, the leader ends the former chain with a claim, which the existing probe finds. |
+
+`ArchiveIdentityTest` and three scripts in `regressions/` cover them: `restore_accepts_store_left_after_fence.py`, `rolled_back_cluster_continues_in_left_store.py` and `restore_ignores_move.py`.
+
+A cluster that has not moved makes no further request. Release 0.4 takes the new claim for a restore's. If a fenced cluster moves while the restored one keeps the store, the next restore
+from that store needs `--ignore-move`, since the store cannot show which cluster the operator kept. A former store that has not answered since the move still fences nothing.

@@ -85,9 +85,10 @@ final class RestoreCommand implements Callable<Integer> {
       if (rehearses) {
         restorer.enableRehearsal();
       }
-      if (!ignoresMove) {
-        restorer.checkCurrentStore();
+      if (ignoresMove) {
+        restorer.ignoreMoves();
       }
+      restorer.checkCurrentStore();
       ClusterTemplate template = createTemplate(restorer, given);
       ClusterConfig planned = restorer.createConfig(template);
       checkOptions(planned, given);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.tallystream.archive.restore.ArchiveRestorer;
 import io.tallystream.protocol.archive.ArchiveLayout;
+import io.tallystream.protocol.archive.ArchiveReader;
 import io.tallystream.protocol.archive.ArchiveVerifier;
 import io.tallystream.protocol.archive.ManifestChain;
 import io.tallystream.protocol.proto.ArchiveClaim;
@@ -70,25 +71,71 @@ class ArchiveIdentityTest extends ScenarioTestBase {
 
   @SeededTest
   void refusesRestoreFromAStoreThatTheClusterHasLeft(long seed) throws IOException {
+    ObjectStore former = createArchive(seed);
+    moveArchive();
+
+    assertRestoreIsRefused(former);
+    // A restore that ignores the move makes the store current again.
+    ArchiveRestorer restorer =
+        new ArchiveRestorer(former, SimulatedArchive.URL, simulator.getRandom());
+    restorer.ignoreMoves();
+    restorer.claimArchive(0);
+    ArchiveRestorer.checkRestorable(former, SimulatedArchive.URL);
+  }
+
+  @SeededTest
+  void refusesRestoreFromAStoreThatTheClusterHasLeftAfterAClaim(long seed) throws IOException {
+    ObjectStore former = createArchive(seed);
+    new ArchiveRestorer(former, SimulatedArchive.URL, simulator.getRandom()).claimArchive(0);
+    moveArchive();
+
+    assertRestoreIsRefused(former);
+  }
+
+  @SeededTest
+  void refusesClaimAfterAMoveDuringTheRestore(long seed) throws IOException {
+    ArchiveRestorer restorer =
+        new ArchiveRestorer(createArchive(seed), SimulatedArchive.URL, simulator.getRandom());
+    restorer.checkCurrentStore();
+    moveArchive();
+
+    assertThatIOException()
+        .isThrownBy(() -> restorer.claimArchive(0))
+        .withMessageContaining("moved to the archive /next");
+  }
+
+  @SeededTest
+  void endsTheFormerChainWithAClaim(long seed) throws IOException {
+    ArchiveReader reader = new ArchiveReader(createArchive(seed));
+    moveArchive();
+
+    ArchiveManifest last = reader.readChain(0, reader.findLastIndex(), manifest -> {});
+    assertThat(last.getClaim().getNextUrl()).isEqualTo("/next");
+  }
+
+  private ObjectStore createArchive(long seed) throws IOException {
     createCluster(seed);
     cluster.getArchive().configureArchive();
     run.waitForBatches(3);
     run.finishRun();
-    ObjectStore former = cluster.getArchive().getStore();
-    ArchiveRestorer.checkRestorable(former, SimulatedArchive.URL);
+    ObjectStore store = cluster.getArchive().getStore();
+    ArchiveRestorer.checkRestorable(store, SimulatedArchive.URL);
+    return store;
+  }
+
+  private void moveArchive() {
     ArchivePhase phase = new ArchivePhase(run);
     phase.setPaused(true);
     run.waitUntil(
         "the move",
         () -> phase.callLeader(archive -> archive.enableArchive("/next").done()).orElse(false));
     simulator.runFor(1_000);
+  }
 
+  private static void assertRestoreIsRefused(ObjectStore former) {
     assertThatIOException()
         .isThrownBy(() -> ArchiveRestorer.checkRestorable(former, SimulatedArchive.URL))
         .withMessageContaining("moved to the archive /next");
-    // A restore that ignores the move makes the store current again.
-    new ArchiveRestorer(former, SimulatedArchive.URL, simulator.getRandom()).claimArchive(0);
-    ArchiveRestorer.checkRestorable(former, SimulatedArchive.URL);
   }
 
   private void createFirstClaim(ArchiveClaim.Builder claim) throws IOException {

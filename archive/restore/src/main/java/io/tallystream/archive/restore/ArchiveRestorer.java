@@ -79,6 +79,7 @@ public final class ArchiveRestorer {
   private int maxTimeline;
   private boolean claimed;
   private boolean rehearsal;
+  private boolean ignoresMoves;
 
   /**
    * Selects the latest backup, and replays the metadata of the later manifests. It changes nothing.
@@ -165,15 +166,20 @@ public final class ArchiveRestorer {
     }
   }
 
+  /** Accepts a store that the cluster has left. The claim then makes that store current again. */
+  public void ignoreMoves() {
+    ignoresMoves = true;
+  }
+
   /** Refuses a store that the cluster has left, which lacks the batches after the move. */
   public void checkCurrentStore() throws IOException {
-    Optional<ArchiveMove> move = new ArchiveMoves(store).findMove(lastManifest.getTimeline());
-    if (move.isPresent()) {
+    List<ArchiveMove> moves = ignoresMoves ? List.of() : new ArchiveMoves(store).listMoves();
+    if (!moves.isEmpty()) {
       throw new InvalidArchiveException(
           store,
           ArchiveLayout.MOVES,
           "shows that the cluster has moved to the archive %s. Use that one. If it is lost, 'tally restore --ignore-move' restores this one without the batches after batch %d"
-              .formatted(move.get().getNextUrl(), lastManifest.getBatch()));
+              .formatted(moves.get(moves.size() - 1).getNextUrl(), lastManifest.getBatch()));
     }
   }
 
@@ -302,6 +308,8 @@ public final class ArchiveRestorer {
     if (claimed || rehearsal) {
       return;
     }
+    // The cluster may have moved during the copy.
+    checkCurrentStore();
     ArchiveClaim claim = createClaim();
     while (!lastManifest.getClaim().equals(claim)) {
       ArchiveManifest next =
@@ -310,6 +318,9 @@ public final class ArchiveRestorer {
       recordManifest(next);
     }
     claimed = true;
+    if (ignoresMoves) {
+      new ArchiveMoves(store).voidMarkers();
+    }
   }
 
   private ArchiveClaim createClaim() {

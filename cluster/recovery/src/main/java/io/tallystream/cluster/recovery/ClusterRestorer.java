@@ -67,6 +67,11 @@ public final class ClusterRestorer {
     return restorer.getBackup();
   }
 
+  /** See {@link ArchiveRestorer#ignoreMoves}. */
+  public void ignoreMoves() {
+    restorer.ignoreMoves();
+  }
+
   /** See {@link ArchiveRestorer#checkCurrentStore}. */
   public void checkCurrentStore() throws IOException {
     restorer.checkCurrentStore();

@@ -19,6 +19,9 @@ public final class ArchiveLayout {
   /** Markers that the cluster has continued in another store, by the last manifest index. */
   public static final ObjectKey MOVES = new ObjectKey("moves");
 
+  /** Empty objects, each of which voids the marker in {@link #MOVES} that has its name. */
+  public static final ObjectKey IGNORED_MOVES = new ObjectKey("ignored-moves");
+
   /** Bounds the objects of a directory. */
   public static final long GROUP_SIZE = 1_000;
 

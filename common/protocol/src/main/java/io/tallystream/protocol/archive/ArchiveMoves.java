@@ -1,10 +1,14 @@
 package io.tallystream.protocol.archive;
 
+import io.tallystream.protocol.proto.ArchiveClaim;
+import io.tallystream.protocol.proto.ArchiveManifest;
 import io.tallystream.protocol.proto.ArchiveMove;
+import io.tallystream.protocol.proto.ArchivePosition;
 import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
-import java.util.Optional;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The markers of a store that its cluster has left. Every method blocks. */
 public record ArchiveMoves(ObjectStore store) {
@@ -13,22 +17,59 @@ public record ArchiveMoves(ObjectStore store) {
    */
   public void createMarker(ArchiveMove move) throws IOException {
     new ArchiveReader(store).checkPosition(move.getPosition());
-    ArchiveObjects.createMessage(
-        store,
-        ArchiveLayout.MOVES.resolveChild(ArchiveLayout.formatNumber(move.getPosition().getIndex())),
-        move);
+    ArchiveObjects.createMessage(store, getKey(ArchiveLayout.MOVES, move), move);
   }
 
-  /** Returns the move that has ended {@code timeline}, if there is one. */
-  public Optional<ArchiveMove> findMove(int timeline) throws IOException {
-    for (ObjectKey key : store.listObjects(ArchiveLayout.MOVES)) {
-      Optional<ArchiveMove> move =
-          ArchiveObjects.findMessage(store, key, ArchiveMove.parser())
-              .filter(candidate -> candidate.getPosition().getTimeline() == timeline);
-      if (move.isPresent()) {
-        return move;
+  /**
+   * Ends the timeline of {@code move} with a claim, unless one follows it already. The claim fences
+   * a cluster that is rolled back to before the move. Call it after {@link #createMarker}.
+   *
+   * @param historyNumber that of the cluster's latest fork resolution, which the claim must exceed
+   */
+  public void createClaim(ArchiveMove move, int historyNumber, long timeMillis) throws IOException {
+    ArchiveManifest first = new ArchiveReader(store).readManifest(0);
+    ArchivePosition end = move.getPosition();
+    // A restore derives a branch id from claimantId, so it must differ from that of other claims.
+    long claimantId = end.getHash().asReadOnlyByteBuffer().getLong();
+    ArchiveClaim claim =
+        first.getClaim().toBuilder()
+            .setClaimantId(claimantId)
+            .setNextUrl(move.getNextUrl())
+            .build();
+    while (true) {
+      ArchiveManifest next =
+          ManifestChain.createManifest(
+              store,
+              ManifestChain.startManifest(end, first.getClusterId(), timeMillis)
+                  .setTimeline(Math.max(end.getTimeline(), historyNumber) + 1)
+                  .setClaim(claim)
+                  .build());
+      if (next.hasClaim()) {
+        return;
       }
+      end = ManifestChain.getPosition(next);
     }
-    return Optional.empty();
+  }
+
+  /** Returns the moves that no restore has ignored, oldest first. */
+  public List<ArchiveMove> listMoves() throws IOException {
+    List<ArchiveMove> moves = new ArrayList<>();
+    for (ObjectKey key : store.listObjects(ArchiveLayout.MOVES)) {
+      ArchiveObjects.findMessage(store, key, ArchiveMove.parser()).ifPresent(moves::add);
+    }
+    List<ObjectKey> ignoredKeys = store.listObjects(ArchiveLayout.IGNORED_MOVES);
+    moves.removeIf(move -> ignoredKeys.contains(getKey(ArchiveLayout.IGNORED_MOVES, move)));
+    return moves;
+  }
+
+  /** Voids the markers. It deletes none, because each new leader would create them again. */
+  public void voidMarkers() throws IOException {
+    for (ArchiveMove move : listMoves()) {
+      store.createObject(getKey(ArchiveLayout.IGNORED_MOVES, move), new byte[0]);
+    }
+  }
+
+  private static ObjectKey getKey(ObjectKey parent, ArchiveMove move) {
+    return parent.resolveChild(ArchiveLayout.formatNumber(move.getPosition().getIndex()));
   }
 }

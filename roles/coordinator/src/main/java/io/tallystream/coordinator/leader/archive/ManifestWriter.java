@@ -153,10 +153,13 @@ final class ManifestWriter {
   }
 
   static String describeClaim(String url, ArchiveManifest claim) {
+    String nextUrl = claim.getClaim().getNextUrl();
     return describeManifest(
         url,
         claim.getIndex(),
-        "is the claim of a restore, which started timeline " + claim.getTimeline());
+        nextUrl.isEmpty()
+            ? "is the claim of a restore, which started timeline " + claim.getTimeline()
+            : "shows that a later state of this cluster has moved to the archive " + nextUrl);
   }
 
   private static String describeManifest(String url, long index, String predicate) {

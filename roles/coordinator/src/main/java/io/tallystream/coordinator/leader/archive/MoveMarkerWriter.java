@@ -7,7 +7,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Marks each former store once it answers, so that no restore takes it for the current one. */
+/**
+ * Marks and claims each former store once it answers, so that neither a restore nor a rolled-back
+ * cluster takes it for the current one.
+ */
 final class MoveMarkerWriter {
   private static final long RETRY_MILLIS = Duration.ofSeconds(30).toMillis();
 
@@ -29,11 +32,15 @@ final class MoveMarkerWriter {
   }
 
   private void writeMarker(ArchiveMove move) {
+    int historyNumber = context.metadata().getTimeline().getResolution().getHistoryNumber();
+    long timeMillis = context.getPlanTimeMillis();
     context.submitTask(
         move.getFormerUrl(),
         store -> {
           try {
-            new ArchiveMoves(store).createMarker(move);
+            ArchiveMoves moves = new ArchiveMoves(store);
+            moves.createMarker(move);
+            moves.createClaim(move, historyNumber, timeMillis);
           } catch (InvalidArchiveException reused) {
             // The store was emptied, or holds another archive now.
           }

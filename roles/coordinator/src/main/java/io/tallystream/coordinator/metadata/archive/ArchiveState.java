@@ -166,7 +166,8 @@ public final class ArchiveState {
 
   private void applyStart(ArchiveChange.Start start) {
     boolean isRestore = start.getPosition().getIndex() > 0;
-    if (isEnabled() && !isRestore) {
+    // An equal position means that the new URL leads to the same chain.
+    if (isEnabled() && !isRestore && !start.getPosition().equals(position)) {
       recordMove(start.getUrl());
     }
     boolean continuesChain = isRestore && start.getPosition().getBatch() == plans.getIntentBatch();
