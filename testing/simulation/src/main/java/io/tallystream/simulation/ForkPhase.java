@@ -30,6 +30,7 @@ record ForkPhase(SimulationRun run) {
 
     Set<String> damagedDomains = new LinkedHashSet<>(cluster.getDamagedDomains());
     cluster.listNodes().forEach(node -> cluster.getDamagedDomains().add(node.getSpec().domain()));
+    cluster.setForkInjected(true);
     // Earlier damage may have hit the only log copy.
     if (damagedDomains.isEmpty() && run.getSimulator().drawChance(0.5)) {
       backup.keySet().removeIf(node -> node.hasRole(Role.LEDGER));
@@ -42,6 +43,7 @@ record ForkPhase(SimulationRun run) {
       run.getSimulator().runFor(HISTORY_WRITE_MILLIS);
       replaceDisks(original);
     }
+    cluster.setForkInjected(false);
     cluster.getDamagedDomains().retainAll(damagedDomains);
   }
 

@@ -49,6 +49,7 @@ public final class SimulatedCluster {
   private final MessageFaults messageFaults;
   private final Map<String, SimulatedNode> nodesByName = new LinkedHashMap<>();
   private final Set<String> damagedDomains = new LinkedHashSet<>();
+  private boolean forkInjected;
   private final SortedMap<String, Long> stoppedProcessCounters = new TreeMap<>();
   private int maxDamagedDomainCount;
   private boolean hasAlteredOutput;
@@ -173,6 +174,15 @@ public final class SimulatedCluster {
   /** Returns the domains whose disks were damaged and are not known to be repaired. Modifiable. */
   public Set<String> getDamagedDomains() {
     return damagedDomains;
+  }
+
+  /** Returns whether the fork phase has rolled back the coordinators' disks and has not ended. */
+  public boolean isForkInjected() {
+    return forkInjected;
+  }
+
+  public void setForkInjected(boolean forkInjected) {
+    this.forkInjected = forkInjected;
   }
 
   void recordDamage(SimulatedNode node) {

@@ -182,6 +182,10 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
     if (alarm.contains("sequence_conflict")) {
       return !records.getConflicts().isEmpty();
     }
+    if (alarm.startsWith("The history has forked") && cluster.isForkInjected()) {
+      // After a resize, all nodes may share one failure domain.
+      return true;
+    }
     return alarm.contains("deterministic")
         ? cluster.hasAlteredOutput()
         : cluster.getDamagedDomains().size() > 1;
