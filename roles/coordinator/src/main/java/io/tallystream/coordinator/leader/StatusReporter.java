@@ -36,7 +36,11 @@ record StatusReporter(
     LeaderContext context, ClusterState state, ForkDetector forks, TimePlanner timePlanner) {
   LeaderStatus getStatus() {
     Metadata metadata = context.metadata;
-    long publishedBatch = state.publication.getPublishedBatch();
+    // A fenced leader confirms no shard, so it never learns that its last intent became visible.
+    long publishedBatch =
+        metadata.getArchive().isFenced()
+            ? metadata.getIntentBatch()
+            : state.publication.getPublishedBatch();
     long checkpointBatch = metadata.getReleasedBatch();
     long checkpointAgeMillis =
         metadata.hasPlan(checkpointBatch + 1)

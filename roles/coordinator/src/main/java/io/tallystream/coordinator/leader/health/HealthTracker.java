@@ -55,6 +55,7 @@ public final class HealthTracker {
     long heardMillis = Long.MIN_VALUE / 2;
     long returnMillis = Long.MIN_VALUE / 2;
     long lastSlowMillis = Long.MIN_VALUE / 2;
+    long silenceEndMillis = Long.MIN_VALUE / 2;
 
     /** When the node last started or resumed. No earlier wait for it is its links' fault. */
     long resumedMillis = context.getMonotonicMillis();
@@ -71,12 +72,23 @@ public final class HealthTracker {
           && contactMillis - returnMillis > 10 * slowMillis) {
         returnMillis = contactMillis;
       }
+      if (contactMillis - heardMillis >= slowMillis) {
+        silenceEndMillis = contactMillis;
+      }
       heardMillis = Math.max(heardMillis, contactMillis);
     }
 
     /** Returns for how long the node is known to have run since its links had time to reconnect. */
     long getConnectedMillis() {
       return heardMillis - resumedMillis - 2 * slowMillis;
+    }
+
+    /**
+     * Returns whether other nodes' reports may predate the end of this node's silence. One finding
+     * fails a degraded worker's test, without the confirmation that a healthy worker gets.
+     */
+    boolean hasJustResumed(long nowMillis) {
+      return nowMillis - silenceEndMillis < Timeouts.FAILURE_MILLIS;
     }
 
     /** Returns false while the node is absent, or its peers may still be reconnecting. */
@@ -221,7 +233,7 @@ public final class HealthTracker {
         Node peer = nodesByName.get(wait.getPeer());
         if (peer != null
             && peer.isPresent(nowMillis)
-            && !(suspected && peer.backoff.isDegraded())) {
+            && !(suspected && (peer.backoff.isDegraded() || peer.hasJustResumed(nowMillis)))) {
           // The time for which the peer was silent or paused is the failure detector's subject.
           long waitMillis = wait.getWaitMillis() - (nowMillis - peer.heardMillis);
           waitMillis =
