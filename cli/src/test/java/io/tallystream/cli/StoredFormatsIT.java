@@ -223,19 +223,22 @@ class StoredFormatsIT {
     List<String> adjustments = readCsvRows("ledger", "export", "--adjustments-after-batch=0");
     assertThat(adjustments).singleElement().asString().endsWith(",7,70,1");
     long batch = Long.parseLong(adjustments.get(0).split(",", -1)[3]);
-    List<String> expected = new ArrayList<>(listTotals());
-    expected.removeIf(row -> !row.contains(",2025-01-01,0,0,"));
-    assertThat(expected).isNotEmpty();
-    assertThat(exportInvoice(batch)).containsExactlyInAnyOrderElementsOf(expected);
-    expected.addAll(adjustments);
-    assertThat(exportInvoice(batch - 1)).containsExactlyInAnyOrderElementsOf(expected);
+    runTally("period", "close", "2025-02-01", "--directory", directory).requireSuccess();
+    for (String period : List.of("2025-01-01", "2025-02-01")) {
+      List<String> expected = new ArrayList<>(listTotals());
+      expected.removeIf(row -> !row.contains("," + period + ",0,0,"));
+      assertThat(expected).isNotEmpty();
+      assertThat(exportInvoice(period, batch)).containsExactlyInAnyOrderElementsOf(expected);
+      expected.addAll(adjustments);
+      assertThat(exportInvoice(period, batch - 1)).containsExactlyInAnyOrderElementsOf(expected);
+    }
   }
 
-  private List<String> exportInvoice(long invoicedBatch) {
+  private List<String> exportInvoice(String period, long invoicedBatch) {
     return readCsvRows(
         "ledger",
         "export",
-        "--period=2025-01-01",
+        "--period=" + period,
         "--adjustments-after-batch=" + invoicedBatch,
         "--ignore-earlier-invoices");
   }
