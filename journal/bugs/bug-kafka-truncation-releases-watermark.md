@@ -9,3 +9,19 @@ Found by an independent, model-run test of the connectors. After a broker's powe
 **Tests.** `CommitVerifierTest`, `regressions/truncation_releases_watermark.py`.
 
 **Cost.** One more fetch of each idle partition at the start.
+
+**Open: one unexplained timeout.** In a full test run of 9ee8dea0 at load average 140, the script's last wait ended after 60 s with "the new records were not committed".
+That run kept no output of the source, so the cause is unknown. Neither the product nor the script was changed.
+
+Sixteen runs, four at a time, did not reproduce it. Each billed 210 records and rejected none. All but the first four used a copy of the script that logs each commit.
+
+| Commit | Condition | Runs | Time from the source's restart to the commit |
+|---|---|---|---|
+| 4abc840e | Unchanged script | 4 | Not measured |
+| 4abc840e | All processes of one or two runs on one CPU | 4 | 10 to 18 s |
+| 4abc840e | A new leader epoch before the lost messages | 1 | 7 s |
+| 4abc840e | A 9 s pause of the broker during the group join, or of the broker or the source when the truncation is detected | 3 | 16 to 20 s |
+| 9ee8dea0 | No added fault | 4 | 8 to 9 s |
+
+The slower runs on one CPU took twice as long as the failed run to start the cluster, so CPU contention alone is an unlikely cause. An exit of the source, a stall of the source or the cluster, and slow disk writes are not excluded.
+If it recurs, run the script with `KEEP_LOGS`, and read the second source's `cluster/kafka-*.log`.
