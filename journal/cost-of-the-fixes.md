@@ -85,3 +85,17 @@ The first new run waited ten times as long for the host as its counterpart, so t
 ## Not measured
 
 Faults and 300 workers at later commits, the peak rate, Kafka, PostgreSQL and the spool. Each `bug-*` file names what its fix makes wait or refuses.
+
+## The fixes after 0.4.0
+
+`tally bench benchmarks/workloads/tuvara-realistic.json` ran alternately on 07c69d4c and 4abc840e, three times each, on an otherwise idle 32-core AMD EPYC machine. All totals were exact.
+
+| Figure | 07c69d4c | 4abc840e |
+|---|---|---|
+| Cores | 2.35, 2.22, 2.18 | 2.13, 2.14, 2.21 |
+| Acknowledged, p99, ms | 76, 71, 70 | 70, 70, 71 |
+| Visible, p99, ms | 1,230, 1,163, 1,157 | 1,158, 1,159, 1,159 |
+| Disk bytes per record | 50.8, 50.6, 50.6 | 50.6, 50.6, 50.6 |
+| Whole command, s | 183, 184, 183 | 192, 189, 188 |
+
+The measured phases show no cost. The whole command takes about 6 s longer; where was not measured.
