@@ -1,5 +1,12 @@
-# `add-ledger` does not return on an idle cluster with stages (open)
+# `add-ledger` did not return on a new `session-totals` cluster
 
-A rerun of all scripts of earlier independent, model-run tests found it at f754b7ae: the set-up of one script timed out in five of five runs. No alarm is raised.
-Release 0.4.0 passes, and so does `usage-totals`, so one of the fixes after 0.4.0 caused it. The cause is not known, and no fix has been tried.
-The first suspects are the changes to shard moves and to the workers' bootstrap images. Test: `known-bugs/add_ledger_hangs_with_stages.py`.
+A rerun of the scripts of earlier independent, model-run tests found it. Release 0.4.0 passed. Stages were not the cause.
+
+The first `cluster start` appends `job_options.state_version` to `cluster.conf`. The operator's own copy, deployed with the new node's entry, lacked that line.
+The new node therefore stopped for its configuration, as every other node would have at its next start, and `add-ledger` waited for it for 15 minutes.
+
+A node whose file omits the option now takes it from its stored membership, or asks the coordinators if it has not joined. The result is compared with the logged definition as before.
+`add-ledger` and `add-worker` also fail with the cause while `configuration_mismatch` names their node.
+
+`regressions/add_ledger_hangs_with_stages.py` shows it; without the fix, `add-ledger` timed out.
+Cost: one HTTP request at the first start of such a node. If no coordinator answers it, the node is refused when one returns, and must be started again.

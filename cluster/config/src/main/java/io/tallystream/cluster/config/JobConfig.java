@@ -23,11 +23,16 @@ public record JobConfig(String name, Map<String, String> options, List<Path> cla
     classpath = List.copyOf(classpath);
   }
 
+  /** Returns the key of the option {@code optionName} in the cluster's definition. */
+  public static String getDefinitionKey(String optionName) {
+    return "job_options." + optionName;
+  }
+
   /** Returns the name, the options and the hashes of the JAR files, which every node must share. */
   Map<String, String> readDefinition() throws IOException {
     Map<String, String> definition = new TreeMap<>();
     definition.put("job", name);
-    options.forEach((key, value) -> definition.put("job_options." + key, value));
+    options.forEach((key, value) -> definition.put(getDefinitionKey(key), value));
     for (int index = 0; index < classpath.size(); index++) {
       Path jar = classpath.get(index);
       if (!Files.isRegularFile(jar)) {

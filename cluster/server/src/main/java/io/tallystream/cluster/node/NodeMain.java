@@ -93,16 +93,19 @@ public final class NodeMain {
                 computeThreadCount(parsedConfig, node),
                 true,
                 credential));
+    ClusterConfig completedConfig =
+        InheritedJobOptions.completeConfig(
+            parsedConfig, MembershipFile.readMembership(environment.getDisk()), credential);
     // The copies are hashed, so that the node runs the code that it has shown to the cluster.
     ClusterConfig config =
-        parsedConfig
-            .withJob(JobFiles.copyJarsForNode(parsedConfig.job(), dataDirectory))
+        completedConfig
+            .withJob(JobFiles.copyJarsForNode(completedConfig.job(), dataDirectory))
             .withJobDefinition();
     String version1Identity =
         config
             .spec()
             .formatIdentity(
-                JobFiles.formatIdentity(ManifestLibraries.removeLibraries(parsedConfig.job())));
+                JobFiles.formatIdentity(ManifestLibraries.removeLibraries(completedConfig.job())));
     String identity =
         DirectoryIdentity.hasIdentity(environment.getDisk(), version1Identity, node.name())
             ? version1Identity
@@ -188,6 +191,9 @@ public final class NodeMain {
           context, () -> NodeAlarmReporter.listAuditAlarms(node.name(), environment.getMetrics()));
     }
 
+    if (node.role() == Role.COORDINATOR) {
+      InheritedJobOptions.addRoute(context);
+    }
     HealthRoutes.addRoutes(context, RoleAssembly.startRole(context, tls));
     MetricsExporter.start(context);
     return context;

@@ -57,6 +57,10 @@ public final class Alarms {
     return !getSubjects(type.code()).isEmpty();
   }
 
+  public Optional<Alarm> findAlarm(AlarmType type, String subject) {
+    return streamAlarms(type.code()).filter(alarm -> alarm.getSubject().equals(subject)).findAny();
+  }
+
   public List<AlarmStatus> listAlarms() {
     return List.copyOf(alarmsByCode.keySet()).stream()
         .flatMap(this::streamAlarms)

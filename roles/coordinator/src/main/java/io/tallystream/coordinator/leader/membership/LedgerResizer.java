@@ -48,7 +48,7 @@ public final class LedgerResizer {
       if (manager.isRunning(node)) {
         appendState(Members.toMember(node, State.JOINING), State.JOINING);
       }
-      return MembershipResult.PENDING;
+      return manager.getPendingResult(node.name());
     }
     if (member.getState() == State.DRAINING || member.getState() == State.REMOVED) {
       return MembershipResult.refuse(

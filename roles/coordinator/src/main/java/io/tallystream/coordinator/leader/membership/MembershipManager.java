@@ -143,7 +143,9 @@ public final class MembershipManager {
       return MembershipResult.PENDING;
     }
     WorkerView worker = state.workers.findWorker(node.name());
-    return worker != null && worker.isLive() ? MembershipResult.DONE : MembershipResult.PENDING;
+    return worker != null && worker.isLive()
+        ? MembershipResult.DONE
+        : getPendingResult(node.name());
   }
 
   /** {@code acceptLoss} holds in this epoch, until the worker reports or its drain ends. */
@@ -244,6 +246,15 @@ public final class MembershipManager {
   boolean isRunning(NodeSpec node) {
     MembershipRequest request = requestsByNode.get(node.name());
     return request != null && request.getNode().equals(Members.toMember(node, State.ACTIVE));
+  }
+
+  /** Returns the result of an addition whose node has not joined yet. */
+  MembershipResult getPendingResult(String name) {
+    return context
+        .alarms
+        .findAlarm(ConfigurationPolicy.DEFINITION_MISMATCH, name)
+        .map(alarm -> MembershipResult.refuse(alarm.getCause() + " " + alarm.getNextStep()))
+        .orElse(MembershipResult.PENDING);
   }
 
   boolean hasStoredMembership(String name) {

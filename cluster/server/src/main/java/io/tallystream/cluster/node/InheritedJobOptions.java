@@ -1,0 +1,117 @@
+package io.tallystream.cluster.node;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.cluster.config.JobConfig;
+import io.tallystream.cluster.context.NodeContext;
+import io.tallystream.cluster.process.Json;
+import io.tallystream.http.Access;
+import io.tallystream.http.HttpResponse;
+import io.tallystream.http.HttpRoutes;
+import io.tallystream.metering.BuiltInJobs;
+import io.tallystream.protocol.config.Members;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.Membership;
+import io.tallystream.runtime.security.Credential;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The job options that a new cluster gets without the operator, whose own copy of the configuration
+ * file may therefore omit them. A node with such a file uses the cluster's values. The result is
+ * compared with the logged definition like any other configuration.
+ */
+final class InheritedJobOptions {
+  private static final Logger LOGGER = LoggerFactory.getLogger(InheritedJobOptions.class);
+  private static final String PATH = "/v1/inherited-job-options";
+  private static final int TIMEOUT_MILLIS = 5_000;
+  private static final int MAX_RESPONSE_BYTES = 4096;
+
+  private InheritedJobOptions() {}
+
+  /** Serves the values in force as the entries that they have in the cluster's definition. */
+  static void addRoute(NodeContext context) {
+    Map<String, String> entries = new TreeMap<>(context.config().spec().jobDefinition());
+    entries
+        .keySet()
+        .retainAll(
+            listNames(context.config().job()).stream().map(JobConfig::getDefinitionKey).toList());
+    HttpResponse response = HttpResponse.createJson(200, Json.formatJson(entries));
+    context
+        .routes()
+        .addRoute(
+            "GET",
+            PATH,
+            Access.AUTHENTICATED,
+            (request, responder) -> responder.sendResponse(response));
+  }
+
+  /**
+   * Returns {@code config} with the omitted options. They come from {@code stored}, or from a
+   * coordinator if the node has not joined yet.
+   */
+  static ClusterConfig completeConfig(
+      ClusterConfig config, Membership stored, @Nullable Credential credential) {
+    JobConfig job = config.job();
+    Set<String> names = listNames(job);
+    if (job.options().keySet().containsAll(names)) {
+      return config;
+    }
+    JsonNode definition =
+        Members.isLogged(stored)
+            ? Json.convertToTree(stored.getDefinitionMap())
+            : fetchEntries(config, credential);
+    Map<String, String> options = new TreeMap<>(job.options());
+    for (String name : names) {
+      JsonNode value = definition.path(JobConfig.getDefinitionKey(name));
+      if (value.isTextual()) {
+        options.putIfAbsent(name, value.asText());
+      }
+    }
+    return config.withJob(new JobConfig(job.name(), options, job.classpath()));
+  }
+
+  private static Set<String> listNames(JobConfig job) {
+    return BuiltInJobs.completeNewOptions(job.name(), Map.of()).keySet();
+  }
+
+  /** Returns the first coordinator's answer, or an empty object if none answers. */
+  private static JsonNode fetchEntries(ClusterConfig config, @Nullable Credential credential) {
+    for (NodeSpec coordinator : config.spec().getNodes(Role.COORDINATOR)) {
+      try {
+        HttpURLConnection request =
+            (HttpURLConnection)
+                URI.create(config.getHttpUrl(coordinator) + PATH)
+                    .toURL()
+                    .openConnection(Proxy.NO_PROXY);
+        if (credential != null && request instanceof HttpsURLConnection https) {
+          https.setSSLSocketFactory(credential.createSslContext().getSocketFactory());
+        }
+        request.setConnectTimeout(TIMEOUT_MILLIS);
+        request.setReadTimeout(TIMEOUT_MILLIS);
+        request.setRequestProperty("Connection", "close");
+        request.setRequestProperty(HttpRoutes.CLUSTER_HEADER, config.spec().clusterId());
+        try (InputStream body = request.getInputStream()) {
+          return Json.parseJson(
+              new String(body.readNBytes(MAX_RESPONSE_BYTES), StandardCharsets.UTF_8));
+        }
+      } catch (IOException failure) {
+        LOGGER.info(
+            "Cannot read the job options of {}: {}", coordinator.name(), failure.toString());
+      }
+    }
+    return Json.convertToTree(Map.of());
+  }
+}
