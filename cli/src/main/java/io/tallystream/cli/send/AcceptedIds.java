@@ -1,4 +1,5 @@
 package io.tallystream.cli.send;
+import io.tallystream.coordinator.metadata.ids.CorrectionStreams.CorrectedRun;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.api.data.Columns;
@@ -103,12 +104,7 @@ public final class AcceptedIds {
   OptionalLong countIds(List<IdRange> ranges, Duration timeout) {
     long total = 0;
     for (int start = 0; start < ranges.size(); start += AcceptedIdsRoute.MAX_RUN_COUNT) {
-      RunList page = new RunList();
-      for (IdRange range :
-          ranges.subList(start, Math.min(ranges.size(), start + AcceptedIdsRoute.MAX_RUN_COUNT))) {
-        page.addRun(range.siteId(), range.streamId(), range.firstSequence(), range.count(), 0);
-      }
-      byte[] body = page.encodeRuns().toByteArray();
+      byte[] body = encodeRanges(ranges.subList(start, Math.min(ranges.size(), start + AcceptedIdsRoute.MAX_RUN_COUNT)));
       Optional<JsonNode> answer = askLeader(AcceptedIdsRoute.PATH, body, timeout);
       if (answer.isEmpty()) {
         return OptionalLong.empty();
@@ -125,6 +121,20 @@ public final class AcceptedIds {
   Optional<LongSet> readHashedSiteIds(Duration timeout) {
     return askLeader(AcceptedIdsRoute.HASHED_SITES_PATH, null, timeout)
         .map(ids -> new LongOpenHashSet(Json.convertJson(ids, long[].class)));
+  }
+
+  /** Returns the accepted originals of {@code corrections}, or nothing if no leader answers in time. */
+  Optional<List<CorrectedRun>> findOriginals(List<IdRange> corrections, Duration timeout) {
+    return askLeader(AcceptedIdsRoute.ORIGINALS_PATH, encodeRanges(corrections), timeout)
+        .map(answer -> Json.convertJson(answer, AcceptedIdsRoute.Originals.class).runs());
+  }
+
+  private static byte[] encodeRanges(List<IdRange> ranges) {
+    RunList runs = new RunList();
+    for (IdRange range : ranges) {
+      runs.addRun(range.siteId(), range.streamId(), range.firstSequence(), range.count(), 0);
+    }
+    return runs.encodeRuns().toByteArray();
   }
 
   private Optional<JsonNode> askLeader(String path, byte @Nullable [] body, Duration timeout) {

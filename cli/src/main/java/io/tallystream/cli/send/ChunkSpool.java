@@ -1,4 +1,7 @@
 package io.tallystream.cli.send;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.RecordIdSet;
 
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -48,6 +51,8 @@ final class ChunkSpool implements Closeable {
   private long gapCount;
   private long stringByteCount;
   private AssignedIds assignedIds = AssignedIds.NONE;
+  private RecordIdSet omittedIds = new RecordIdSet();
+  private boolean hasCorrections;
 
   ChunkSpool(Schema schema) throws IOException {
     this.schema = schema;
@@ -70,6 +75,15 @@ final class ChunkSpool implements Closeable {
 
   long getStringByteCount() {
     return stringByteCount;
+  }
+
+  boolean hasCorrections() {
+    return hasCorrections;
+  }
+
+  /** Leaves the records with {@code ids} out of every later read. */
+  void omitIds(RecordIdSet ids) {
+    omittedIds = ids;
   }
 
   AssignedIds getAssignedIds() {
@@ -113,6 +127,7 @@ final class ChunkSpool implements Closeable {
         gapCount++;
       }
       previous = run;
+      hasCorrections |= CorrectionIds.isCorrectionStream(run.streamId());
       runs.addRun(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount(), 0);
     }
     encoded.clear();
@@ -163,20 +178,25 @@ final class ChunkSpool implements Closeable {
         skippedCount =
             (int) Math.min(runLength, Math.max(0, assignedIds.skippedCount() - firstSequence));
       }
-      if (skippedCount < runLength) {
-        runs.add(
-            new Run(
-                stream.siteId(),
-                stream.streamId(),
-                firstSequence + skippedCount,
-                rowCount + skippedCount,
-                runLength - skippedCount));
+      Run run = new Run(stream.siteId(), stream.streamId(), firstSequence, rowCount, runLength);
+      int startOffset = skippedCount;
+      for (IntervalSet.Interval omitted :
+          omittedIds.listOffsets(stream.siteId(), stream.streamId(), firstSequence, runLength)) {
+        addPart(run, startOffset, (int) omitted.start(), runs);
+        startOffset = (int) omitted.end();
       }
+      addPart(run, startOffset, runLength, runs);
       rowCount += runLength;
     }
     Columns records = new Columns(schema, rowCount);
     records.readRows(reader, rowCount);
     return new Chunk(records, runs);
+  }
+
+  private static void addPart(Run run, int startOffset, int endOffset, List<Run> runs) {
+    if (startOffset < endOffset) {
+      runs.add(new Run(run.siteId(), run.streamId(), run.firstSequence() + startOffset, run.firstRow() + startOffset, endOffset - startOffset));
+    }
   }
 
   @Override

@@ -301,6 +301,8 @@ public final class SendCommand implements Callable<Integer> {
 
     NodeHttpClient httpClient =
         new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential());
+    BilledOriginalCheck originals = new BilledOriginalCheck(config, acceptedIds, httpClient, spool, timeout);
+    originals.omitCorrections();
     HoldPlan.Target target =
         new HoldPlan.Target(
             config,
@@ -356,6 +358,7 @@ public final class SendCommand implements Callable<Integer> {
             sender.sendRecords(job.pipeline().window().isPresent(), holdPlan, publicationTimeout);
         unsentIds = published ? registrar.findLostRows(unsentIds.get()) : Optional.empty();
       }
+      originals.checkOutcome(published);
       String sentName = fileRows.getRowCount() > 0 ? declaration.sourceName() : null;
       checkNotReplaced(
           sentName,
@@ -366,7 +369,7 @@ public final class SendCommand implements Callable<Integer> {
         replacement.get().finishReplacement(assignedIds.stream());
       }
       return new Outcome(
-          duplicateCount.stream().map(count -> count + assignedIds.skippedCount()).findAny(),
+          duplicateCount.stream().map(count -> count + assignedIds.skippedCount() + originals.getOmittedCount()).findAny(),
           published);
     }
   }

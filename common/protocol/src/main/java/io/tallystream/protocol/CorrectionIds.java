@@ -21,6 +21,9 @@ public final class CorrectionIds {
   /** The reason of a correction whose reject has an earlier one under its other correction id. */
   public static final String REPEATED_REASON = "repeated_correction";
 
+  /** The reason of a record that a restore lost, and that is resent after its correction. */
+  public static final String ALREADY_CORRECTED_REASON = "already_corrected";
+
   /** The reason of a record whose id names an offset that its Kafka topic does not admit. */
   public static final String NOT_ADMITTED_REASON = "offset_not_admitted";
 
@@ -68,6 +71,7 @@ public final class CorrectionIds {
   /** Returns whether the usage of a reject with {@code reason} may be billed under another id. */
   public static boolean isPossibleCopy(String reason) {
     return reason.equals(REPEATED_REASON)
+        || reason.equals(ALREADY_CORRECTED_REASON)
         || reason.equals(NOT_ADMITTED_REASON)
         || reason.equals(REGISTERED_FILE_REASON)
         || reason.equals(REVERSED_FILE_REASON);

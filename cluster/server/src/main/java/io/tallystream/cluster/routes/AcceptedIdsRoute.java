@@ -1,4 +1,7 @@
 package io.tallystream.cluster.routes;
+import io.tallystream.coordinator.metadata.ids.CorrectionStreams.CorrectedRun;
+import java.util.List;
+import io.tallystream.protocol.RecordIdSet;
 
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.MalformedDataException;
@@ -33,6 +36,12 @@ public final class AcceptedIdsRoute {
   /** Answers with {@link TimeStatus#planningDelayMillis}, as a JSON number or null. */
   public static final String PLANNING_DELAY_PATH = PATH + "/planning-delay";
 
+  /** Answers a {@link RunList} of corrections with {@link Originals}. */
+  public static final String ORIGINALS_PATH = PATH + "/originals";
+
+  /** Bounds the response to a request for {@link #ORIGINALS_PATH}. */
+  public static final int MAX_CORRECTION_COUNT = 100_000;
+
   /** Bounds the time that one request takes from the leader. */
   public static final int MAX_RUN_COUNT = 10_000;
 
@@ -43,6 +52,9 @@ public final class AcceptedIdsRoute {
 
   /** The response. */
   public record Body(long acceptedCount) {}
+
+  /** The accepted originals of the requested corrections. */
+  public record Originals(List<CorrectedRun> runs) {}
 
   private final NodeContext context;
   private final Coordinator coordinator;
@@ -63,7 +75,10 @@ public final class AcceptedIdsRoute {
     AcceptedIdsRoute route = new AcceptedIdsRoute(context, coordinator);
     context
         .routes()
-        .addRoute("POST", PATH, Access.INGEST, route.createHandler(AcceptedIdsRoute::countIds));
+        .addRoute("POST", PATH, Access.INGEST, route.createRunHandler(AcceptedIdsRoute::countIds));
+    context
+        .routes()
+        .addRoute("POST", ORIGINALS_PATH, Access.INGEST, route.createRunHandler(AcceptedIdsRoute::findOriginals));
     context
         .routes()
         .addRoute(
@@ -133,7 +148,23 @@ public final class AcceptedIdsRoute {
                 .toArray()));
   }
 
-  private static HttpResponse countIds(Metadata metadata, HttpRequest request) {
+  private HttpHandler createRunHandler(BiFunction<Metadata, RunList, HttpResponse> query) {
+    return createHandler((metadata, request) -> queryRuns(request, runs -> query.apply(metadata, runs)));
+  }
+
+  private static HttpResponse countIds(Metadata metadata, RunList runs) {
+    return HttpResponse.createJson(200, Json.formatJson(new Body(metadata.getIds().createSearch().countIds(runs))));
+  }
+
+  private static HttpResponse findOriginals(Metadata metadata, RunList runs) {
+    List<RecordIdSet.Range> corrections = RecordIdSet.decodeRuns(runs.encodeRuns()).listRanges();
+    if (corrections.stream().mapToDouble(RecordIdSet.Range::count).sum() > MAX_CORRECTION_COUNT) {
+      return HttpResponse.createError(400, "the runs have more than %d ids".formatted(MAX_CORRECTION_COUNT));
+    }
+    return HttpResponse.createJson(200, Json.formatJson(new Originals(metadata.getIds().findOriginals(corrections))));
+  }
+
+  private static HttpResponse queryRuns(HttpRequest request, Function<RunList, HttpResponse> query) {
     RunList runs = new RunList();
     try {
       new ByteReader(request.body()).readCount(MAX_RUN_COUNT);
@@ -153,7 +184,6 @@ public final class AcceptedIdsRoute {
             400, "first_sequence=%s and count=%s are not a run".formatted(firstSequence, count));
       }
     }
-    long acceptedCount = metadata.getIds().createSearch().countIds(runs);
-    return HttpResponse.createJson(200, Json.formatJson(new Body(acceptedCount)));
+    return query.apply(runs);
   }
 }

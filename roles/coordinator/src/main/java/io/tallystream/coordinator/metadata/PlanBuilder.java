@@ -44,6 +44,10 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
   private final LateIds lateIds;
   private final SourceRegistry sources;
   private final int formatVersion;
+
+  /** Whether a correction may precede its original, which an earlier timeline rejected. */
+  private final boolean tracksCorrections;
+
   private final List<LateRecords> lateRecords = new ArrayList<>();
   private final BatchPlan.Builder plan = BatchPlan.newBuilder();
   private final Manifest.Builder manifest = Manifest.newBuilder();
@@ -70,6 +74,7 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     lateIds = timeline.getLateIds();
     this.sources = sources;
     this.formatVersion = formatVersion;
+    tracksCorrections = formatVersion >= 5 && timeline.getResolution().getHistoryNumber() > 0;
   }
 
   /** Returns the latest event time of the accepted runs, or {@link Long#MIN_VALUE}. */
@@ -174,6 +179,11 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
               new StreamKey(blockRuns.getSiteId(runIndex), blockRuns.getStreamId(runIndex)),
               firstSequence,
               count));
+      if (tracksCorrections) {
+        index
+            .getCorrectionStreams()
+            .addStream(blockRuns.getSiteId(runIndex), blockRuns.getStreamId(runIndex));
+      }
     }
     addPart(acceptedRuns, firstSequence, count);
     acceptedRuns.setMinEventTime(blockRuns.getMinEventTime(runIndex));
@@ -225,11 +235,36 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     }
     long startIndex = 0;
     for (IntervalSet.Interval excluded : excludedIndexes) {
-      quarantineCorrectedIds(firstSequence, startIndex, excluded.start());
+      quarantineOriginals(firstSequence, startIndex, excluded.start());
       range.addQuarantinedRecords(createQuarantine(rangeRecordCount, excluded, reason));
       startIndex = excluded.end();
     }
-    quarantineCorrectedIds(firstSequence, startIndex, count);
+    quarantineOriginals(firstSequence, startIndex, count);
+  }
+
+  /** Quarantines the ids whose corrections are accepted. The indexes count from {@code firstSequence}. */
+  private void quarantineOriginals(long firstSequence, long startIndex, long endIndex) {
+    long nextIndex = startIndex;
+    if (tracksCorrections) {
+      for (IntervalSet.Interval offsets :
+          index
+              .getCorrectionStreams()
+              .listCorrectedOffsets(
+                  index,
+                  blockRuns.getSiteId(runIndex),
+                  blockRuns.getStreamId(runIndex),
+                  firstSequence + startIndex,
+                  endIndex - startIndex)) {
+        quarantineCorrectedIds(firstSequence, nextIndex, startIndex + offsets.start());
+        range.addQuarantinedRecords(
+            createQuarantine(
+                Math.toIntExact(rangeRecordCount + startIndex),
+                offsets,
+                CorrectionIds.ALREADY_CORRECTED_REASON));
+        nextIndex = startIndex + offsets.end();
+      }
+    }
+    quarantineCorrectedIds(firstSequence, nextIndex, endIndex);
   }
 
   private boolean isBlockedFileStream(long siteId, long streamId) {

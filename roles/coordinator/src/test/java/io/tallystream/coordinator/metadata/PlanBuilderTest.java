@@ -1,4 +1,5 @@
 package io.tallystream.coordinator.metadata;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -173,6 +174,30 @@ class PlanBuilderTest {
     addCorrections(runs, 0, 0);
 
     assertThat(planQuarantines(runs)).containsExactly("2=repeated_correction");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 274877906942L, 1800000000000L})
+  void quarantinesOriginalThatFollowsItsCorrectionAfterARestore(long sequence) {
+    formatVersion = 5;
+    timeline.applyResolution(ForkResolution.newBuilder().setHistoryNumber(1).build());
+    RunList corrections = new RunList();
+    addCorrections(corrections, 5, sequence + 1, sequence + 2);
+    CorrectionIds.CorrectionId first = CorrectionIds.deriveId(31, sequence + 4, 5);
+    for (CorrectionIds.CorrectionId id :
+        List.of(
+            CorrectionIds.deriveId(first.streamId(), first.sequence(), 5),
+            CorrectionIds.derivePartialId(31, sequence + 6, 3))) {
+      corrections.addRun(1, id.streamId(), id.sequence(), 1, 0);
+    }
+    assertThat(planQuarantines(corrections)).isEmpty();
+    index.packIdsIfDue();
+    RunList originals = new RunList();
+    originals.addRun(1, 31, sequence, 8, 0);
+    originals.addRun(2, 31, sequence, 8, 0);
+
+    assertThat(planQuarantines(originals))
+        .containsExactly("1=already_corrected", "2=already_corrected", "4=already_corrected", "6=already_corrected");
   }
 
   @Test

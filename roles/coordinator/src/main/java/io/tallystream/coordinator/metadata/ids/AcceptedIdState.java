@@ -1,4 +1,5 @@
 package io.tallystream.coordinator.metadata.ids;
+import io.tallystream.protocol.RecordIdSet;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
@@ -65,6 +66,13 @@ public final class AcceptedIdState {
     }
   }
 
+  /** Returns the accepted originals of {@code corrections}. Call it off the main loop. */
+  public List<CorrectionStreams.CorrectedRun> findOriginals(List<RecordIdSet.Range> corrections) {
+    synchronized (sequenceIndex) {
+      return CorrectionStreams.findOriginals(sequenceIndex, corrections);
+    }
+  }
+
   public void updateIndexSize() {
     indexSize = new IndexSize(sequenceIndex.getIntervalCount(), sequenceIndex.getRetainedBytes());
   }
@@ -72,6 +80,7 @@ public final class AcceptedIdState {
   /** Appends the packed layers and the pages of intervals to {@code chunks}. */
   public void writeSnapshot(MetadataSnapshot.Builder snapshot, List<ByteSlice> chunks) {
     snapshot.addAllHashedSiteIds(sequenceIndex.getHashedSiteIds());
+    sequenceIndex.getCorrectionStreams().writeSnapshot(snapshot);
     snapshot.addAllIndexLayerCounts(sequenceIndex.getPackedIds().exportLayers(chunks));
     for (RunList page : sequenceIndex.exportIntervals(SNAPSHOT_RUNS_PER_CHUNK)) {
       chunks.add(ByteStrings.toSlice(page.encodeRuns()));
@@ -81,6 +90,7 @@ public final class AcceptedIdState {
   /** {@code chunks} are exactly those that {@link #writeSnapshot} appended. */
   public void readSnapshot(MetadataSnapshot snapshot, List<ByteSlice> chunks) {
     sequenceIndex.getHashedSiteIds().addAll(snapshot.getHashedSiteIdsList());
+    sequenceIndex.getCorrectionStreams().readSnapshot(snapshot);
     Iterator<ByteSlice> indexPages = chunks.iterator();
     sequenceIndex.getPackedIds().importLayers(snapshot.getIndexLayerCountsList(), indexPages);
     while (indexPages.hasNext()) {

@@ -63,6 +63,7 @@ public final class SequenceIndex {
   /** See {@link HashedSites}. */
   private final LongSet hashedSiteIds = new LongLinkedOpenHashSet();
 
+  private final CorrectionStreams correctionStreams = new CorrectionStreams();
   private long lowerIntervalCount;
   private int keptStreamCount;
 
@@ -77,6 +78,11 @@ public final class SequenceIndex {
 
   LongSet getHashedSiteIds() {
     return hashedSiteIds;
+  }
+
+  /** Returns the streams of the corrections that were accepted after a restore or a fork. */
+  public CorrectionStreams getCorrectionStreams() {
+    return correctionStreams;
   }
 
   PackedIdSet getPackedIds() {
@@ -302,7 +308,7 @@ public final class SequenceIndex {
   }
 
   /** Like {@link PackedIdSet#findOverlaps}, with the recent intervals too. */
-  private IntervalSet findOverlaps(long siteId, long streamId, long first, long last) {
+  IntervalSet findOverlaps(long siteId, long streamId, long first, long last) {
     IntervalSet overlaps = packedIds.findOverlaps(siteId, streamId, first, last);
     streamRecentOverlaps(siteId, streamId, first, last)
         .forEach(interval -> overlaps.addInterval(interval.first() - 1, interval.last()));

@@ -1,11 +1,11 @@
 """During an archive pause, a site's clock is ahead, so its 100 records are rejected. The operator corrects their times, and they are billed.
-After a restore by the steps of docs/backup.md, the site's resend is no longer in the future, and is billed beside the rescued corrections.
+After a restore by the steps of docs/backup.md, the site's resend is no longer in the future, and is billed beside the rescued corrections if those are posted over HTTP.
 
 --control lets the archive catch up before the loss. max_future_time=PT10S only shortens the wait; the default is a day."""
 import csv
 import time
 
-from harness import IS_CONTROL, format_records, report_result, require_condition, run_isolated, wait_until
+from harness import IS_CONTROL, format_records, read_file, report_result, require_condition, run_isolated, wait_until
 from operator_support import LocalCluster, count_billed_records
 
 
@@ -33,7 +33,7 @@ def run_case(work_directory):
     require_condition(former.read_audit_totals()["rejected"] == 100, "the site's records were not rejected")
     former.run_tally("ledger", "rejects", "--output", f"{work_directory}/rejects.csv", check=True)
     correct_event_times(f"{work_directory}/rejects.csv", now_millis)
-    former.run_tally("send", f"{work_directory}/rejects.csv", "--timeout", "3s")
+    former.run_tally("send", f"{work_directory}/rejects.csv", "--publication-timeout", "1s")
     require_condition(wait_until(lambda: count_billed_records(former) == 101, 30), "the corrections were not billed")
     if IS_CONTROL:
         former.run_tally("archive", "resume", check=True)
@@ -45,7 +45,7 @@ def run_case(work_directory):
     restored.start_cluster()
     time.sleep(max(0, now_millis / 1000 + 25 - time.time()))
     restored.post_records(site_body)
-    restored.run_tally("send", f"{work_directory}/rescued/records.csv")
+    restored.post_records(read_file(f"{work_directory}/rescued/records.csv"))
     restored.run_tally("cluster", "dismiss-loss", "1", check=True)
     time.sleep(5)
     restored.run_tally("audit", "reconcile")

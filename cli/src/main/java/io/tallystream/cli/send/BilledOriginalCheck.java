@@ -1,0 +1,180 @@
+package io.tallystream.cli.send;
+import io.tallystream.formats.RecordReader.Run;
+import io.tallystream.ledger.audit.RejectExport.AddedField;
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.ArrayList;
+import java.time.Duration;
+import java.io.IOException;
+import io.tallystream.protocol.site.IdRange;
+import io.tallystream.cluster.routes.AcceptedIdsRoute;
+import io.tallystream.api.data.Columns;
+import io.tallystream.cli.audit.StoredRejects;
+import io.tallystream.cluster.admin.Polling;
+import io.tallystream.cluster.admin.ClusterException;
+import io.tallystream.cluster.admin.NodeHttpClient;
+import io.tallystream.protocol.TimelineStatus;
+import io.tallystream.cluster.recovery.TimelineClient;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.coordinator.metadata.ids.CorrectionStreams.CorrectedRun;
+
+/**
+ * Keeps a correction from being billed beside its original. A restore can lose a reject whose
+ * resend is then valid. The planner handles the other order, in which the correction comes first.
+ */
+final class BilledOriginalCheck {
+  private static final int MAX_LISTED_RANGE_COUNT = 10;
+
+  private final ClusterConfig config;
+  private final AcceptedIds acceptedIds;
+  private final TimelineClient timelines;
+  private final ChunkSpool spool;
+  private final Duration timeout;
+
+  /** The corrections that were found before the send, and whose originals were billed then. */
+  private RecordIdSet omittedIds = new RecordIdSet();
+
+  private boolean hasUnsentIds;
+
+  BilledOriginalCheck(
+      ClusterConfig config, AcceptedIds acceptedIds, NodeHttpClient client, ChunkSpool spool, Duration timeout) {
+    this.config = config;
+    this.acceptedIds = acceptedIds;
+    timelines = new TimelineClient(config, client);
+    this.spool = spool;
+    this.timeout = timeout;
+  }
+
+  /** Leaves the corrections of billed originals out of the spool. */
+  void omitCorrections() throws IOException, InterruptedException {
+    if (!isNeeded()) {
+      return;
+    }
+    new ClusterIdStore(config, acceptedIds, timeout).waitForEarlierInput();
+    omittedIds = findCorrections();
+    spool.omitIds(omittedIds);
+    // The stored reject of an accepted correction may have expired.
+    List<IdRange> ranges = omittedIds.listRanges().stream().map(BilledOriginalCheck::toIdRange).toList();
+    hasUnsentIds = acceptedIds.countIds(ranges, timeout).orElse(0) < omittedIds.countIds();
+  }
+
+  long getOmittedCount() {
+    return omittedIds.countIds();
+  }
+
+  /** Throws if a correction was left out, or if its original was billed during the send. */
+  void checkOutcome(boolean published) throws IOException, InterruptedException {
+    List<String> problems = new ArrayList<>();
+    if (hasUnsentIds) {
+      problems.add(
+          "%d corrections were left out, because their originals were resent after a restore and are billed with their own values: %s. If those values are wrong, reverse the originals with 'tally records reverse', and send the usage under new ids"
+              .formatted(omittedIds.countIds(), describeIds(omittedIds)));
+    }
+    RecordIdSet repeatedIds = published && isNeeded() ? findCorrections() : new RecordIdSet();
+    if (!repeatedIds.isEmpty()) {
+      problems.add(
+          "%d corrections are billed beside their originals, which were resent after a restore during this send: %s. Reverse them with 'tally records reverse'"
+              .formatted(repeatedIds.countIds(), describeIds(repeatedIds)));
+    }
+    if (!problems.isEmpty()) {
+      throw new ClusterException(String.join(". ", problems) + ". All other records are acknowledged");
+    }
+  }
+
+  private boolean isNeeded() {
+    return spool.hasCorrections()
+        && (config.spec().getSetting(ClusterSpec.RESTORED) == 1
+            || timelines.readTimeline().filter(status -> status.historyNumber() > 0).isPresent());
+  }
+
+  /** Returns the corrections in the spool that have an accepted original without a reject. */
+  private RecordIdSet findCorrections() throws IOException, InterruptedException {
+    RecordIdSet found = new RecordIdSet();
+    List<IdRange> page = new ArrayList<>();
+    long pageIdCount = 0;
+    for (spool.restartReading(); spool.hasNextChunk(); ) {
+      for (Run run : spool.readChunk().runs()) {
+        if (!CorrectionIds.isCorrectionStream(run.streamId())) {
+          continue;
+        }
+        if (page.size() == AcceptedIdsRoute.MAX_RUN_COUNT
+            || pageIdCount + run.rowCount() > AcceptedIdsRoute.MAX_CORRECTION_COUNT) {
+          checkPage(page, found);
+          page.clear();
+          pageIdCount = 0;
+        }
+        page.add(new IdRange(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount()));
+        pageIdCount += run.rowCount();
+      }
+    }
+    checkPage(page, found);
+    return found;
+  }
+
+  private void checkPage(List<IdRange> corrections, RecordIdSet found)
+      throws IOException, InterruptedException {
+    List<CorrectedRun> runs =
+        acceptedIds.findOriginals(corrections, timeout).orElseThrow(this::createLeaderError);
+    if (runs.isEmpty()) {
+      return;
+    }
+    RecordIdSet billedIds = new RecordIdSet();
+    runs.forEach(run -> billedIds.addIds(run.toOriginalRange()));
+    new StoredRejects(config, timeout)
+        .visitPages(billedIds, readPlannedBatch(), page -> removeRejects(page, billedIds));
+    for (CorrectedRun run : runs) {
+      for (IntervalSet.Interval offsets :
+          billedIds.listOffsets(run.siteId(), run.streamId(), run.firstSequence(), run.count())) {
+        found.addIds(
+            new StreamKey(run.siteId(), run.correctionStreamId()),
+            run.firstCorrectionSequence() + offsets.start(),
+            offsets.end() - offsets.start());
+      }
+    }
+  }
+
+  private static void removeRejects(Columns page, RecordIdSet ids) {
+    int reasonField = AddedField.BATCH.getIndex(page) - 1;
+    for (int row = 0; row < page.getRowCount(); row++) {
+      StreamKey stream =
+          new StreamKey(page.getLong(0, row), page.getLong(AddedField.STREAM_ID.getIndex(page), row));
+      long sequence = page.getLong(AddedField.SEQUENCE.getIndex(page), row);
+      if (ids.containsId(stream, sequence) && !CorrectionIds.isReusedId(page.getString(reasonField, row))) {
+        ids.removeId(stream, sequence);
+      }
+    }
+  }
+
+  private long readPlannedBatch() {
+    List<TimelineStatus> answers = new ArrayList<>();
+    if (!Polling.waitUntil(timeout, () -> timelines.readTimeline().map(answers::add).isPresent())) {
+      throw createLeaderError();
+    }
+    return answers.get(0).batch();
+  }
+
+  private ClusterException createLeaderError() {
+    return new ClusterException(
+        "no leader answered within %d s whether the originals of the corrections are billed; send the file again"
+            .formatted(timeout.toSeconds()));
+  }
+
+  private static IdRange toIdRange(RecordIdSet.Range range) {
+    return new IdRange(range.stream().siteId(), range.stream().streamId(), range.firstSequence(), range.count());
+  }
+
+  private static String describeIds(RecordIdSet ids) {
+    return ids.listRanges().stream()
+            .limit(MAX_LISTED_RANGE_COUNT)
+            .map(range ->
+                    "site_id=%d stream_id=%d sequence=%d count=%d"
+                        .formatted(range.stream().siteId(), range.stream().streamId(), range.firstSequence(), range.count()))
+            .collect(Collectors.joining(", "))
+        + (ids.countIntervals() > MAX_LISTED_RANGE_COUNT ? " and others" : "");
+  }
+}

@@ -1,0 +1,167 @@
+package io.tallystream.coordinator.metadata.ids;
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import io.tallystream.protocol.proto.MetadataSnapshot;
+import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.RecordIdSet.Range;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.CorrectionIds.CorrectionId;
+import io.tallystream.protocol.CorrectionIds;
+
+/** A set of correction streams, which is searched by the stream of the corrected records. */
+public final class CorrectionStreams {
+  /** A correction may be rejected and corrected in turn. This many such steps are followed. */
+  private static final int MAX_CORRECTION_DEPTH = 4;
+
+  /** {@code count} consecutive originals, and their consecutive corrections. */
+  public record CorrectedRun(
+      long siteId,
+      long streamId,
+      long firstSequence,
+      long correctionStreamId,
+      long firstCorrectionSequence,
+      long count) {
+    public Range toOriginalRange() {
+      return new Range(new StreamKey(siteId, streamId), firstSequence, count);
+    }
+  }
+
+  private final Long2ObjectMap<LongSortedSet> streamIdsBySite = new Long2ObjectLinkedOpenHashMap<>();
+
+  public void addStream(long siteId, long streamId) {
+    streamIdsBySite.computeIfAbsent(siteId, absent -> new LongAVLTreeSet()).add(streamId);
+  }
+
+  /** Returns the offsets of the ids in a run whose corrections {@code index} has in this set. */
+  public List<IntervalSet.Interval> listCorrectedOffsets(
+      SequenceIndex index, long siteId, long streamId, long firstSequence, long count) {
+    if (!streamIdsBySite.containsKey(siteId)) {
+      return List.of();
+    }
+    IntervalSet offsets = new IntervalSet();
+    for (CorrectionId mapping : listMappings(siteId, streamId)) {
+      for (IntervalSet.Interval interval :
+          listMappedOffsets(index, siteId, mapping, firstSequence, count)) {
+        offsets.addInterval(interval.start(), interval.end());
+      }
+    }
+    return offsets.listIntervals();
+  }
+
+  /** Returns the ids of {@code index} that {@code corrections} correct, directly or in turn. */
+  static List<CorrectedRun> findOriginals(SequenceIndex index, List<Range> corrections) {
+    Map<StreamKey, List<Range>> rangesByStream =
+        corrections.stream().collect(Collectors.groupingBy(Range::stream));
+    CorrectionStreams streams = new CorrectionStreams();
+    rangesByStream.keySet().forEach(stream -> streams.addStream(stream.siteId(), stream.streamId()));
+    Map<StreamKey, List<CorrectionId>> mappingsByStream = new LinkedHashMap<>();
+    index.visitStreams(
+        streams.streamIdsBySite.keySet(),
+        stream -> {
+          List<CorrectionId> mappings = streams.listMappings(stream.siteId(), stream.streamId());
+          if (!mappings.isEmpty()) {
+            mappingsByStream.put(stream, mappings);
+          }
+        });
+    List<CorrectedRun> runs = new ArrayList<>();
+    mappingsByStream.forEach(
+        (stream, mappings) -> {
+          for (CorrectionId mapping : mappings) {
+            StreamKey correctionStream = new StreamKey(stream.siteId(), mapping.streamId());
+            for (Range range : rangesByStream.getOrDefault(correctionStream, List.of())) {
+              addOriginals(index, new CorrectionId(stream.streamId(), mapping.sequence()), range, runs);
+            }
+          }
+        });
+    return runs;
+  }
+
+  private static void addOriginals(
+      SequenceIndex index, CorrectionId inverse, Range corrections, List<CorrectedRun> runs) {
+    StreamKey stream = corrections.stream();
+    for (IntervalSet.Interval offsets :
+        listMappedOffsets(
+            index, stream.siteId(), inverse, corrections.firstSequence(), corrections.count())) {
+      long sequence = corrections.firstSequence() + offsets.start();
+      runs.add(
+          new CorrectedRun(
+              stream.siteId(),
+              inverse.streamId(),
+              sequence ^ inverse.sequence(),
+              stream.streamId(),
+              sequence,
+              offsets.end() - offsets.start()));
+    }
+  }
+
+  /** Returns the offsets of the sequences whose mapped ids {@code index} has. */
+  private static List<IntervalSet.Interval> listMappedOffsets(
+      SequenceIndex index, long siteId, CorrectionId mapping, long firstSequence, long count) {
+    List<IntervalSet.Interval> offsets = new ArrayList<>();
+    for (long offset = 0; offset < count; ) {
+      long first = (firstSequence + offset) ^ mapping.sequence();
+      long partCount =
+          Math.min(
+              count - offset,
+              CorrectionIds.CONSECUTIVE_SEQUENCE_COUNT
+                  - first % CorrectionIds.CONSECUTIVE_SEQUENCE_COUNT);
+      for (IntervalSet.Interval present :
+          index
+              .findOverlaps(siteId, mapping.streamId(), first, first + partCount - 1)
+              .listPresent(first - 1, first - 1 + partCount)) {
+        offsets.add(
+            new IntervalSet.Interval(
+                present.start() - (first - 1) + offset, present.end() - (first - 1) + offset));
+      }
+      offset += partCount;
+    }
+    return offsets;
+  }
+
+  /**
+   * Returns the streams of this set that can correct {@code streamId}. The XOR of a result's
+   * sequence with that of an original gives the correction's sequence.
+   */
+  private List<CorrectionId> listMappings(long siteId, long streamId) {
+    LongSortedSet streamIds = streamIdsBySite.get(siteId);
+    List<CorrectionId> mappings = new ArrayList<>();
+    CorrectionId id = new CorrectionId(streamId, 0);
+    for (int depth = 0; depth < MAX_CORRECTION_DEPTH; depth++) {
+      CorrectionId partial = CorrectionIds.derivePartialId(id.streamId(), id.sequence(), 0);
+      long lastPartialId = partial.streamId() | CorrectionIds.MISSED_WINDOW_MASK;
+      for (long partialId :
+          streamIds.subSet(lastPartialId - CorrectionIds.MISSED_WINDOW_MASK, lastPartialId + 1)) {
+        mappings.add(new CorrectionId(partialId, partial.sequence()));
+      }
+      id = CorrectionIds.deriveId(id.streamId(), id.sequence(), /* planVersion= */ 2);
+      if (streamIds.contains(id.streamId())) {
+        mappings.add(id);
+      }
+    }
+    return mappings;
+  }
+
+  void writeSnapshot(MetadataSnapshot.Builder snapshot) {
+    RecordIdSet ids = new RecordIdSet();
+    streamIdsBySite.forEach(
+        (siteId, streamIds) ->
+            streamIds.forEach(streamId -> ids.addIds(new StreamKey(siteId, streamId), 0, 1)));
+    if (!ids.isEmpty()) {
+      snapshot.setCorrectionStreamRuns(ids.encodeRuns());
+    }
+  }
+
+  void readSnapshot(MetadataSnapshot snapshot) {
+    RecordIdSet.decodeRuns(snapshot.getCorrectionStreamRuns())
+        .listStreams()
+        .forEach(stream -> addStream(stream.siteId(), stream.streamId()));
+  }
+}

@@ -1,0 +1,58 @@
+package io.tallystream.coordinator.metadata.ids;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import java.util.ArrayList;
+import java.util.List;
+import io.tallystream.protocol.proto.MetadataSnapshot;
+import io.tallystream.protocol.RunList;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.coordinator.metadata.ids.CorrectionStreams.CorrectedRun;
+
+class CorrectionStreamsTest {
+  private static final long BOUNDARY = CorrectionIds.CONSECUTIVE_SEQUENCE_COUNT;
+
+  @Test
+  void findsOnlyTheAcceptedOriginals() {
+    AcceptedIdState state = new AcceptedIdState();
+    insertRun(state, 31, BOUNDARY - 2, 4);
+    RecordIdSet correctedIds = new RecordIdSet();
+    correctedIds.addIds(new StreamKey(1, 31), BOUNDARY - 1, 5);
+    correctedIds.addIds(new StreamKey(1, 32), 0, 5);
+
+    List<CorrectedRun> runs = state.findOriginals(CorrectionIds.listPossibleIds(correctedIds).get(1).listRanges());
+
+    assertThat(runs)
+        .extracting(CorrectedRun::toOriginalRange)
+        .containsExactlyInAnyOrder(
+            new RecordIdSet.Range(new StreamKey(1, 31), BOUNDARY - 1, 1),
+            new RecordIdSet.Range(new StreamKey(1, 31), BOUNDARY, 2));
+  }
+
+  @Test
+  void keepsStreamsInASnapshot() {
+    AcceptedIdState state = new AcceptedIdState();
+    CorrectionIds.CorrectionId id = CorrectionIds.deriveId(31, 7, 5);
+    insertRun(state, id.streamId(), id.sequence(), 1);
+    state.getSequenceIndex().getCorrectionStreams().addStream(1, id.streamId());
+    MetadataSnapshot.Builder snapshot = MetadataSnapshot.newBuilder();
+    List<ByteSlice> chunks = new ArrayList<>();
+    state.writeSnapshot(snapshot, chunks);
+
+    AcceptedIdState recovered = new AcceptedIdState();
+    recovered.readSnapshot(snapshot.build(), chunks);
+
+    SequenceIndex index = recovered.getSequenceIndex();
+    assertThat(index.getCorrectionStreams().listCorrectedOffsets(index, 1, 31, 5, 10))
+        .containsExactly(new IntervalSet.Interval(2, 3));
+  }
+
+  private static void insertRun(AcceptedIdState state, long streamId, long firstSequence, long count) {
+    RunList runs = new RunList();
+    runs.addRun(1, streamId, firstSequence, count, 0);
+    state.getSequenceIndex().importIntervals(runs);
+  }
+}
