@@ -12,5 +12,12 @@ owner, and refuses to write if it cannot.
 `RestoreTest.namesEachDamagedObjectWithoutAClaim` and `DirectoryObjectStoreTest.givesNewObjectsAndDirectoriesToTheOwnerOfTheStore` show them. A restore now
 replays the metadata twice.
 
-One case remains open, which an independent, model-run test of the fixes found. The coordinators' snapshots, `cluster.conf` and the host bundles are written after the claim.
-A disk that fills just then fails the restore with the former cluster fenced, and the error does not say so. `known-bugs/restore_on_full_disk_fences_cluster.py` shows it.
+## A disk that fills after the claim
+
+An independent, model-run test of the fixes found that the coordinators' snapshots, `cluster.conf` and the host bundles were written after the claim. A disk that filled just then
+failed the restore with the former cluster fenced, and the error did not say so.
+
+The configuration and the bundles now precede the claim. The snapshots depend on it, so `SpaceReservation` occupies their size and 1 MiB for each coordinator until then.
+If a running cluster takes the next index first, the restore copies that batch before it tries again, up to 16 times. A failure after the claim, as when another program takes the freed space, says that the cluster is fenced.
+
+`regressions/restore_on_full_disk_fences_cluster.py` failed with `archive_fenced` before the fix. The cost is one more write of the snapshots' size.

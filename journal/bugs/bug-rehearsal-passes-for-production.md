@@ -8,4 +8,10 @@ An independent, model-run test of a carrier's procedures found it. A restore of 
 
 **Test.** `regressions/rehearsal_passes_for_production.py`.
 
-**Limit.** A restore of a copy without the option is a real restore, since the copy may be all that is left of the archive.
+## A plain restore of a copy
+
+Without the option, a restore of a copy still kept the cluster id and fenced nothing. A restore now compares its URL with the one in the backup's metadata, and refuses another one,
+unless both name one directory or `--from-copy` is given. Probing the original would not do: an unreachable store does not show that its cluster has stopped.
+
+`regressions/restore_of_copied_archive_passes_for_production.py` shows it; before the fix, that restore succeeded. The cost: a restore from a replica, or from a store that is mounted elsewhere, needs the option.
+A copy at the original's path on another machine looks like the original.

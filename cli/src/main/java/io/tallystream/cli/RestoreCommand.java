@@ -57,6 +57,12 @@ final class RestoreCommand implements Callable<Integer> {
   private boolean ignoresMove;
 
   @Option(
+      names = "--from-copy",
+      description =
+          "Restore from another URL than the cluster wrote to. If that is a copy, it lacks later batches, and the former cluster is not fenced; stop it for good.")
+  private boolean acceptsCopy;
+
+  @Option(
       names = "--fence-first",
       description =
           "Fence the former cluster before the copy. It then stays fenced if the restore fails.")
@@ -89,6 +95,9 @@ final class RestoreCommand implements Callable<Integer> {
         restorer.ignoreMoves();
       }
       restorer.checkCurrentStore();
+      if (!rehearses && !acceptsCopy) {
+        restorer.checkOriginalStore();
+      }
       ClusterTemplate template = createTemplate(restorer, given);
       ClusterConfig planned = restorer.createConfig(template);
       checkOptions(planned, given);
@@ -98,9 +107,21 @@ final class RestoreCommand implements Callable<Integer> {
       if (savedCredentials != null) {
         restorer.adoptAuthority(planned, savedCredentials);
       }
-      ArchiveRestorer.Summary summary =
-          restorer.restoreCluster(planned, template.formatConfig(), fencesFirst);
-      ClusterConfig config = staging.commitFiles();
+      ArchiveRestorer.Summary summary;
+      ClusterConfig config;
+      try {
+        summary = restorer.restoreCluster(planned, template.formatConfig(), fencesFirst);
+        config = staging.commitFiles();
+      } catch (IOException | RuntimeException failure) {
+        if (restorer.hasClaimed()) {
+          command
+              .commandLine()
+              .getErr()
+              .println(
+                  "The restore failed after its claim, so the former cluster is fenced. Remove the cause below, and repeat the restore.");
+        }
+        throw failure;
+      }
       out.printf(
           "Restored cluster %s through batch %d as timeline %d. Its first start replays %d batches.%n",
           config.spec().clusterId(),

@@ -1,5 +1,4 @@
 package io.tallystream.cli.send;
-import io.tallystream.coordinator.metadata.ids.CorrectionStreams.CorrectedRun;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallystream.api.data.Columns;
@@ -9,6 +8,7 @@ import io.tallystream.cluster.admin.ResponseBody;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.routes.AcceptedIdsRoute;
+import io.tallystream.coordinator.metadata.ids.CorrectionStreams.CorrectedRun;
 import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.config.NodeSpec;
@@ -104,7 +104,10 @@ public final class AcceptedIds {
   OptionalLong countIds(List<IdRange> ranges, Duration timeout) {
     long total = 0;
     for (int start = 0; start < ranges.size(); start += AcceptedIdsRoute.MAX_RUN_COUNT) {
-      byte[] body = encodeRanges(ranges.subList(start, Math.min(ranges.size(), start + AcceptedIdsRoute.MAX_RUN_COUNT)));
+      byte[] body =
+          encodeRanges(
+              ranges.subList(
+                  start, Math.min(ranges.size(), start + AcceptedIdsRoute.MAX_RUN_COUNT)));
       Optional<JsonNode> answer = askLeader(AcceptedIdsRoute.PATH, body, timeout);
       if (answer.isEmpty()) {
         return OptionalLong.empty();
@@ -123,7 +126,9 @@ public final class AcceptedIds {
         .map(ids -> new LongOpenHashSet(Json.convertJson(ids, long[].class)));
   }
 
-  /** Returns the accepted originals of {@code corrections}, or nothing if no leader answers in time. */
+  /**
+   * Returns the accepted originals of {@code corrections}, or nothing if no leader answers in time.
+   */
   Optional<List<CorrectedRun>> findOriginals(List<IdRange> corrections, Duration timeout) {
     return askLeader(AcceptedIdsRoute.ORIGINALS_PATH, encodeRanges(corrections), timeout)
         .map(answer -> Json.convertJson(answer, AcceptedIdsRoute.Originals.class).runs());

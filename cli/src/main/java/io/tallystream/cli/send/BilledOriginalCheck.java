@@ -1,27 +1,28 @@
 package io.tallystream.cli.send;
-import io.tallystream.formats.RecordReader.Run;
-import io.tallystream.ledger.audit.RejectExport.AddedField;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.ArrayList;
-import java.time.Duration;
-import java.io.IOException;
-import io.tallystream.protocol.site.IdRange;
-import io.tallystream.cluster.routes.AcceptedIdsRoute;
+
 import io.tallystream.api.data.Columns;
 import io.tallystream.cli.audit.StoredRejects;
-import io.tallystream.cluster.admin.Polling;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
-import io.tallystream.protocol.TimelineStatus;
-import io.tallystream.cluster.recovery.TimelineClient;
-import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.cluster.admin.Polling;
 import io.tallystream.cluster.config.ClusterConfig;
-import io.tallystream.protocol.StreamKey;
-import io.tallystream.protocol.IntervalSet;
-import io.tallystream.protocol.CorrectionIds;
-import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.cluster.recovery.TimelineClient;
+import io.tallystream.cluster.routes.AcceptedIdsRoute;
 import io.tallystream.coordinator.metadata.ids.CorrectionStreams.CorrectedRun;
+import io.tallystream.formats.RecordReader.Run;
+import io.tallystream.ledger.audit.RejectExport.AddedField;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.TimelineStatus;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.site.IdRange;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Keeps a correction from being billed beside its original. A restore can lose a reject whose
@@ -42,7 +43,11 @@ final class BilledOriginalCheck {
   private boolean hasUnsentIds;
 
   BilledOriginalCheck(
-      ClusterConfig config, AcceptedIds acceptedIds, NodeHttpClient client, ChunkSpool spool, Duration timeout) {
+      ClusterConfig config,
+      AcceptedIds acceptedIds,
+      NodeHttpClient client,
+      ChunkSpool spool,
+      Duration timeout) {
     this.config = config;
     this.acceptedIds = acceptedIds;
     timelines = new TimelineClient(config, client);
@@ -59,7 +64,8 @@ final class BilledOriginalCheck {
     omittedIds = findCorrections();
     spool.omitIds(omittedIds);
     // The stored reject of an accepted correction may have expired.
-    List<IdRange> ranges = omittedIds.listRanges().stream().map(BilledOriginalCheck::toIdRange).toList();
+    List<IdRange> ranges =
+        omittedIds.listRanges().stream().map(BilledOriginalCheck::toIdRange).toList();
     hasUnsentIds = acceptedIds.countIds(ranges, timeout).orElse(0) < omittedIds.countIds();
   }
 
@@ -82,7 +88,8 @@ final class BilledOriginalCheck {
               .formatted(repeatedIds.countIds(), describeIds(repeatedIds)));
     }
     if (!problems.isEmpty()) {
-      throw new ClusterException(String.join(". ", problems) + ". All other records are acknowledged");
+      throw new ClusterException(
+          String.join(". ", problems) + ". All other records are acknowledged");
     }
   }
 
@@ -142,9 +149,11 @@ final class BilledOriginalCheck {
     int reasonField = AddedField.BATCH.getIndex(page) - 1;
     for (int row = 0; row < page.getRowCount(); row++) {
       StreamKey stream =
-          new StreamKey(page.getLong(0, row), page.getLong(AddedField.STREAM_ID.getIndex(page), row));
+          new StreamKey(
+              page.getLong(0, row), page.getLong(AddedField.STREAM_ID.getIndex(page), row));
       long sequence = page.getLong(AddedField.SEQUENCE.getIndex(page), row);
-      if (ids.containsId(stream, sequence) && !CorrectionIds.isReusedId(page.getString(reasonField, row))) {
+      if (ids.containsId(stream, sequence)
+          && !CorrectionIds.isReusedId(page.getString(reasonField, row))) {
         ids.removeId(stream, sequence);
       }
     }
@@ -165,15 +174,21 @@ final class BilledOriginalCheck {
   }
 
   private static IdRange toIdRange(RecordIdSet.Range range) {
-    return new IdRange(range.stream().siteId(), range.stream().streamId(), range.firstSequence(), range.count());
+    return new IdRange(
+        range.stream().siteId(), range.stream().streamId(), range.firstSequence(), range.count());
   }
 
   private static String describeIds(RecordIdSet ids) {
     return ids.listRanges().stream()
             .limit(MAX_LISTED_RANGE_COUNT)
-            .map(range ->
+            .map(
+                range ->
                     "site_id=%d stream_id=%d sequence=%d count=%d"
-                        .formatted(range.stream().siteId(), range.stream().streamId(), range.firstSequence(), range.count()))
+                        .formatted(
+                            range.stream().siteId(),
+                            range.stream().streamId(),
+                            range.firstSequence(),
+                            range.count()))
             .collect(Collectors.joining(", "))
         + (ids.countIntervals() > MAX_LISTED_RANGE_COUNT ? " and others" : "");
   }

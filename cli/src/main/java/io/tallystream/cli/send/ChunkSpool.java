@@ -1,7 +1,4 @@
 package io.tallystream.cli.send;
-import io.tallystream.protocol.IntervalSet;
-import io.tallystream.protocol.CorrectionIds;
-import io.tallystream.protocol.RecordIdSet;
 
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -15,6 +12,9 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.runtime.Checksums;
@@ -195,7 +195,13 @@ final class ChunkSpool implements Closeable {
 
   private static void addPart(Run run, int startOffset, int endOffset, List<Run> runs) {
     if (startOffset < endOffset) {
-      runs.add(new Run(run.siteId(), run.streamId(), run.firstSequence() + startOffset, run.firstRow() + startOffset, endOffset - startOffset));
+      runs.add(
+          new Run(
+              run.siteId(),
+              run.streamId(),
+              run.firstSequence() + startOffset,
+              run.firstRow() + startOffset,
+              endOffset - startOffset));
     }
   }
 

@@ -301,7 +301,8 @@ public final class SendCommand implements Callable<Integer> {
 
     NodeHttpClient httpClient =
         new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential());
-    BilledOriginalCheck originals = new BilledOriginalCheck(config, acceptedIds, httpClient, spool, timeout);
+    BilledOriginalCheck originals =
+        new BilledOriginalCheck(config, acceptedIds, httpClient, spool, timeout);
     originals.omitCorrections();
     HoldPlan.Target target =
         new HoldPlan.Target(
@@ -369,7 +370,9 @@ public final class SendCommand implements Callable<Integer> {
         replacement.get().finishReplacement(assignedIds.stream());
       }
       return new Outcome(
-          duplicateCount.stream().map(count -> count + assignedIds.skippedCount() + originals.getOmittedCount()).findAny(),
+          duplicateCount.stream()
+              .map(count -> count + assignedIds.skippedCount() + originals.getOmittedCount())
+              .findAny(),
           published);
     }
   }

@@ -60,6 +60,9 @@ public final class ArchiveRestorer {
   /** The batches after {@code checkpointBatch} through {@code lastBatch} await their replay. */
   public record Summary(int timeline, long checkpointBatch, long lastBatch, int lossNumber) {}
 
+  /** How often a restore copies a running cluster's new batches before it claims regardless. */
+  private static final int MAX_CATCH_UP_COUNT = 16;
+
   private interface CopyTask {
     void copyObjects() throws IOException;
   }
@@ -74,9 +77,14 @@ public final class ArchiveRestorer {
   private final MetadataReplay replay;
   private final int ledgerNodeCount;
   private final int featureLevel;
+  private final String loggedUrl;
   private final Map<Integer, Long> lastBatchesByTimeline = new HashMap<>();
   private ArchiveManifest lastManifest;
   private int maxTimeline;
+
+  /** An estimate of the restored metadata's size, which includes every recorded manifest. */
+  private long snapshotBytes;
+
   private boolean claimed;
   private boolean rehearsal;
   private boolean ignoresMoves;
@@ -118,6 +126,7 @@ public final class ArchiveRestorer {
     }
     List<LogPage> pages = catalog.readLogPages(backup);
     replay = new MetadataReplay(store, url, ReplicatedMetadata.replayPages(pages).getMetadata());
+    loggedUrl = replay.getMetadata().getArchive().getUrl();
     maxTimeline = replay.getMetadata().getTimeline().getResolution().getHistoryNumber();
     reader.readChain(
         getFirstIndex(), reader.findRequiredIndex(getFirstIndex()), this::recordManifest);
@@ -133,6 +142,7 @@ public final class ArchiveRestorer {
     // The outcome depends on the last batch, which is final only after the claim.
     Metadata trial = ReplicatedMetadata.replayPages(pages).getMetadata();
     replayManifests(new MetadataReplay(store, url, trial));
+    snapshotBytes = trial.captureSnapshot().get().stream().mapToLong(ByteSlice::length).sum();
     featureLevel = Members.getFeatureLevel(trial.getMembership());
     ledgerNodeCount =
         (int)
@@ -181,6 +191,18 @@ public final class ArchiveRestorer {
           "shows that the cluster has moved to the archive %s. Use that one. If it is lost, 'tally restore --ignore-move' restores this one without the batches after batch %d"
               .formatted(moves.get(moves.size() - 1).getNextUrl(), lastManifest.getBatch()));
     }
+  }
+
+  /**
+   * Returns the URL to which the cluster wrote the backup. A copy of the archive has another one.
+   */
+  public String getLoggedUrl() {
+    return loggedUrl;
+  }
+
+  /** Returns whether this restore has fenced the former cluster. */
+  public boolean hasClaimed() {
+    return claimed;
   }
 
   /** Returns the number of the former cluster's ledger nodes. */
@@ -241,14 +263,23 @@ public final class ArchiveRestorer {
           .getCheckpointFilesList()
           .forEach(file -> tasks.add(() -> copyCheckpoints(file, workers)));
       copyBackup(tasks, executor);
-      long copiedIndex = lastManifest.getIndex();
       copyBlocks(getFirstIndex(), workers, executor);
-      // A cluster that still runs has added batches meanwhile.
-      reader.readChain(copiedIndex, reader.findLastIndex(copiedIndex), this::recordManifest);
-      copyBlocks(copiedIndex + 1, workers, executor);
-      copiedIndex = lastManifest.getIndex();
-      workers.syncLogs();
+      SpaceReservation reservation = new SpaceReservation(coordinatorDisks);
+      long copiedIndex = lastManifest.getIndex();
+      int catchUpCount = 0;
+      do {
+        // A cluster that still runs has added batches meanwhile.
+        reader.readChain(
+            lastManifest.getIndex(),
+            reader.findLastIndex(lastManifest.getIndex()),
+            this::recordManifest);
+        copyBlocks(copiedIndex + 1, workers, executor);
+        copiedIndex = lastManifest.getIndex();
+        workers.syncLogs();
+        reservation.reserveBytes(snapshotBytes);
+      } while (++catchUpCount < MAX_CATCH_UP_COUNT && !tryClaim(timeMillis));
       claimArchive(timeMillis);
+      reservation.releaseSpace();
       copyBlocks(copiedIndex + 1, workers, executor);
       workers.syncLogs();
     }
@@ -310,15 +341,28 @@ public final class ArchiveRestorer {
     }
     // The cluster may have moved during the copy.
     checkCurrentStore();
-    ArchiveClaim claim = createClaim();
-    while (!lastManifest.getClaim().equals(claim)) {
-      ArchiveManifest next =
-          ManifestChain.createManifest(store, createClaimManifest(claim, timeMillis));
-      reader.checkLink(lastManifest, next);
-      recordManifest(next);
+    while (!claimed) {
+      writeClaim(timeMillis);
     }
-    claimed = true;
-    if (ignoresMoves) {
+  }
+
+  /** Returns false if the former cluster has taken the next index. */
+  private boolean tryClaim(long timeMillis) throws IOException {
+    if (!claimed && !rehearsal) {
+      checkCurrentStore();
+      writeClaim(timeMillis);
+    }
+    return claimed || rehearsal;
+  }
+
+  private void writeClaim(long timeMillis) throws IOException {
+    ArchiveClaim claim = createClaim();
+    ArchiveManifest next =
+        ManifestChain.createManifest(store, createClaimManifest(claim, timeMillis));
+    reader.checkLink(lastManifest, next);
+    recordManifest(next);
+    claimed = next.getClaim().equals(claim);
+    if (claimed && ignoresMoves) {
       new ArchiveMoves(store).voidMarkers();
     }
   }
@@ -337,6 +381,7 @@ public final class ArchiveRestorer {
 
   private void recordManifest(ArchiveManifest manifest) {
     lastManifest = manifest;
+    snapshotBytes += manifest.getSerializedSize();
     lastBatchesByTimeline.put(manifest.getTimeline(), manifest.getBatch());
     maxTimeline =
         manifest.getArchivedBatch().getEntriesList().stream()

@@ -68,7 +68,7 @@ final class MetadataReplay {
     if (manifest.getBatch() > metadata.getIntentBatch() + 1) {
       throw createFailure(
           manifest,
-          "follows a gap from batch %d, and no backup was completed after it. To restore the batches before the gap, copy the archive, and delete this manifest, all later ones and their receipts in the copy"
+          "follows a gap from batch %d, and no backup was completed after it. To restore the batches before the gap, copy the archive, and delete this manifest, all later ones and their receipts in the copy, and restore that with --from-copy"
               .formatted(metadata.getIntentBatch() + 1));
     }
     if (manifest.getBatch() > metadata.getIntentBatch()) {

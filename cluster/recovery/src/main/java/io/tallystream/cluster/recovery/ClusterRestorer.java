@@ -25,6 +25,7 @@ import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -75,6 +76,32 @@ public final class ClusterRestorer {
   /** See {@link ArchiveRestorer#checkCurrentStore}. */
   public void checkCurrentStore() throws IOException {
     restorer.checkCurrentStore();
+  }
+
+  /**
+   * Refuses a store that may be a copy. A claim there would not fence the original's cluster, and
+   * both clusters would have one id.
+   */
+  public void checkOriginalStore() throws IOException {
+    String loggedUrl = restorer.getLoggedUrl();
+    if (!loggedUrl.equals(url) && !isSameDirectory(Path.of(loggedUrl), Path.of(url))) {
+      throw new ConfigurationException(
+          ("--archive=%s may be a copy, because its cluster wrote to %s. A restore of a copy does not fence that cluster, and keeps its id, so each would take the other's input."
+                  + " To try a restore, add --rehearse. To replace the cluster, restore from %2$s, or stop the cluster for good and add --from-copy")
+              .formatted(url, loggedUrl));
+    }
+  }
+
+  private static boolean isSameDirectory(Path first, Path second) throws IOException {
+    return first.isAbsolute()
+        && second.isAbsolute()
+        && Files.isDirectory(first)
+        && Files.isSameFile(first, second);
+  }
+
+  /** See {@link ArchiveRestorer#hasClaimed}. */
+  public boolean hasClaimed() {
+    return restorer.hasClaimed();
   }
 
   /** Returns the number of the former cluster's ledger nodes. */
@@ -176,13 +203,21 @@ public final class ClusterRestorer {
     if (!rehearsal) {
       ObjectStores.prepareStore(url);
     }
+    OwnerOnlyFiles.writeText(config.file(), configText);
+    boolean hasBundles = SecureClusterSetup.hasSeveralHosts(config);
+    if (hasBundles) {
+      SecureClusterSetup.writeHostBundles(config);
+    }
+    // To RestoreStaging, the configuration file means that the commit may have started.
+    Path pendingFile = directory.resolve(ClusterConfig.FILE_NAME + ".pending");
+    Files.move(config.file(), pendingFile, StandardCopyOption.REPLACE_EXISTING);
     if (fencesFirst) {
       restorer.claimArchive(System.currentTimeMillis());
     }
     ArchiveRestorer.Summary summary = restoreDisks(config);
-    OwnerOnlyFiles.writeText(config.file(), configText);
-    if (SecureClusterSetup.hasSeveralHosts(config)) {
-      Path bundles = SecureClusterSetup.writeHostBundles(config);
+    Files.move(pendingFile, config.file());
+    if (hasBundles) {
+      Path bundles = directory.resolve(SecureClusterSetup.BUNDLES_DIRECTORY_NAME);
       for (NodeSpec node : config.spec().nodes()) {
         Path dataRoot =
             bundles.resolve(node.host()).resolve(directory.relativize(config.dataRoot()));

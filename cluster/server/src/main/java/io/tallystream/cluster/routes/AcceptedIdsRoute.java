@@ -1,7 +1,4 @@
 package io.tallystream.cluster.routes;
-import io.tallystream.coordinator.metadata.ids.CorrectionStreams.CorrectedRun;
-import java.util.List;
-import io.tallystream.protocol.RecordIdSet;
 
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.MalformedDataException;
@@ -9,6 +6,7 @@ import io.tallystream.cluster.context.NodeContext;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.metadata.ids.CorrectionStreams.CorrectedRun;
 import io.tallystream.coordinator.status.TimeStatus;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
@@ -16,9 +14,11 @@ import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.HashedSites;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.runtime.TaskExecutor;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -78,7 +78,11 @@ public final class AcceptedIdsRoute {
         .addRoute("POST", PATH, Access.INGEST, route.createRunHandler(AcceptedIdsRoute::countIds));
     context
         .routes()
-        .addRoute("POST", ORIGINALS_PATH, Access.INGEST, route.createRunHandler(AcceptedIdsRoute::findOriginals));
+        .addRoute(
+            "POST",
+            ORIGINALS_PATH,
+            Access.INGEST,
+            route.createRunHandler(AcceptedIdsRoute::findOriginals));
     context
         .routes()
         .addRoute(
@@ -149,22 +153,27 @@ public final class AcceptedIdsRoute {
   }
 
   private HttpHandler createRunHandler(BiFunction<Metadata, RunList, HttpResponse> query) {
-    return createHandler((metadata, request) -> queryRuns(request, runs -> query.apply(metadata, runs)));
+    return createHandler(
+        (metadata, request) -> queryRuns(request, runs -> query.apply(metadata, runs)));
   }
 
   private static HttpResponse countIds(Metadata metadata, RunList runs) {
-    return HttpResponse.createJson(200, Json.formatJson(new Body(metadata.getIds().createSearch().countIds(runs))));
+    return HttpResponse.createJson(
+        200, Json.formatJson(new Body(metadata.getIds().createSearch().countIds(runs))));
   }
 
   private static HttpResponse findOriginals(Metadata metadata, RunList runs) {
     List<RecordIdSet.Range> corrections = RecordIdSet.decodeRuns(runs.encodeRuns()).listRanges();
     if (corrections.stream().mapToDouble(RecordIdSet.Range::count).sum() > MAX_CORRECTION_COUNT) {
-      return HttpResponse.createError(400, "the runs have more than %d ids".formatted(MAX_CORRECTION_COUNT));
+      return HttpResponse.createError(
+          400, "the runs have more than %d ids".formatted(MAX_CORRECTION_COUNT));
     }
-    return HttpResponse.createJson(200, Json.formatJson(new Originals(metadata.getIds().findOriginals(corrections))));
+    return HttpResponse.createJson(
+        200, Json.formatJson(new Originals(metadata.getIds().findOriginals(corrections))));
   }
 
-  private static HttpResponse queryRuns(HttpRequest request, Function<RunList, HttpResponse> query) {
+  private static HttpResponse queryRuns(
+      HttpRequest request, Function<RunList, HttpResponse> query) {
     RunList runs = new RunList();
     try {
       new ByteReader(request.body()).readCount(MAX_RUN_COUNT);

@@ -242,7 +242,10 @@ final class PlanBuilder implements SequenceIndex.RunVisitor {
     quarantineOriginals(firstSequence, startIndex, count);
   }
 
-  /** Quarantines the ids whose corrections are accepted. The indexes count from {@code firstSequence}. */
+  /**
+   * Quarantines the ids whose corrections are accepted. The indexes count from {@code
+   * firstSequence}.
+   */
   private void quarantineOriginals(long firstSequence, long startIndex, long endIndex) {
     long nextIndex = startIndex;
     if (tracksCorrections) {

@@ -1,5 +1,4 @@
 package io.tallystream.coordinator.metadata;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,6 +39,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlanBuilderTest {
   private final TimelineState timeline = new TimelineState();
@@ -197,7 +197,11 @@ class PlanBuilderTest {
     originals.addRun(2, 31, sequence, 8, 0);
 
     assertThat(planQuarantines(originals))
-        .containsExactly("1=already_corrected", "2=already_corrected", "4=already_corrected", "6=already_corrected");
+        .containsExactly(
+            "1=already_corrected",
+            "2=already_corrected",
+            "4=already_corrected",
+            "6=already_corrected");
   }
 
   @Test

@@ -1,9 +1,9 @@
 package io.tallystream.coordinator.metadata.ids;
-import io.tallystream.protocol.RecordIdSet;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.HashedSites;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.MetadataSnapshot;
 import java.util.Iterator;

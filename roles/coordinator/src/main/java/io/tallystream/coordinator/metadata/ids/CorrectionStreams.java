@@ -1,20 +1,21 @@
 package io.tallystream.coordinator.metadata.ids;
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.CorrectionIds.CorrectionId;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.RecordIdSet.Range;
+import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.proto.MetadataSnapshot;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import io.tallystream.protocol.proto.MetadataSnapshot;
-import io.tallystream.protocol.StreamKey;
-import io.tallystream.protocol.RecordIdSet.Range;
-import io.tallystream.protocol.RecordIdSet;
-import io.tallystream.protocol.IntervalSet;
-import io.tallystream.protocol.CorrectionIds.CorrectionId;
-import io.tallystream.protocol.CorrectionIds;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** A set of correction streams, which is searched by the stream of the corrected records. */
 public final class CorrectionStreams {
@@ -34,7 +35,8 @@ public final class CorrectionStreams {
     }
   }
 
-  private final Long2ObjectMap<LongSortedSet> streamIdsBySite = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<LongSortedSet> streamIdsBySite =
+      new Long2ObjectLinkedOpenHashMap<>();
 
   public void addStream(long siteId, long streamId) {
     streamIdsBySite.computeIfAbsent(siteId, absent -> new LongAVLTreeSet()).add(streamId);
@@ -61,7 +63,9 @@ public final class CorrectionStreams {
     Map<StreamKey, List<Range>> rangesByStream =
         corrections.stream().collect(Collectors.groupingBy(Range::stream));
     CorrectionStreams streams = new CorrectionStreams();
-    rangesByStream.keySet().forEach(stream -> streams.addStream(stream.siteId(), stream.streamId()));
+    rangesByStream
+        .keySet()
+        .forEach(stream -> streams.addStream(stream.siteId(), stream.streamId()));
     Map<StreamKey, List<CorrectionId>> mappingsByStream = new LinkedHashMap<>();
     index.visitStreams(
         streams.streamIdsBySite.keySet(),
@@ -77,7 +81,8 @@ public final class CorrectionStreams {
           for (CorrectionId mapping : mappings) {
             StreamKey correctionStream = new StreamKey(stream.siteId(), mapping.streamId());
             for (Range range : rangesByStream.getOrDefault(correctionStream, List.of())) {
-              addOriginals(index, new CorrectionId(stream.streamId(), mapping.sequence()), range, runs);
+              addOriginals(
+                  index, new CorrectionId(stream.streamId(), mapping.sequence()), range, runs);
             }
           }
         });

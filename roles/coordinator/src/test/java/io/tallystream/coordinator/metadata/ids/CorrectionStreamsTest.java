@@ -1,16 +1,18 @@
 package io.tallystream.coordinator.metadata.ids;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.coordinator.metadata.ids.CorrectionStreams.CorrectedRun;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.proto.MetadataSnapshot;
 import java.util.ArrayList;
 import java.util.List;
-import io.tallystream.protocol.proto.MetadataSnapshot;
-import io.tallystream.protocol.RunList;
-import io.tallystream.api.data.ByteSlice;
-import io.tallystream.protocol.StreamKey;
-import io.tallystream.protocol.IntervalSet;
-import io.tallystream.protocol.CorrectionIds;
-import io.tallystream.protocol.RecordIdSet;
-import io.tallystream.coordinator.metadata.ids.CorrectionStreams.CorrectedRun;
+import org.junit.jupiter.api.Test;
 
 class CorrectionStreamsTest {
   private static final long BOUNDARY = CorrectionIds.CONSECUTIVE_SEQUENCE_COUNT;
@@ -23,7 +25,8 @@ class CorrectionStreamsTest {
     correctedIds.addIds(new StreamKey(1, 31), BOUNDARY - 1, 5);
     correctedIds.addIds(new StreamKey(1, 32), 0, 5);
 
-    List<CorrectedRun> runs = state.findOriginals(CorrectionIds.listPossibleIds(correctedIds).get(1).listRanges());
+    List<CorrectedRun> runs =
+        state.findOriginals(CorrectionIds.listPossibleIds(correctedIds).get(1).listRanges());
 
     assertThat(runs)
         .extracting(CorrectedRun::toOriginalRange)
@@ -50,7 +53,8 @@ class CorrectionStreamsTest {
         .containsExactly(new IntervalSet.Interval(2, 3));
   }
 
-  private static void insertRun(AcceptedIdState state, long streamId, long firstSequence, long count) {
+  private static void insertRun(
+      AcceptedIdState state, long streamId, long firstSequence, long count) {
     RunList runs = new RunList();
     runs.addRun(1, streamId, firstSequence, count, 0);
     state.getSequenceIndex().importIntervals(runs);

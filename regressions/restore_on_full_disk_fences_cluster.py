@@ -1,5 +1,5 @@
-"""A restore runs out of disk space while it writes the coordinators' metadata snapshots, which follow the claim.
-It fails and leaves no restored cluster, but has fenced the running one. A rehearsal measures the space that the restore needs.
+"""A restore lacks the disk space for the coordinators' metadata snapshots, which follow the claim.
+It must fail before the claim, and leave the former cluster running. A rehearsal measures the space that the restore needs.
 
 --control gives the restore so little space that it fails during the copy, before the claim."""
 import glob
