@@ -139,8 +139,12 @@ final class BatchChanges {
         pipeline.finalPredicate().isPresent()
             && !pipeline.restartsFinalKeys()
             && rules != PlanRules.VERSION_1;
-    stateRow.setRows(state.table.getRows());
+    setRows(state.table.getRows());
     stateRow.setContext(context);
+  }
+
+  void setRows(RowStore rows) {
+    stateRow.setRows(rows);
   }
 
   /** Adds those rows of {@code keys}, at {@code rowIndexes}, that were final before the batch. */

@@ -171,6 +171,7 @@ final class ReduceTask {
     state.hasChangelog = reduction.getPlanRules() != PlanRules.VERSION_1;
     output.setStateChanges(recorder.finishBatch(state));
     OutputChecksums.addChecksums(output);
+    updater.releaseState();
     return new PendingOutput(
         output.build(),
         reduction.summary,

@@ -8,6 +8,7 @@ import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.BatchContext;
 import io.tallystream.api.job.LookupTable;
+import io.tallystream.api.job.Window;
 import io.tallystream.engine.operator.OperatorChain;
 import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.PlanRules;
@@ -27,6 +28,9 @@ import java.util.List;
 final class SampleTask implements OperatorContext {
   private static final int MAX_RECORD_COUNT = 256;
 
+  /** A sample of a job with sliding windows ends with the record that reaches this many rows. */
+  private static final int TARGET_WINDOW_ROW_COUNT = 16_384;
+
   private final Program program;
   private final BatchHeader header;
   private final BatchContext context;
@@ -42,14 +46,29 @@ final class SampleTask implements OperatorContext {
   }
 
   /** Returns the first records of {@code blocks}. */
-  static EncodedRows selectRecords(Program program, List<ByteSlice> blocks) {
+  EncodedRows selectRecords(List<ByteSlice> blocks) {
     RangeReader reader = new RangeReader(program.storedSchemas.inputSchema());
     RowBatch records = new RowBatch(program.schemas.inputSchema());
     reader.openRange(blocks);
     reader.readRecords(records.getColumns());
     records.retainRows(
         rowIndex -> rowIndex < MAX_RECORD_COUNT && !reader.getPlaceholderRows().get(rowIndex));
+    if (program.pipeline.window().map(Window::getMaxWindowsPerRow).orElse(1) > 1) {
+      int recordCount = countFittingRecords(records);
+      records.retainRows(rowIndex -> rowIndex < recordCount);
+    }
     return RowCodec.encodeRows(records.getColumns());
+  }
+
+  private int countFittingRecords(RowBatch records) {
+    int recordCount = 0;
+    int rowCount = 0;
+    while (recordCount < records.getRowCount() && rowCount < TARGET_WINDOW_ROW_COUNT) {
+      mapChain.getInput().copySlice(records, recordCount, recordCount + 1);
+      rowCount += computeKeyedRows().getRowCount();
+      recordCount++;
+    }
+    return recordCount;
   }
 
   /** Returns a hash of the shuffled rows, the state, the final rows and the rejects. */

@@ -55,6 +55,7 @@ final class StateUpdater {
   private final long[] cellsBeforeCall;
   private final boolean hasBuiltIns;
   private final RowSet finalRows = new RowSet();
+  private final RowStore emptyRows;
   private int[] rowIndexes = new int[0];
   private long[] undoLog = new long[0];
   private RowStore rows;
@@ -80,7 +81,8 @@ final class StateUpdater {
             .toList();
     hasBuiltIns = functions.size() < pipeline.aggregates().size();
     inputRow = new ColumnsRow(input.getColumns());
-    rows = new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows();
+    emptyRows = new RowHashTable(layout.tableSchema, layout.keyFieldCount).getRows();
+    rows = emptyRows;
     stateRow = new StateRow(program, rows);
     lostFieldGuard = stateRow.getLostFieldGuard();
     forwarded = stateRow.getForwarded();
@@ -114,6 +116,15 @@ final class StateUpdater {
   /** Drops the events and the forwarded rows of the previous batch. */
   void startBatch(OperatorContext context) {
     stateRow.startBatch(context);
+  }
+
+  /** Drops the references to the state, which would keep it in the heap after it is spilled. */
+  void releaseState() {
+    rows = emptyRows;
+    stateRow.setRows(emptyRows);
+    probeState.setRows(emptyRows);
+    changes.setRows(emptyRows);
+    expiryByOrigin = origin -> Expiry.NONE;
   }
 
   /** Returns one block per partition of the next stage, and adds them to {@code summary}. */
