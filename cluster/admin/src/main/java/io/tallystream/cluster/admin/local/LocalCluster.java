@@ -59,6 +59,7 @@ public final class LocalCluster {
   private final NodeProcesses processes;
   private final NodeHttpClient httpClient;
   private final StatusCollector statusCollector;
+  private final FirstStart firstStart;
 
   private LocalCluster(Path directory, LaunchOptions launchOptions) {
     this.directory = directory;
@@ -66,6 +67,7 @@ public final class LocalCluster {
     config = ClusterConfig.readFile(directory.resolve(ClusterConfig.FILE_NAME));
     processes = new NodeProcesses(directory, config);
     httpClient = new NodeHttpClient(config, Principal.Kind.MONITOR);
+    firstStart = new FirstStart(config, directory.resolve(RUN_DIRECTORY_NAME));
     statusCollector = new StatusCollector(config, processes, httpClient);
   }
 
@@ -199,8 +201,7 @@ public final class LocalCluster {
    */
   public void startCluster() {
     // The first start creates a cluster whose configuration was written or edited by hand.
-    boolean isNewCluster = isFirstStart();
-    if (isNewCluster) {
+    if (firstStart.hasNoData()) {
       DeterminismScanner.checkJob(JobLoader.loadClusterJob(config));
     }
     startNodes(config.spec().nodes());
@@ -225,8 +226,9 @@ public final class LocalCluster {
           "%s is not ready after %d s; see %s"
               .formatted(name, READY_TIMEOUT.toSeconds(), getLogFile(name)));
     }
-    if (isNewCluster) {
+    if (firstStart.isPending()) {
       finalizeNewCluster();
+      firstStart.markFinished();
     }
     // A long repair does not delay readiness.
     Polling.waitUntil(
@@ -240,9 +242,15 @@ public final class LocalCluster {
         });
   }
 
-  /** Starts {@code nodeName} unless it is running, and returns once its process exists. */
+  /**
+   * Starts {@code nodeName} unless it is running, and returns once its process exists. For the last
+   * node of a new cluster, it waits as {@link #startCluster} does.
+   */
   public void startNode(String nodeName) {
     startNodes(List.of(config.getNode(nodeName)));
+    if (firstStart.isPending() && filterByRunning(config.spec().nodes(), false).isEmpty()) {
+      startCluster();
+    }
   }
 
   /** Stops every node, paused ones too, and returns once the processes have exited. */
@@ -293,11 +301,6 @@ public final class LocalCluster {
     }
   }
 
-  private boolean isFirstStart() {
-    return config.spec().nodes().stream()
-        .noneMatch(node -> Files.exists(config.getDataDirectory(node.name())));
-  }
-
   /** A restore for several hosts leaves no data here, so the nodes would form an empty cluster. */
   private void checkNoRestoredHostData() {
     for (NodeSpec node : config.spec().nodes()) {
@@ -313,7 +316,7 @@ public final class LocalCluster {
 
   /** The file lock keeps two commands from starting one node twice. */
   private synchronized void startNodes(List<NodeSpec> nodes) {
-    if (isFirstStart()) {
+    if (firstStart.hasNoData()) {
       checkNoRestoredHostData();
     }
     JvmSizing sizing = checkLimits(config);
@@ -331,8 +334,11 @@ public final class LocalCluster {
             launchOptions,
             processes.hasPidFile(node.name()) ? PORT_RELEASE_TIMEOUT : Duration.ZERO);
       }
-      if (isFirstStart() && stoppedNodes.equals(config.spec().nodes())) {
-        NewJobOptions.completeFile(config);
+      if (firstStart.hasNoData()) {
+        firstStart.markPending();
+        if (stoppedNodes.equals(config.spec().nodes())) {
+          NewJobOptions.completeFile(config);
+        }
       }
       for (NodeSpec node : stoppedNodes) {
         List<String> command = new ArrayList<>(launchOptions.commandPrefix().apply(node));
