@@ -1,4 +1,4 @@
-"""A record is late for one of two windows, and is corrected. An export for a new cluster sets it aside, and a fork keeps its one window.
+"""A record is late for one of two windows, and is corrected. An export for a new cluster has it once, and a fork keeps each window once.
 
 --control exports nothing."""
 import csv
@@ -26,13 +26,13 @@ def run_case(work_directory):
     send_record("1,1,2", 15, 100, 3)
     export = cluster.run_tally("ledger", "rejects", "--site", "1", "--reason", "partial_record", "--bill-anyway", "--format", "csv", check=True)
     row = next(csv.DictReader(export.stdout.splitlines()))
-    send_record(f"1,{row['stream_id']},{row['sequence']}", 25, 50, 4)
+    send_record(f"1,{row['stream_id']},{row['sequence']}", 15, 100, 4)
     if not IS_CONTROL:
         cluster.stop_cluster()
         cluster.run_tally("cluster", "export-records", "--after-batch", "0", "--output", f"{work_directory}/rescued", check=True)
         records, excluded = (read_file(f"{work_directory}/rescued/{name}.csv") for name in ("records", "excluded-records"))
-        if "\n1,1,2," in records or ",100,partly_corrected" not in excluded:
-            return report_result("sequence=2 is excluded as partly_corrected", records + excluded, False)
+        if "\n1,1,2," not in records or row["stream_id"] in records or ",100,redundant_completion" not in excluded:
+            return report_result("sequence=2 is exported, and its completion is excluded", records + excluded, False)
     cluster.restore_coordinator_and_resolve_fork()
     cluster.require_outcomes(4)
     byte_count = sum(row["bytes"] for row in cluster.read_rows("/v1/totals"))

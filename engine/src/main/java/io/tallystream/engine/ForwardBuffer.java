@@ -20,7 +20,8 @@ import java.util.stream.IntStream;
  * are pending.
  *
  * <p>Block layout: row count (varint), the next stage's input fields, and the range indexes and the
- * record indexes as packed columns. A block without rows has no bytes.
+ * record indexes as packed columns. If a row belongs to a completion, a packed column follows with
+ * the stream ids of those rows, and 0 for the others. A block without rows has no bytes.
  */
 final class ForwardBuffer {
   private static final int MAX_RECORD_ROW_COUNT = 1024;
@@ -30,6 +31,7 @@ final class ForwardBuffer {
   private final ColumnsRow view;
   private final int[] partitionFields;
   private long[] recordKeys = new long[0];
+  private long[] completionStreamIds = new long[0];
   private int acceptedCount;
 
   ForwardBuffer(Program target) {
@@ -70,9 +72,15 @@ final class ForwardBuffer {
     }
   }
 
-  void acceptPending(long recordKey) {
+  boolean hasPendingRows() {
+    return acceptedCount < rows.getRowCount();
+  }
+
+  void acceptPending(long recordKey, long completionStreamId) {
+    completionStreamIds = RowBatch.ensureLength(completionStreamIds, rows.getRowCount());
     recordKeys = RowBatch.ensureLength(recordKeys, rows.getRowCount());
     while (acceptedCount < rows.getRowCount()) {
+      completionStreamIds[acceptedCount] = completionStreamId;
       recordKeys[acceptedCount++] = recordKey;
     }
   }
@@ -127,6 +135,11 @@ final class ForwardBuffer {
     selected.writeRows(0, count, /* compact= */ true, output);
     BitPacking.writeColumn(rangeIndexes, 0, count, output);
     BitPacking.writeColumn(recordIndexes, 0, count, output);
+    if (Arrays.stream(rowIndexes).anyMatch(row -> completionStreamIds[row] != 0)) {
+      long[] streamIds =
+          Arrays.stream(rowIndexes).mapToLong(row -> completionStreamIds[row]).toArray();
+      BitPacking.writeColumn(streamIds, 0, count, output);
+    }
     return ByteSlice.wrap(output.asSlice().toByteArray());
   }
 }

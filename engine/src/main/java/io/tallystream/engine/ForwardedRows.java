@@ -7,8 +7,12 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.engine.operator.RowBatch;
+import io.tallystream.engine.operator.RowDigest;
+import io.tallystream.protocol.CompletionIds;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -20,6 +24,7 @@ final class ForwardedRows {
   private final int[] shuffleFields;
   private long[] recordKeys = new long[0];
   private final int[] sortedRows;
+  private final Map<Long, Long> completionStreamIdsByRecordKey = new HashMap<>();
   private int position;
 
   ForwardedRows(Program stage, List<ByteSlice> blocks, int rangeCount) {
@@ -37,6 +42,33 @@ final class ForwardedRows {
 
   long[] getRecordKeys() {
     return Arrays.copyOf(recordKeys, rows.getRowCount());
+  }
+
+  boolean hasCompletions() {
+    return !completionStreamIdsByRecordKey.isEmpty();
+  }
+
+  /** Returns 0 unless the record is a completion. */
+  long getCompletionStreamId(long recordKey) {
+    return hasCompletions() ? completionStreamIdsByRecordKey.getOrDefault(recordKey, 0L) : 0;
+  }
+
+  /** Returns the digest of a record's rows, as the stream id of its completion holds it. */
+  int computeDigest(long recordKey) {
+    int start = 0;
+    for (int end = sortedRows.length; start < end; ) {
+      int middle = (start + end) >>> 1;
+      if (recordKeys[sortedRows[middle]] < recordKey) {
+        start = middle + 1;
+      } else {
+        end = middle;
+      }
+    }
+    Columns selected = new Columns(rows.getSchema(), 1);
+    while (start < sortedRows.length && recordKeys[sortedRows[start]] == recordKey) {
+      selected.appendRow(rows, sortedRows[start++]);
+    }
+    return CompletionIds.getArgument(RowDigest.computeOrderedDigest(selected, 0));
   }
 
   boolean hasRows() {
@@ -102,6 +134,15 @@ final class ForwardedRows {
                 .formatted(rangeIndexes[index], recordIndex, rangeCount));
       }
       recordKeys[firstRow + index] |= rangeIndexes[index] << 32;
+    }
+    if (reader.getRemaining() > 0) {
+      long[] streamIds = new long[count];
+      BitPacking.readColumn(reader, streamIds, 0, count);
+      for (int index = 0; index < count; index++) {
+        if (streamIds[index] != 0) {
+          completionStreamIdsByRecordKey.put(recordKeys[firstRow + index], streamIds[index]);
+        }
+      }
     }
   }
 

@@ -113,7 +113,7 @@ final class MapTask implements OperatorContext {
 
   @Override
   public boolean adjustsClosedWindows(int origin) {
-    return program.adjustsClosedWindows(getPlanRules()) && reader.isCorrection(origin);
+    return program.adjustsClosedWindows(getPlanRules()) && reader.getCorrectionCode(origin) != 0;
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.api.data.Utf8;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.Block;
+import io.tallystream.protocol.CompletionIds;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.site.Placeholder;
@@ -122,8 +123,13 @@ final class RangeReader {
     return runs.getSiteId(findRun(chunkIndex));
   }
 
-  boolean isCorrection(int chunkIndex) {
-    return CorrectionIds.isCorrectionStream(runs.getStreamId(findRun(chunkIndex)));
+  /** Returns 0 for an original, the stream id for a completion, and 1 for another correction. */
+  long getCorrectionCode(int chunkIndex) {
+    long streamId = runs.getStreamId(findRun(chunkIndex));
+    if (CompletionIds.isCompletionStream(streamId)) {
+      return streamId;
+    }
+    return CorrectionIds.isCorrectionStream(streamId) ? 1 : 0;
   }
 
   /** Writes the id of the chunk's record at {@code chunkIndex} to three consecutive fields. */

@@ -15,6 +15,7 @@ import io.tallystream.engine.operator.Rejections;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.engine.operator.RowDigest;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.CompletionIds;
 import io.tallystream.protocol.OutputChecksums;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.SplitRecords;
@@ -30,6 +31,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The reduce stage, with buffers that are reused by all partitions. Not thread-safe. */
 final class ReduceTask {
@@ -66,7 +68,7 @@ final class ReduceTask {
   private int[] rangeIndexes = new int[0];
   private long[] recordIndexes = new long[0];
   private long[] siteIds = new long[0];
-  private long[] correctionFlags = new long[0];
+  private long[] correctionCodes = new long[0];
   private long[] splits = new long[0];
 
   /**
@@ -201,7 +203,8 @@ final class ReduceTask {
     final LateRecordIndex lateRecords;
     final Map<Long, Expiry> expiriesByWaitingSite = new HashMap<>();
     final boolean hasSiteIds;
-    final boolean hasCorrectionFlags;
+    final boolean hasCorrectionCodes;
+    final boolean adjustsClosedWindows;
     final boolean hasSplits;
     final boolean mayHaveRanks;
     final Columns splitRecords = new Columns(SplitRecords.SCHEMA, 0);
@@ -211,6 +214,9 @@ final class ReduceTask {
 
     final OutputHasher hasher;
     boolean isSingleChunk;
+
+    /** The input of a later stage. */
+    @Nullable ForwardedRows forwarded;
 
     Reduction(StateTables state, BatchHeader header) {
       this.state = state;
@@ -232,7 +238,8 @@ final class ReduceTask {
                         site.getSiteId(), expiry.rewindTime(site.getSinceMillis(), state)));
       }
       hasSiteIds = program.shufflesSiteIds(getPlanRules()) || !expiriesByWaitingSite.isEmpty();
-      hasCorrectionFlags = program.adjustsClosedWindows(getPlanRules());
+      hasCorrectionCodes = program.shufflesCorrectionCodes(getPlanRules());
+      adjustsClosedWindows = program.adjustsClosedWindows(getPlanRules());
       hasSplits = program.shufflesSplits(getPlanRules());
       mayHaveRanks = program.shufflesRanks(getPlanRules());
     }
@@ -259,7 +266,13 @@ final class ReduceTask {
 
     @Override
     public boolean adjustsClosedWindows(int origin) {
-      return hasCorrectionFlags && correctionFlags[origin] != 0;
+      return adjustsClosedWindows && correctionCodes[origin] != 0;
+    }
+
+    @Override
+    public long getCompletionStreamId(int origin) {
+      long code = hasCorrectionCodes ? correctionCodes[origin] : 0;
+      return CompletionIds.isCompletionStream(code) ? code : 0;
     }
 
     @Override
@@ -291,12 +304,15 @@ final class ReduceTask {
       firstRankedRows = RowBatch.ensureLength(firstRankedRows, header.getRangeCount());
       Arrays.fill(firstRankedRows, -1);
       ForwardedRows forwarded = new ForwardedRows(program, blocks, header.getRangeCount());
+      this.forwarded = forwarded;
       while (forwarded.hasRows()) {
         int start = input.getRowCount();
         long[] recordKeys = forwarded.readRows(input.getColumns(), TARGET_CHUNK_ROWS);
         rangeIndexes = RowBatch.ensureLength(rangeIndexes, input.getRowCount());
         recordIndexes = RowBatch.ensureLength(recordIndexes, input.getRowCount());
+        correctionCodes = RowBatch.ensureLength(correctionCodes, input.getRowCount());
         for (int index = 0; index < recordKeys.length; index++) {
+          correctionCodes[start + index] = forwarded.getCompletionStreamId(recordKeys[index]);
           rangeIndexes[start + index] = (int) (recordKeys[index] >>> 32);
           recordIndexes[start + index] = recordKeys[index] & 0xFFFF_FFFFL;
         }
@@ -343,9 +359,9 @@ final class ReduceTask {
           siteIds = RowBatch.ensureLength(siteIds, firstRow + count);
           BitPacking.readColumn(reader, siteIds, firstRow, count);
         }
-        if (hasCorrectionFlags) {
-          correctionFlags = RowBatch.ensureLength(correctionFlags, firstRow + count);
-          BitPacking.readColumn(reader, correctionFlags, firstRow, count);
+        if (hasCorrectionCodes) {
+          correctionCodes = RowBatch.ensureLength(correctionCodes, firstRow + count);
+          BitPacking.readColumn(reader, correctionCodes, firstRow, count);
         }
         if (hasSplits) {
           splits = RowBatch.ensureLength(splits, firstRow + count);
@@ -385,6 +401,9 @@ final class ReduceTask {
 
     private void reduceChainInput() {
       rejections.clear();
+      if (forwarded != null && forwarded.hasCompletions()) {
+        rejectDifferingCompletions(forwarded);
+      }
       chain.run(this, rejections, this::countFiltered);
       if (!isSingleChunk || !updater.tryUpdateBatch(state, this)) {
         updater.updateState(state, this, expiry, this::getRecordExpiry, rejections);
@@ -394,6 +413,24 @@ final class ReduceTask {
       }
       rejections.addPartialReasons();
       rejections.visitRejections(this::rejectRecord);
+    }
+
+    private void rejectDifferingCompletions(ForwardedRows forwarded) {
+      RowBatch rows = chain.getInput();
+      int[] origins = rows.getOrigins();
+      for (int start = 0; start < rows.getRowCount(); start = rows.findOriginEnd(start)) {
+        if (isDifferingCompletion(forwarded, origins[start])) {
+          rejections.rejectOrigin(origins[start], Rejections.FORWARDED_ROWS_DIFFER);
+        }
+      }
+      rows.retainRows(rowIndex -> !rejections.isRejected(origins[rowIndex]));
+    }
+
+    /** Returns whether a completion has other rows than those that this stage refused. */
+    private boolean isDifferingCompletion(ForwardedRows forwarded, int origin) {
+      long streamId = getCompletionStreamId(origin);
+      return CompletionIds.getStageIndex(streamId) == program.stageIndex
+          && CompletionIds.getArgument(streamId) != forwarded.computeDigest(getRecordKey(origin));
     }
 
     /** Gives the rows of one record, which are adjacent, the index of the first one. */
@@ -444,11 +481,21 @@ final class ReduceTask {
           splitRecords, getRecordKey(origin), siteIds[origin], getPartCount(origin), outcome);
     }
 
+    private String formatLaterStageReason(ForwardedRows forwarded, int origin, String cause) {
+      if (!getPlanRules().isAtLeast(PlanRules.VERSION_5)) {
+        return PartialRejects.formatStageReason(program.stageIndex, cause);
+      }
+      // Such a completion has changed no stage, and its rows are not those of the missing part.
+      if (CompletionIds.getStageIndex(getCompletionStreamId(origin)) > program.stageIndex
+          || isDifferingCompletion(forwarded, origin)) {
+        return cause;
+      }
+      int digest = forwarded.computeDigest(getRecordKey(origin));
+      return new PartialRejects.StageRefusal(program.stageIndex, digest).formatReason(cause);
+    }
+
     private void rejectRecord(int origin, String cause) {
-      String reason =
-          program.stageIndex == 0
-              ? cause
-              : PartialRejects.formatStageReason(program.stageIndex, cause);
+      String reason = forwarded == null ? cause : formatLaterStageReason(forwarded, origin, cause);
       if (isSplit(origin)) {
         appendSplitRecord(
             origin,

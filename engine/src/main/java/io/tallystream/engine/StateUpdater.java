@@ -16,6 +16,7 @@ import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.engine.operator.Rejections;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.engine.operator.RowDigest;
+import io.tallystream.protocol.CompletionIds;
 import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
 import java.util.Arrays;
@@ -51,6 +52,7 @@ final class StateUpdater {
   private final BatchChanges changes;
   private final FieldResets fieldResets;
   private final SortedRows sortedRows;
+  private final int stageIndex;
   private final int rowWidth;
   private final long[] cellsBeforeCall;
   private final boolean hasBuiltIns;
@@ -67,6 +69,7 @@ final class StateUpdater {
   StateUpdater(Program program, RowBatch input, BatchChanges changes, FieldResets fieldResets) {
     layout = program.layout;
     pipeline = program.pipeline;
+    stageIndex = program.stageIndex;
     this.input = input;
     this.changes = changes;
     sortedRows = new SortedRows(changes.getChangedOutput());
@@ -211,7 +214,15 @@ final class StateUpdater {
       }
       int resetCount = changes.getResetCount();
       saveRows(start, end);
+      long completionStreamId = context.getCompletionStreamId(origins[start]);
       try {
+        if (forwarded != null && CompletionIds.getStageIndex(completionStreamId) > stageIndex) {
+          recomputeForwardedRows(start, end, forwarded);
+          forwarded.acceptPending(context.getRecordKey(origins[start]), completionStreamId);
+          restoreRows(start, end, resetCount);
+          rows.compactStrings();
+          continue;
+        }
         for (int index = start; index < end; index++) {
           updateRow(index);
         }
@@ -220,7 +231,7 @@ final class StateUpdater {
         }
         getEvents().acceptPending();
         if (forwarded != null) {
-          forwarded.acceptPending(context.getRecordKey(origins[start]));
+          forwarded.acceptPending(context.getRecordKey(origins[start]), completionStreamId);
         }
         for (int index = start; index < end; index++) {
           changes.getTouchedRows().addRow(rowIndexes[index]);
@@ -230,6 +241,23 @@ final class StateUpdater {
         rejections.rejectOrigin(origins[start], STEP_NAME, exception);
       }
       rows.compactStrings();
+    }
+  }
+
+  /**
+   * Applies a record that this stage has already counted to empty state, which the caller undoes.
+   * The stage that refused its rows verifies the result.
+   */
+  private void recomputeForwardedRows(int start, int end, ForwardBuffer buffer) {
+    for (int index = start; index < end; index++) {
+      resetRow(rowIndexes[index]);
+    }
+    for (int index = start; index < end; index++) {
+      updateRow(index);
+    }
+    buffer.checkPending();
+    if (!buffer.hasPendingRows()) {
+      throw new RecordRejectedException(Rejections.FORWARDED_ROWS_DIFFER);
     }
   }
 

@@ -59,8 +59,10 @@ class ForwardedRowsTest {
   void keepsAndCountsRecordThatLaterStageRefuses() {
     JobTester tester = createTester(defineUsers(1).forwardTo(TEAMS));
     JobTester.BatchResult result = tester.addRecord(1, 7).addRecord(1, -1).runBatch();
-    assertThat(result.rejects())
-        .containsExactly(createRow(0, 0, 1, 1, -1, "partial_record: refused by stage 2: no_team"));
+    String reason = result.getRejectReasons().get(0);
+    assertThat(reason)
+        .matches("partial_record: refused by stage 2: no_team \\(rows [0-9a-f]{7}\\)");
+    assertThat(result.rejects()).containsExactly(createRow(0, 0, 1, 1, -1, reason));
     assertThat(result.processedCount()).isEqualTo(1);
     assertThat(tester.getLedgerRows("users")).containsExactly(createRow(1, 2));
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.JobParameters;
@@ -13,6 +14,7 @@ import io.tallystream.api.job.RecordStream;
 import io.tallystream.api.job.Window;
 import io.tallystream.engine.testkit.LocalRunner;
 import io.tallystream.engine.testkit.TestRange;
+import io.tallystream.protocol.CompletionIds;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.StreamKey;
@@ -69,6 +71,18 @@ class WindowAdjustmentsTest {
 
     assertThat(countsByStart).isEqualTo(Map.of(90_001L, 2L, 100_000L, 2L));
     assertThat(rejectCount).isZero();
+  }
+
+  @Test
+  void countsACompletionOnlyInTheWindowThatItsRecordMissed() {
+    startJob(Pipeline.readFrom(SCHEMA));
+    runBatch(110_000, ORIGINALS);
+    long streamId =
+        CompletionIds.findStreamId(PartialRejects.formatMissedWindowsReason(1)).orElseThrow();
+    runBatch(200_000, new StreamKey(1, streamId));
+
+    assertThat(countsByStart).isEqualTo(Map.of(90_001L, 1L, 100_000L, 1L));
+    assertThat(rejectCount).isEqualTo(1);
   }
 
   @Test

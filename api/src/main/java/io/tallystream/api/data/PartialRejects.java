@@ -1,5 +1,7 @@
 package io.tallystream.api.data;
 
+import java.util.HexFormat;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -21,7 +23,29 @@ public final class PartialRejects {
       Pattern.compile("(?:%s[0-9]+: )?%s([0-9]{1,9}) ".formatted(PART_PREFIX, WINDOWS_PREFIX));
   private static final Pattern LATE_PART = Pattern.compile(PART_PREFIX + "[0-9]+: late");
 
+  private static final Pattern STAGE_REFUSAL =
+      Pattern.compile(STAGE_PREFIX + "([0-9]{1,9}): .* \\(rows ([0-9a-f]{7})\\)", Pattern.DOTALL);
+
+  /** A later stage's refusal of the forwarded rows that have {@code rowDigest}, of 28 bits. */
+  public record StageRefusal(int stageIndex, int rowDigest) {
+    /** Returns the reason from plan version 5, which ends with the digest. */
+    public String formatReason(String cause) {
+      String digits = HexFormat.of().toHexDigits(rowDigest, 7);
+      return formatStageReason(stageIndex, cause) + " (rows " + digits + ")";
+    }
+  }
+
   private PartialRejects() {}
+
+  /** Inverts {@link StageRefusal#formatReason}, and returns nothing for any other reason. */
+  public static Optional<StageRefusal> parseStageRefusal(String reason) {
+    Matcher matcher = STAGE_REFUSAL.matcher(reason);
+    return matcher.matches()
+        ? Optional.of(
+            new StageRefusal(
+                Integer.parseInt(matcher.group(1)) - 1, HexFormat.fromHexDigits(matcher.group(2))))
+        : Optional.empty();
+  }
 
   /** Returns whether this is one partition's reject of a record that went to several. */
   public static boolean isPart(String reason) {
@@ -52,6 +76,11 @@ public final class PartialRejects {
   /** Returns the reason of a record that counts only in those of its windows that are open. */
   public static String formatMissedWindowsReason(int missedCount) {
     return WINDOWS_PREFIX + missedCount + " of its windows, counted in the others";
+  }
+
+  /** As {@link #formatMissedWindowsReason}, if the missed windows are not the earliest ones. */
+  public static String formatMissedLaterWindowsReason(int missedCount) {
+    return formatMissedWindowsReason(missedCount) + ", including an earlier one";
   }
 
   /** Returns the reason of a record that counts only in the stages before {@code stageIndex}. */

@@ -179,7 +179,7 @@ public final class CorrectionIds {
 
   /** Such a stream is sparse by design, and does not show that its site is alive. */
   public static boolean isCorrectionStream(long streamId) {
-    return (streamId & TAG_MASK) == TAG;
+    return (streamId & TAG_MASK) == TAG || CompletionIds.isCompletionStream(streamId);
   }
 
   private static long hashStream(long streamId, int kind) {

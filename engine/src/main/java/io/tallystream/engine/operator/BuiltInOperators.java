@@ -6,10 +6,12 @@ import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.LookupTable;
 import io.tallystream.api.job.Window;
+import io.tallystream.protocol.CompletionIds;
 import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -146,14 +148,22 @@ final class BuiltInOperators {
       int firstRowOfGroup = 0;
       int missedCount = 0;
       long minStart = Long.MIN_VALUE;
+      long endStart = Long.MAX_VALUE;
+      long minCountedStart = Long.MAX_VALUE;
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         if (rowIndex == 0 || origins[rowIndex] != origins[rowIndex - 1]) {
           int skipCount = context.getMissedWindowCount(origins[rowIndex]);
           minStart = skipCount == 0 ? Long.MIN_VALUE : findMinStart(rowIndex, skipCount);
+          int windowCount =
+              CompletionIds.getWindowCount(context.getCompletionStreamId(origins[rowIndex]));
+          endStart = windowCount == 0 ? Long.MAX_VALUE : findMinStart(rowIndex, windowCount);
         }
         long time = source.getLong(timeField, rowIndex);
         long start = window.getLastStart(time);
         for (; start + window.sizeMillis() > time; start -= window.slideMillis()) {
+          if (start >= endStart) {
+            continue;
+          }
           boolean isClosed =
               window.isClosed(start, watermarkMillis) || context.hasWindowLeft(start);
           if (start < minStart || (isClosed && !context.adjustsClosedWindows(origins[rowIndex]))) {
@@ -161,6 +171,7 @@ final class BuiltInOperators {
             missedStarts[missedCount++] = start;
             continue;
           }
+          minCountedStart = Math.min(minCountedStart, start);
           int targetRow = target.addRows(1);
           for (int fieldIndex = 0; fieldIndex < startField; fieldIndex++) {
             target.copyCell(fieldIndex, targetRow, source, fieldIndex, rowIndex);
@@ -176,10 +187,14 @@ final class BuiltInOperators {
           if (target.getRowCount() == firstRowOfGroup) {
             rejections.rejectOrigin(origins[rowIndex], LATE_REASON);
           } else if (missedCount > 0 && rules != PlanRules.VERSION_1) {
+            LongSummaryStatistics missed =
+                Arrays.stream(missedStarts, 0, missedCount).distinct().summaryStatistics();
             rejections.reportMissedWindows(
                 origins[rowIndex],
-                (int) Arrays.stream(missedStarts, 0, missedCount).distinct().count());
+                (int) missed.getCount(),
+                rules.isAtLeast(PlanRules.VERSION_5) && minCountedStart < missed.getMax());
           }
+          minCountedStart = Long.MAX_VALUE;
           firstRowOfGroup = target.getRowCount();
           missedCount = 0;
         }

@@ -50,6 +50,11 @@ public interface OperatorContext {
     return false;
   }
 
+  /** Returns the stream id of the record at {@code origin} if it is a completion, or else 0. */
+  default long getCompletionStreamId(int origin) {
+    return 0;
+  }
+
   /** Returns how many of its earliest windows a record missed in an abandoned batch. */
   default int getMissedWindowCount(int origin) {
     return 0;

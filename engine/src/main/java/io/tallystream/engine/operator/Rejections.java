@@ -14,6 +14,9 @@ public final class Rejections {
   /** The reason of a record that would replace or continue a final total. */
   public static final String KEY_FINALIZED = "key_finalized";
 
+  /** The reason of a completion that does not reproduce the rows that a later stage refused. */
+  public static final String FORWARDED_ROWS_DIFFER = "forwarded_rows_differ";
+
   /** Receives a rejected origin. */
   public interface Visitor {
     void visitRejection(int origin, String reason);
@@ -103,8 +106,12 @@ public final class Rejections {
   }
 
   /** Records that an origin, whose rows are kept, counts in only some of its windows. */
-  void reportMissedWindows(int origin, int missedCount) {
-    partialReasons.putIfAbsent(origin, PartialRejects.formatMissedWindowsReason(missedCount));
+  void reportMissedWindows(int origin, int missedCount, boolean hasEarlierWindow) {
+    partialReasons.putIfAbsent(
+        origin,
+        hasEarlierWindow
+            ? PartialRejects.formatMissedLaterWindowsReason(missedCount)
+            : PartialRejects.formatMissedWindowsReason(missedCount));
   }
 
   /** Adds the partly counted origins to the reasons. Call it once the rows have been applied. */

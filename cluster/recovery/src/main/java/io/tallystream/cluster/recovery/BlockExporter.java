@@ -7,6 +7,7 @@ import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.engine.BlockRecords;
 import io.tallystream.formats.RowWriter;
+import io.tallystream.protocol.CompletionIds;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.IntervalSet;
@@ -20,6 +21,8 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Exports the unpublished records of the workers' blocks, so that sending them bills each usage
@@ -29,6 +32,7 @@ import java.util.Map;
 final class BlockExporter {
   private static final String CORRECTED_REASON = "corrected";
   private static final String PARTLY_CORRECTED_REASON = "partly_corrected";
+  private static final String REDUNDANT_COMPLETION_REASON = "redundant_completion";
   private static final String DISMISSED_REASON = "dismissed";
   private static final String REVERSED_REASON = "reversed";
 
@@ -55,6 +59,7 @@ final class BlockExporter {
   private final RecordIdSet dismissedIds;
   private final RecordIdSet reversedIds;
   private final RecordIdSet writtenSourceErrorIds = new RecordIdSet();
+  private final RecordIdSet redundantCompletions = new RecordIdSet();
   private List<PartialCorrections> partialCorrections = List.of();
   private long recordCount;
   private long excludedCount;
@@ -86,6 +91,7 @@ final class BlockExporter {
     visitDistinctBlocks(false, this::collectIds);
     partialCorrections =
         List.of(new PartialCorrections(storedIds), new PartialCorrections(abandoned.getIds()));
+    findRedundantCompletions();
     if (repeatedIds.countIds() > 0) {
       visitDistinctBlocks(true, this::rankCandidates);
     }
@@ -96,6 +102,32 @@ final class BlockExporter {
   /** Returns whether a correction replaces the whole record with this id. */
   boolean isCorrected(StreamKey stream, long sequence) {
     return !abandoned.isPartlyCounted(stream, sequence) && hasOrdinaryCorrection(stream, sequence);
+  }
+
+  /** A record that is exported counts in full, so its completion would bill a part twice. */
+  private void findRedundantCompletions() {
+    Set<Long> siteIds =
+        storedIds.listStreams().stream()
+            .filter(stream -> CompletionIds.isCompletionStream(stream.streamId()))
+            .map(StreamKey::siteId)
+            .collect(Collectors.toSet());
+    for (RecordIdSet.Range range : storedIds.listRanges()) {
+      StreamKey stream = range.stream();
+      for (long offset = 0; siteIds.contains(stream.siteId()) && offset < range.count(); offset++) {
+        long sequence = range.firstSequence() + offset;
+        if (!published.containsId(stream, sequence)) {
+          redundantCompletions.addIds(
+              toCompletionKey(stream),
+              CompletionIds.deriveSequence(stream.streamId(), sequence),
+              1);
+        }
+      }
+    }
+  }
+
+  /** The sequence alone identifies a completion within its site. */
+  private static StreamKey toCompletionKey(StreamKey stream) {
+    return new StreamKey(stream.siteId(), 0);
   }
 
   private boolean hasOrdinaryCorrection(StreamKey stream, long sequence) {
@@ -212,6 +244,11 @@ final class BlockExporter {
       }
       if (reason.isEmpty()) {
         reason = getClosedRejectReason(stream, sequence);
+      }
+      if (reason.isEmpty()
+          && CompletionIds.isCompletionStream(stream.streamId())
+          && redundantCompletions.containsId(toCompletionKey(stream), sequence)) {
+        reason = REDUNDANT_COMPLETION_REASON;
       }
       if (reason.isEmpty() && reversedIds.containsId(stream, sequence)) {
         reason = REVERSED_REASON;

@@ -113,7 +113,7 @@ public final class RejectExport {
 
   private boolean mayBeCounted(RejectRows rejects, int row) {
     String reason = rejects.getReason(row);
-    return rejects.isPartlyCounted(row)
+    return (rejects.isPartlyCounted(row) && !rejects.isCompletable(row))
         || CorrectionIds.isReusedId(reason)
         || CorrectionIds.isPossibleCopy(reason)
         || UndecodableReasons.isPossibleCopy(reason)

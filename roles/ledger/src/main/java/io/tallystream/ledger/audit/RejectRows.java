@@ -4,6 +4,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.data.Schema;
 import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.protocol.CompletionIds;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.RunList;
@@ -11,6 +12,7 @@ import io.tallystream.protocol.proto.PartitionRows;
 import io.tallystream.protocol.proto.RejectFilter;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** The stored rejects of one batch and partition, and what has become of them as of a state. */
@@ -72,11 +74,35 @@ final class RejectRows {
         && !uncountedIds.contains(RecordId.readRow(rows, row));
   }
 
+  /** Returns whether the correction of a partly counted record counts only its missing part. */
+  boolean isCompletable(int row) {
+    return entry.getPlanVersion() >= 5 && CompletionIds.findStreamId(getReason(row)).isPresent();
+  }
+
   CorrectionIds.CorrectionId deriveCorrectionId(int row) {
     return deriveCorrectionId(row, entry.getPlanVersion());
   }
 
+  /** The correction of a rejected completion is a completion of the same part. */
+  private OptionalLong findCompletionStreamId(int row) {
+    String reason = getReason(row);
+    OptionalLong namedId =
+        isPartlyCounted(row) ? CompletionIds.findStreamId(reason) : OptionalLong.empty();
+    long streamId = rows.getLong(1, row);
+    return namedId.isEmpty()
+            && CompletionIds.isCompletionStream(streamId)
+            && !CorrectionIds.isReusedId(reason)
+        ? OptionalLong.of(streamId)
+        : namedId;
+  }
+
   private CorrectionIds.CorrectionId deriveCorrectionId(int row, int planVersion) {
+    OptionalLong completionStreamId =
+        planVersion >= 5 ? findCompletionStreamId(row) : OptionalLong.empty();
+    if (completionStreamId.isPresent()) {
+      RecordId id = RecordId.readRow(rows, row);
+      return CompletionIds.deriveId(completionStreamId.getAsLong(), id.streamId(), id.sequence());
+    }
     if (planVersion < 3 || !isPartlyCounted(row)) {
       return CorrectionIds.deriveId(rows, row, planVersion);
     }
@@ -94,6 +120,7 @@ final class RejectRows {
    */
   private boolean isCorrected(int row) {
     return hasCorrection(row, entry.getPlanVersion())
+        || (entry.getPlanVersion() >= 5 && isPartlyCounted(row) && hasCorrection(row, 4))
         || (entry.getPlanVersion() >= 3 && isPartlyCounted(row) && hasCorrection(row, 2))
         || (entry.getPlanVersion() != 0 && hasCorrection(row, 0));
   }

@@ -12,6 +12,7 @@ import io.tallystream.api.sink.PackedRows;
 import io.tallystream.ledger.audit.AuditSchemas;
 import io.tallystream.ledger.audit.RejectExport.AddedField;
 import io.tallystream.ledger.read.LedgerReader.Table;
+import io.tallystream.protocol.CompletionIds;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.protocol.proto.ShardResult;
@@ -145,9 +146,10 @@ final class RecordReport {
     }
     for (int row : rows) {
       String reason = rejects.getString(reasonField, row);
-      // The export leaves a partly counted record under its own id.
+      // The export leaves a partly counted record under its own id, unless it has a completion.
       boolean partlyBilled =
-          PartialRejects.isPartial(reason) && rejects.getLong(1, row) == recordId.get(1);
+          CompletionIds.findStreamId(reason).isPresent()
+              || (PartialRejects.isPartial(reason) && rejects.getLong(1, row) == recordId.get(1));
       addRow(
           rejects.getLong(batchField, row),
           rejects.getLong(AddedField.BATCH_TIME.getIndex(rejects), row),

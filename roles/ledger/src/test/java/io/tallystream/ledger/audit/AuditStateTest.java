@@ -12,6 +12,7 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.PackedRows;
+import io.tallystream.protocol.CompletionIds;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
@@ -116,6 +117,39 @@ class AuditStateTest {
       assertThat(rows.deriveCorrectionId(0)).isEqualTo(partialId);
       assertThat(rows.getResolution(0).label).isEqualTo("corrected");
     }
+  }
+
+  @Test
+  void derivesACompletionForAPartlyCountedRejectAndForARejectedCompletion() {
+    Schema schema =
+        new Schema(JobSchemas.RECORD_ID_FIELDS).appendFields(List.of(Field.ofString("reason")));
+    String reason = PartialRejects.formatMissedWindowsReason(2);
+    long streamId = CompletionIds.findStreamId(reason).orElseThrow();
+    CorrectionIds.CorrectionId id = CompletionIds.deriveId(streamId, 0, 0);
+    Columns rejects = new Columns(schema, 3);
+    rejects.addRows(3);
+    rejects.setString(3, 0, reason);
+    rejects.setLong(1, 1, streamId);
+    rejects.setLong(2, 1, id.sequence());
+    rejects.setString(3, 1, "key_finalized");
+    rejects.setLong(2, 2, 1);
+    rejects.setString(3, 2, PartialRejects.formatMissedLaterWindowsReason(2));
+    AuditState state = new AuditState(1, 100);
+    acceptRecord(state, 0, streamId, id.sequence());
+    RejectRows rows =
+        new RejectRows(
+            PartitionRows.newBuilder()
+                .setPlanVersion(5)
+                .setRows(RowCodec.encodeRows(rejects))
+                .build(),
+            schema,
+            state);
+
+    assertThat(rows.deriveCorrectionId(0)).isEqualTo(id);
+    assertThat(rows.getResolution(0).label).isEqualTo("corrected");
+    assertThat(rows.deriveCorrectionId(1).streamId()).isEqualTo(streamId);
+    assertThat(rows.getResolution(1).label).isEqualTo("open");
+    assertThat(rows.isCompletable(2)).isFalse();
   }
 
   private void acceptRecord(AuditState state, long siteId, long streamId, long sequence) {

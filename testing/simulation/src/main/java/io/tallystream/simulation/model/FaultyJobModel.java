@@ -1,6 +1,7 @@
 package io.tallystream.simulation.model;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Job;
@@ -11,6 +12,7 @@ import io.tallystream.api.job.RecordRejectedException;
 import io.tallystream.api.job.RecordStream;
 import io.tallystream.coordinator.metadata.jobs.JobRegistry;
 import io.tallystream.engine.JobVersions;
+import io.tallystream.engine.operator.RowDigest;
 import io.tallystream.metering.UsageRecord;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.BatchHeader;
@@ -33,6 +35,8 @@ public final class FaultyJobModel implements JobModel {
   private static final Field CENTS = Field.ofInteger("cents");
   private static final Field RECORD_COUNT = Field.ofInteger("record_count");
   private static final Field UNITS = Field.ofInteger("units");
+  private static final Schema FORWARDED =
+      Schema.of(UsageRecord.SUBSCRIBER_ID, UsageRecord.DOWNLINK_BYTES, UNITS);
   private static final long MAX_UNITS = 1_000;
   private static final long REFUSED_UNITS = 13;
   private static final long FAILING_KEY_MODULUS = 37;
@@ -87,7 +91,7 @@ public final class FaultyJobModel implements JobModel {
             List.of(usage.subscriberId()),
             List.of(forwardedCountsBySubscriber.merge(usage.subscriberId(), 1L, Long::sum)));
         if (usage.uplinkBytes() % MAX_UNITS == REFUSED_UNITS) {
-          output.addReject(record, "partial_record: refused by stage 2: refused_units");
+          output.addReject(record, formatRefusal(header, usage));
           continue;
         }
       }
@@ -127,6 +131,18 @@ public final class FaultyJobModel implements JobModel {
     return "poison_record: %s threw %s".formatted(stepName, PlantedError.class.getName());
   }
 
+  private static String formatRefusal(BatchHeader header, SentRecord.Usage usage) {
+    String reason = "partial_record: refused by stage 2: refused_units";
+    if (header.getPlanVersion() < 5) {
+      return reason;
+    }
+    Columns rows = new Columns(FORWARDED, 1);
+    rows.setLong(0, rows.addRows(1), usage.subscriberId());
+    rows.setLong(1, 0, usage.downlinkBytes());
+    rows.setLong(2, 0, REFUSED_UNITS);
+    return "%s (rows %07x)".formatted(reason, RowDigest.computeOrderedDigest(rows, 0) & 0xFFF_FFFF);
+  }
+
   private static boolean isPoison(long versionNumber, long value) {
     return versionNumber % 3 == 0 && value % POISON_MODULUS == 7;
   }
@@ -152,7 +168,6 @@ public final class FaultyJobModel implements JobModel {
     if (!hasTwoStages) {
       return defineTotals(records, versionNumber);
     }
-    Schema forwarded = Schema.of(UsageRecord.SUBSCRIBER_ID, UsageRecord.DOWNLINK_BYTES, UNITS);
     return records
         .keyBy(UsageRecord.SUBSCRIBER_ID)
         .process(
@@ -161,10 +176,10 @@ public final class FaultyJobModel implements JobModel {
             (row, state) -> {
               state.addLong(RECORD_COUNT, 1);
               MutableRow target = state.forwardRow();
-              forwarded.fields().forEach(field -> target.setLong(field, row.getLong(field)));
+              FORWARDED.fields().forEach(field -> target.setLong(field, row.getLong(field)));
             })
         .nameOutput("forwarded")
-        .forwardTo(defineTotals(Pipeline.readFrom(forwarded), versionNumber));
+        .forwardTo(defineTotals(Pipeline.readFrom(FORWARDED), versionNumber));
   }
 
   private Pipeline defineTotals(RecordStream rows, long versionNumber) {

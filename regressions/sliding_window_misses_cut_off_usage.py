@@ -1,5 +1,4 @@
-"""In a job with sliding windows, a delayed record is late for one of its two windows. No export of the reject bills it once in each:
-the plain export bills nothing, and --bill-anyway counts it a second time in the other window.
+"""In a job with sliding windows, a delayed record is late for one of its two windows. The plain export of the reject must bill it in that window alone.
 
 --control delays the record until both windows have closed."""
 import collections
@@ -36,9 +35,6 @@ def run_case(work_directory):
     cluster.require_outcomes(len(sequences) + 1)
     log_step(f"rejects={cluster.count_reject_reasons()}")
     correct_rejects(cluster, work_directory)
-    log_step(f"after the plain export: bytes by window={sum_window_bytes(cluster)}")
-    if sum_window_bytes(cluster) != [200, 200]:
-        correct_rejects(cluster, work_directory, "--site", "2", "--reason", "partial_record", "--bill-anyway")
     actual = sum_window_bytes(cluster)
     return report_result([200, 200], actual, actual == [200, 200])
 

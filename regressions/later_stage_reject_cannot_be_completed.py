@@ -1,5 +1,5 @@
 """A record arrives before its account is in the second stage's table, so only the first stage counts it. After the table is loaded,
-the ordinary correction is left out, and one with --bill-anyway counts the first stage twice. No correction makes the stages agree.
+the ordinary correction must count in the second stage alone.
 
 --control loads the table first."""
 import json
@@ -30,7 +30,7 @@ def run_case(work_directory):
         if cluster.count_reject_reasons():
             correct_rejects(cluster, work_directory, *export_options)
             actual.append(read_totals(cluster))
-    return report_result(f"{expected} after a correction", f"{actual} (at first, after the ordinary correction, after --bill-anyway)", actual[-1] == expected)
+    return report_result(f"{expected} after a correction", f"{actual} (at first, after the ordinary correction, after --bill-anyway)", actual[-1] == expected and len(actual) <= 2)
 
 
 run_isolated(run_case)

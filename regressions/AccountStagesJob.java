@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Sums usage by subscriber, and then by account. The second stage needs the account in the table
- * "accounts".
+ * "accounts". With the option "cumulative", a record has its subscriber's counter.
  */
 public final class AccountStagesJob implements Job {
   static final Field SUBSCRIBER = Field.ofInteger("subscriber");
@@ -18,6 +18,7 @@ public final class AccountStagesJob implements Job {
 
   @Override
   public Pipeline definePipeline(JobParameters parameters) {
+    boolean isCumulative = parameters.values().containsKey("cumulative");
     Pipeline subscribers =
         Pipeline.readFrom(Schema.of(SUBSCRIBER, ACCOUNT, BYTES))
             .keyBy(SUBSCRIBER)
@@ -25,11 +26,12 @@ public final class AccountStagesJob implements Job {
                 List.of(TOTAL),
                 List.of(),
                 (row, state) -> {
-                  state.addLong(TOTAL, row.getLong(BYTES));
+                  long increase = row.getLong(BYTES) - (isCumulative ? state.getLong(TOTAL) : 0);
+                  state.addLong(TOTAL, increase);
                   state
                       .forwardRow()
                       .setLong(ACCOUNT, row.getLong(ACCOUNT))
-                      .setLong(BYTES, row.getLong(BYTES));
+                      .setLong(BYTES, increase);
                 });
     return subscribers.forwardTo(
         Pipeline.readFrom(Schema.of(ACCOUNT, BYTES))
