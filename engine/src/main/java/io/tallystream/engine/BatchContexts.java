@@ -29,10 +29,15 @@ final class BatchContexts {
     if (times.hasReopenedFromMillis() && window.isPresent()) {
       // The least watermark that closes every window that starts before reopened_from_millis.
       long closingMillis = window.get().sizeMillis() + window.get().latenessMillis();
-      long raisedMillis = times.getReopenedFromMillis() - 1 + closingMillis;
-      if (times.hasMaxLoweredWatermarkMillis()) {
-        raisedMillis = Math.min(raisedMillis, times.getMaxLoweredWatermarkMillis());
-      }
+      long raisedMillis =
+          times.getLoweredWatermarksList().stream()
+              .mapToLong(
+                  lowered ->
+                      Math.min(
+                          lowered.getReopenedFromMillis() - 1 + closingMillis,
+                          lowered.getPreviousWatermarkMillis()))
+              .max()
+              .orElse(times.getReopenedFromMillis() - 1 + closingMillis);
       watermarkMillis = Math.max(watermarkMillis, raisedMillis);
     }
     if (!times.getZoneRules().equals(encodedZoneRules)) {

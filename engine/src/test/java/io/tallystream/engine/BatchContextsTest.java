@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.protocol.proto.LoweredWatermark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.job.BatchContext;
@@ -29,7 +30,8 @@ class BatchContextsTest {
         createContext(
                 BatchTimes.newBuilder()
                     .setReopenedFromMillis(1000)
-                    .setMaxLoweredWatermarkMillis(1050))
+                    .addLoweredWatermarks(createLowered(100, 9000))
+                    .addLoweredWatermarks(createLowered(1000, 1050)))
             .watermarkMillis();
 
     assertThat(WINDOW.isClosed(920, watermarkMillis)).isTrue();
@@ -44,6 +46,12 @@ class BatchContextsTest {
 
     assertThat(context.zoneRules().orElseThrow().getOffset(Instant.EPOCH).getTotalSeconds())
         .isEqualTo(123);
+  }
+
+  private static LoweredWatermark.Builder createLowered(long fromMillis, long watermarkMillis) {
+    return LoweredWatermark.newBuilder()
+        .setReopenedFromMillis(fromMillis)
+        .setPreviousWatermarkMillis(watermarkMillis);
   }
 
   private static BatchContext createContext(BatchTimes.Builder times) {

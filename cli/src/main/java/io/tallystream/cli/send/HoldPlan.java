@@ -1,5 +1,10 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.cluster.process.Json;
+import io.tallystream.cluster.routes.TimeRoutes;
+import io.tallystream.cluster.admin.NodeHttpClient.Response;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.cluster.admin.ClusterException;
@@ -66,12 +71,12 @@ record HoldPlan(
     long latenessMillis = job.pipeline().window().get().latenessMillis();
     long configuredMinMillis = TimeOptions.parseOptions(job.parameters()).minEventTimeMillis();
     boolean isSite = isSiteCredential(target.credential());
-    EventTimeOrder order = scanWholeFile(spool, configuredMinMillis);
-    // A site cannot read the current min_event_time. A file without a row from the configured value
-    // on can be billed only if an upgrade has lowered it, so its earlier rows must be ordered.
-    if (isSite && order.minMillis() == Long.MAX_VALUE) {
-      order = scanWholeFile(spool, TimeOptions.DEFAULTS.minEventTimeMillis());
-    }
+    NodeHttpClient httpClient =
+        new NodeHttpClient(target.config(), Principal.Kind.GATEWAY, target.credential());
+    EventTimeOrder order =
+        isSite
+            ? scanSiteFile(spool, configuredMinMillis, target, httpClient)
+            : scanWholeFile(spool, configuredMinMillis);
     boolean isOneFrame =
         order.runCount() <= 1 && spool.getStringByteCount() <= MAX_FRAME_STRING_BYTES;
     if (isOneFrame) {
@@ -81,8 +86,6 @@ record HoldPlan(
       checkStreamsAreOrdered(order, latenessMillis);
       return Optional.empty();
     }
-    NodeHttpClient httpClient =
-        new NodeHttpClient(target.config(), Principal.Kind.GATEWAY, target.credential());
     ReportResponse limits =
         readLimits(new SourceBacklogClient(target.config(), httpClient), target.timeout());
     // An upgrade may have lowered min_event_time, and only the leader has its current value.
@@ -113,6 +116,45 @@ record HoldPlan(
 
   WatermarkHolder createHolder() {
     return new WatermarkHolder(registry, holdId, replacedHoldIds, description);
+  }
+
+  /** Asks the leader only if a lowered {@code min_event_time} would make further rows valid. */
+  private static EventTimeOrder scanSiteFile(
+      ChunkSpool spool, long configuredMinMillis, Target target, NodeHttpClient httpClient)
+      throws IOException {
+    EventTimeOrder order = scanWholeFile(spool, /* minValidMillis= */ 1);
+    if (order.minMillis() >= configuredMinMillis) {
+      return order;
+    }
+    Optional<Long> currentMinMillis = readMinEventTimeMillis(target, httpClient);
+    order = scanWholeFile(spool, currentMinMillis.orElse(configuredMinMillis));
+    // A file without a row from the configured value on can be billed only if that was lowered.
+    return currentMinMillis.isEmpty() && order.minMillis() == Long.MAX_VALUE
+        ? scanWholeFile(spool, TimeOptions.DEFAULTS.minEventTimeMillis())
+        : order;
+  }
+
+  /**
+   * Waits while a coordinator answers that it does not lead. Returns nothing if the site reaches no
+   * coordinator that has the route, or before the first batch.
+   */
+  private static Optional<Long> readMinEventTimeMillis(Target target, NodeHttpClient httpClient) {
+    List<Response> responses = new ArrayList<>();
+    Polling.waitUntil(
+        target.timeout(),
+        () -> {
+          responses.clear();
+          for (NodeSpec node : target.config().spec().getNodes(Role.COORDINATOR)) {
+            httpClient.fetchResponse(node, TimeRoutes.LIMITS_PATH).ifPresent(responses::add);
+          }
+          return responses.stream().anyMatch(response -> response.statusCode() < 500)
+              || responses.isEmpty();
+        });
+    return responses.stream()
+        .filter(Response::isOk)
+        .flatMap(response -> NodeHttpClient.parseBody(response.body()).stream())
+        .findFirst()
+        .map(body -> Json.convertJson(body, TimeRoutes.EventTimeBounds.class).minEventTimeMillis());
   }
 
   /** Includes the billed rows, so that a repeated send plans the hold of the interrupted one. */

@@ -35,7 +35,17 @@ public final class TimeRoutes {
       long stateCapacityBytes,
       @Nullable Long minEventTimeMillis) {}
 
+  /**
+   * The response to {@code GET /v1/time/limits}, which every credential may request.
+   *
+   * @param minEventTimeMillis the least valid event time; null before the first batch
+   * @param maxAcceptedEventTimeMillis no valid record of feature level 5 is later; null without one
+   */
+  public record EventTimeBounds(
+      @Nullable Long minEventTimeMillis, @Nullable Long maxAcceptedEventTimeMillis) {}
+
   public static final String TIME_PATH = "/v1/time";
+  public static final String LIMITS_PATH = "/v1/time/limits";
   public static final String ACCEPT_PATH = "/v1/time/accept";
   public static final String SOURCES_PATH = "/v1/time/sources/";
   public static final String FINISHED = "finished";
@@ -57,6 +67,9 @@ public final class TimeRoutes {
         .addRoute("GET", TIME_PATH, Access.MONITOR, routes.runOnLeader(routes::sendStatus));
     context
         .routes()
+        .addRoute("GET", LIMITS_PATH, Access.AUTHENTICATED, routes.runOnLeader(routes::sendBounds));
+    context
+        .routes()
         .addRoute("POST", ACCEPT_PATH, Access.ADMIN, routes.runOnLeader(routes::acceptClocks));
     context
         .routes()
@@ -73,6 +86,14 @@ public final class TimeRoutes {
 
   private void sendStatus(HttpRequest unusedRequest, HttpResponder responder) {
     responder.sendResponse(HttpResponse.createJson(200, Json.formatJson(getStatus())));
+  }
+
+  private void sendBounds(HttpRequest unusedRequest, HttpResponder responder) {
+    long maxMillis = coordinator.getMetadata().getMaxAcceptedEventTimeMillis();
+    EventTimeBounds bounds =
+        new EventTimeBounds(
+            findMinEventTimeMillis(), maxMillis == Long.MIN_VALUE ? null : Long.valueOf(maxMillis));
+    responder.sendResponse(HttpResponse.createJson(200, Json.formatJson(bounds)));
   }
 
   private void recordSourceBacklog(HttpRequest request, HttpResponder responder) {

@@ -76,12 +76,19 @@ public final class StreamTimes {
   private int[] rowIndexes = new int[0];
   private long latestEventTimeMillis = Long.MIN_VALUE;
 
+  /** Requests read it while another thread adds a batch. */
+  private volatile long maxAcceptedEventTimeMillis = Long.MIN_VALUE;
+
   /** The expiry time since which every valid event time has been in the future. */
   private OptionalLong futureSinceMillis = OptionalLong.empty();
 
   /** Adds the accepted runs of a batch, and drops the idle streams. */
   public void addBatch(long cutTimeMillis, BatchTimes times, RunList acceptedRuns) {
     removeStreams(cutTimeMillis, times);
+    // Only the batches of feature level 5 have a resend time.
+    if (times.hasResendTimeMillis()) {
+      raiseMaxAcceptedEventTime(times, acceptedRuns);
+    }
     updates.clear();
     long currentMillis = computeCurrentMillis(times);
     int futureRunCount = 0;
@@ -188,6 +195,11 @@ public final class StreamTimes {
     return latestEventTimeMillis;
   }
 
+  /** Returns a time that no valid record of feature level 5 exceeds, or {@link Long#MIN_VALUE}. */
+  public long getMaxAcceptedEventTimeMillis() {
+    return maxAcceptedEventTimeMillis;
+  }
+
   public StreamTimesSnapshot writeSnapshot() {
     StreamTimesSnapshot.Builder snapshot =
         StreamTimesSnapshot.newBuilder().setLatestEventTimeMillis(latestEventTimeMillis);
@@ -201,6 +213,9 @@ public final class StreamTimes {
           .addFutureDeadlineMillis(rows.getLong(FUTURE_DEADLINE, row));
     }
     samples.writeSnapshot(snapshot);
+    if (maxAcceptedEventTimeMillis != Long.MIN_VALUE) {
+      snapshot.setMaxAcceptedEventTimeMillis(maxAcceptedEventTimeMillis);
+    }
     futureSinceMillis.ifPresent(snapshot::setFutureSinceMillis);
     return snapshot.build();
   }
@@ -226,12 +241,27 @@ public final class StreamTimes {
     }
     applyUpdates();
     samples.readSnapshot(snapshot);
+    if (snapshot.hasMaxAcceptedEventTimeMillis()) {
+      maxAcceptedEventTimeMillis = snapshot.getMaxAcceptedEventTimeMillis();
+    }
     if (snapshot.hasFutureSinceMillis()) {
       futureSinceMillis = OptionalLong.of(snapshot.getFutureSinceMillis());
     }
     if (snapshot.hasLatestEventTimeMillis()) {
       latestEventTimeMillis = snapshot.getLatestEventTimeMillis();
     }
+  }
+
+  /** A run with invalid times can also have valid ones, up to the limit. */
+  private void raiseMaxAcceptedEventTime(BatchTimes times, RunList runs) {
+    long limitMillis = times.getMaxEventTimeMillis();
+    long maxMillis = maxAcceptedEventTimeMillis;
+    for (int runIndex = 0; runIndex < runs.getRunCount(); runIndex++) {
+      if (runs.computeEventTimeLowerBound(runIndex) <= limitMillis) {
+        maxMillis = Math.max(maxMillis, Math.min(runs.getMaxEventTime(runIndex), limitMillis));
+      }
+    }
+    maxAcceptedEventTimeMillis = maxMillis;
   }
 
   /** Follows plan time once all input has been dated in the future for the idle timeout. */

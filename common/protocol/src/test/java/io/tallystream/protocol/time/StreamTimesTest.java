@@ -207,6 +207,21 @@ class StreamTimesTest {
     assertThat(computeWatermark(streams, 0).timeMillis()).isEqualTo(NOW_MILLIS - 9);
   }
 
+  @Test
+  void keepsTheLatestValidEventTimeThroughALowerLimitAndASnapshot() {
+    BatchTimes times = createTimes(0, NOW_MILLIS).toBuilder().setResendTimeMillis(0).build();
+    streams.addBatch(
+        NOW_MILLIS, times, createRuns(NOW_MILLIS + HOUR_MILLIS, NOW_MILLIS + 48 * HOUR_MILLIS));
+    streams.addBatch(
+        NOW_MILLIS,
+        times.toBuilder().setMaxEventTimeMillis(NOW_MILLIS).build(),
+        createRuns(NOW_MILLIS));
+    StreamTimes restored = new StreamTimes();
+    restored.readSnapshot(streams.writeSnapshot());
+
+    assertThat(restored.getMaxAcceptedEventTimeMillis()).isEqualTo(NOW_MILLIS + HOUR_MILLIS);
+  }
+
   /** Adds one run for each of {@code eventTimes}, whose index is its site, at expiry time 0. */
   private void addBatch(long planTimeMillis, long... eventTimes) {
     addBatchAt(0, planTimeMillis, eventTimes);

@@ -88,6 +88,7 @@ public final class CycleDayUpload {
     try {
       return uploadTables(mode, retroactive);
     } catch (IOException | RuntimeException failure) {
+      upload.abortLoad(failure);
       datedUpload.abortLoad(failure);
       throw failure;
     }
@@ -109,13 +110,17 @@ public final class CycleDayUpload {
       // The scan of the ledger cannot see the records that are planned between it and the load.
       upload.keepUsedDefaults();
     }
-    long version = 0;
     readUndatedRow();
-    if (undatedRow.getRowCount() > 0 || changesBySubscriber.isEmpty()) {
-      version = upload.uploadRows(new UndatedRows(check), mode, check).version();
+    boolean hasUndatedRows = undatedRow.getRowCount() > 0 || changesBySubscriber.isEmpty();
+    if (hasUndatedRows) {
+      upload.prepareLoad(new UndatedRows(check), mode, check);
     }
-    if (!changesBySubscriber.isEmpty()) {
-      version = uploadDatedRows();
+    long version;
+    if (changesBySubscriber.isEmpty()) {
+      version = upload.finishLoad();
+    } else {
+      prepareDatedRows();
+      version = hasUndatedRows ? finishBothLoads() : datedUpload.finishLoad();
     }
     if (!retroactive) {
       checkChangesApplied(check, version);
@@ -136,15 +141,23 @@ public final class CycleDayUpload {
         });
   }
 
-  private long uploadDatedRows() throws IOException {
+  private void prepareDatedRows() throws IOException {
+    LookupTableReader loadedChanges = client.openTable(CycleDayChanges.TABLE.name());
+    readChanges(
+        loadedChanges,
+        changesBySubscriber,
+        (changes, loaded) -> loaded.forEach(changes::putIfAbsent));
+    datedUpload.expectVersion(loadedChanges);
+    datedUpload.prepareLoad(new ChangeRows(), LookupTableUpload.Mode.MERGE, null);
+  }
+
+  private long finishBothLoads() {
+    if (client.readFeatureLevel() >= 5) {
+      return upload.finishJointLoad(datedUpload);
+    }
+    upload.finishLoad();
     try {
-      LookupTableReader loadedChanges = client.openTable(CycleDayChanges.TABLE.name());
-      readChanges(
-          loadedChanges,
-          changesBySubscriber,
-          (changes, loaded) -> loaded.forEach(changes::putIfAbsent));
-      datedUpload.expectVersion(loadedChanges);
-      return datedUpload.uploadRows(new ChangeRows(), LookupTableUpload.Mode.MERGE).version();
+      return datedUpload.finishLoad();
     } catch (ClusterException failure) {
       throw new ClusterException(
           "any rows without an effective_date are loaded, but the file must be loaded again for the others: "

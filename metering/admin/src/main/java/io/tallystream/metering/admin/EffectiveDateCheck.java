@@ -42,6 +42,9 @@ final class EffectiveDateCheck {
     long maxEventTimeMillis =
         TimeOptions.parseOptions(parameters)
             .getMaxEventTimeMillis(client.getTimeStatus().computeLatestMillis());
+    // An earlier batch may have had a higher limit.
+    maxEventTimeMillis =
+        Math.max(maxEventTimeMillis, client.findMaxAcceptedEventTimeMillis().orElse(0));
     long lastValidDay =
         LocalDate.ofInstant(
                 Instant.ofEpochMilli(maxEventTimeMillis), PeriodTotalsJob.getTimeZone(parameters))
@@ -111,7 +114,7 @@ final class EffectiveDateCheck {
       long subscriberId, LocalDate periodStart, LocalDate effectiveDate) {
     if (!periodStart.isBefore(computeEarliestStart(effectiveDate))) {
       throw new MalformedDataException(
-          "nothing was changed, because effective_date=%s of subscriber_id=%s has begun or is within max_future_time, and its totals of the period from %s may hold later usage; give a later date, or use --retroactive, which leaves billed usage in that period"
+          "nothing was changed, because effective_date=%s of subscriber_id=%s has begun or is within max_future_time, or a record has reached it, and its totals of the period from %s may hold later usage; give a later date, or use --retroactive, which leaves billed usage in that period"
               .formatted(effectiveDate, Digits.decodeDigits(subscriberId), periodStart));
     }
   }

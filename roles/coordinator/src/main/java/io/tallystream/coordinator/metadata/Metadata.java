@@ -246,6 +246,11 @@ public final class Metadata {
     return time.getStreamTimes();
   }
 
+  /** Unlike the other stream times, this one can be read while an allocation is prepared. */
+  public long getMaxAcceptedEventTimeMillis() {
+    return time.getStreamTimes().getMaxAcceptedEventTimeMillis();
+  }
+
   public SequenceIndex getSequenceIndex() {
     checkNotPreparing();
     return ids.getSequenceIndex();

@@ -1,5 +1,8 @@
 package io.tallystream.cluster.admin.job;
 
+import io.tallystream.cluster.admin.sources.SourceRegistryClient;
+import io.tallystream.cluster.routes.TimeRoutes.EventTimeBounds;
+import java.util.OptionalLong;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
@@ -173,6 +176,21 @@ public final class JobClient {
 
   public TimeStatus getTimeStatus() {
     return Json.convertJson(callLeader(TimeRoutes.TIME_PATH, null), TimeStatus.class);
+  }
+
+  /** Returns a time that no valid record exceeds, if the cluster has logged one. */
+  public OptionalLong findMaxAcceptedEventTimeMillis() {
+    // Below that level, the leader may be of a release without the route.
+    Long maxMillis =
+        readFeatureLevel() < 5
+            ? null
+            : Json.convertJson(callLeader(TimeRoutes.LIMITS_PATH, null), EventTimeBounds.class)
+                .maxAcceptedEventTimeMillis();
+    return maxMillis == null ? OptionalLong.empty() : OptionalLong.of(maxMillis);
+  }
+
+  public int readFeatureLevel() {
+    return new SourceRegistryClient(config, httpClient, timeout).readFeatureLevel();
   }
 
   /** Returns once a batch has set plan time to the coordinators' clocks. */

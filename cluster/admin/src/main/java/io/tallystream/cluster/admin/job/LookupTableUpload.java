@@ -190,20 +190,47 @@ public final class LookupTableUpload {
   public Result uploadRows(RowReader reader, Mode mode, @Nullable ChangeCheck check)
       throws IOException {
     try {
-      long rowCount = stageRows(reader);
-      checkPresentRows(rowCount, mode, check);
-      lastChunk.setMerge(mode == Mode.MERGE);
-      addToContentHash(
-          Boolean.hashCode(lastChunk.getMerge()),
-          Boolean.hashCode(lastChunk.getKeepsUsedDefaults()),
-          lastChunk.getGuardedKeysCount());
-      long batch = submitChunk(lastChunk.setContentHash(contentHash).build());
-      chunkCount = 0;
-      return new Result(table.name(), rowCount, batch);
+      long rowCount = prepareLoad(reader, mode, check);
+      return new Result(table.name(), rowCount, finishLoad());
     } catch (IOException | RuntimeException failure) {
       abortLoad(failure);
       throw failure;
     }
+  }
+
+  /**
+   * Checks all rows and sends all but the last chunk, and returns the row count. The caller must
+   * finish or abort the load.
+   */
+  public long prepareLoad(RowReader reader, Mode mode, @Nullable ChangeCheck check)
+      throws IOException {
+    long rowCount = stageRows(reader);
+    checkPresentRows(rowCount, mode, check);
+    lastChunk.setMerge(mode == Mode.MERGE);
+    addToContentHash(
+        Boolean.hashCode(lastChunk.getMerge()),
+        Boolean.hashCode(lastChunk.getKeepsUsedDefaults()),
+        lastChunk.getGuardedKeysCount());
+    lastChunk.setContentHash(contentHash);
+    return rowCount;
+  }
+
+  /** Returns the batch in which the prepared load takes effect. */
+  public long finishLoad() {
+    long batch = submitChunk(lastChunk.build());
+    chunkCount = 0;
+    return batch;
+  }
+
+  /** Makes this prepared load and {@code other} take effect in one batch. Needs feature level 5. */
+  public long finishJointLoad(LookupTableUpload other) {
+    // The guards of both loads can take most of the command's payload.
+    submitChunk(LookupChunk.getDefaultInstance());
+    other.submitChunk(LookupChunk.getDefaultInstance());
+    lastChunk.setJointChunk(other.createChunk(other.rows, other.lastChunk.build()));
+    long batch = finishLoad();
+    other.chunkCount = 0;
+    return batch;
   }
 
   /** Drops the chunks that were sent before {@code failure}. */
@@ -262,15 +289,17 @@ public final class LookupTableUpload {
     return batch;
   }
 
-  private long submitRows(Columns chunkRows, LookupChunk options) {
-    LookupChunk chunk =
-        LookupChunks.encodeChunk(table, chunkRows, client.getPartitionCount())
+  private LookupChunk createChunk(Columns chunkRows, LookupChunk options) {
+    return LookupChunks.encodeChunk(table, chunkRows, client.getPartitionCount())
             .mergeFrom(options)
             .setJobVersionNumber(jobVersionNumber)
             .setLoadId(loadId)
             .setChunkIndex(chunkCount)
             .build();
-    long batch = client.submitCommand(JobCommands.createLookupChunk(chunk));
+  }
+
+  private long submitRows(Columns chunkRows, LookupChunk options) {
+    long batch = client.submitCommand(JobCommands.createLookupChunk(createChunk(chunkRows, options)));
     chunkCount++;
     lastChunkNanos = monotonicNanos.getAsLong();
     return batch;

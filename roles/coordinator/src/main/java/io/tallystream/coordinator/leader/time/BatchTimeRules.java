@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.time;
 
+import io.tallystream.protocol.proto.LoweredWatermark;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.TimeOptions;
@@ -25,6 +26,8 @@ import java.util.OptionalLong;
 public final class BatchTimeRules {
   /** The most of a past stall that still counts once the cluster has caught up. */
   private static final long MAX_PAST_STALL_MILLIS = Duration.ofDays(1).toMillis();
+
+  private static final int MAX_LOWERED_WATERMARK_COUNT = 8;
 
   private BatchTimeRules() {}
 
@@ -80,15 +83,42 @@ public final class BatchTimeRules {
    */
   static void recordLoweredWatermark(
       BatchHeader previous, long planTimeMillis, BatchTimes.Builder times) {
-    BatchTimes logged = previous.getTimes();
-    // A watermark that was lowered before feature level 5 is unknown.
-    boolean isKnown = !logged.hasReopenedFromMillis() || logged.hasMaxLoweredWatermarkMillis();
-    if (isKnown
-        && previous.hasWatermarkMillis()
-        && previous.getWatermarkMillis() > planTimeMillis) {
-      times.setMaxLoweredWatermarkMillis(
-          Math.max(logged.getMaxLoweredWatermarkMillis(), previous.getWatermarkMillis()));
+    if (!previous.hasWatermarkMillis() || previous.getWatermarkMillis() <= planTimeMillis) {
+      return;
     }
+    BatchTimes logged = previous.getTimes();
+    List<LoweredWatermark> earlier = logged.getLoweredWatermarksList();
+    if (earlier.isEmpty() && logged.hasReopenedFromMillis()) {
+      // A watermark that was lowered before feature level 5 is unknown.
+      earlier = List.of(createLowered(logged.getReopenedFromMillis(), Long.MAX_VALUE));
+    }
+    times.clearLoweredWatermarks();
+    for (LoweredWatermark lowered : earlier) {
+      // The new entry keeps all windows of an entry with a lower watermark closed.
+      if (lowered.getPreviousWatermarkMillis() > previous.getWatermarkMillis()) {
+        times.addLoweredWatermarks(
+            createLowered(
+                Math.min(lowered.getReopenedFromMillis(), planTimeMillis),
+                lowered.getPreviousWatermarkMillis()));
+      }
+    }
+    times.addLoweredWatermarks(createLowered(planTimeMillis, previous.getWatermarkMillis()));
+    if (times.getLoweredWatermarksCount() > MAX_LOWERED_WATERMARK_COUNT) {
+      // The merged entry closes the windows of both, which are the oldest.
+      times.setLoweredWatermarks(
+          1,
+          createLowered(
+              times.getLoweredWatermarks(1).getReopenedFromMillis(),
+              times.getLoweredWatermarks(0).getPreviousWatermarkMillis()));
+      times.removeLoweredWatermarks(0);
+    }
+  }
+
+  private static LoweredWatermark createLowered(long reopenedFromMillis, long watermarkMillis) {
+    return LoweredWatermark.newBuilder()
+        .setReopenedFromMillis(reopenedFromMillis)
+        .setPreviousWatermarkMillis(watermarkMillis)
+        .build();
   }
 
   /**

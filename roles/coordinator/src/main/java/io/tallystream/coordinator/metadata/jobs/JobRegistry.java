@@ -79,9 +79,15 @@ public final class JobRegistry {
       // The header gets the version without the JAR, which a worker fetches once.
       return planUpgrade(JobCommands.parseUpgrade(command), header);
     }
-    if (command.getType().equals(JobCommands.LOOKUP_TABLE)
-        && !planChunk(JobCommands.parseLookupChunk(command), header.getBatch())) {
-      return false;
+    if (command.getType().equals(JobCommands.LOOKUP_TABLE)) {
+      LookupChunk chunk = JobCommands.parseLookupChunk(command);
+      if (chunk.hasJointChunk()) {
+        return planJointChunks(chunk, header);
+      }
+      if (!canPlanChunk(chunk)) {
+        return false;
+      }
+      applyChunk(chunk, header.getBatch());
     }
     header.addCommands(command);
     return true;
@@ -177,28 +183,41 @@ public final class JobRegistry {
         .anyMatch(name -> !upgrade.getLookupTableNamesList().contains(name));
   }
 
-  private boolean planChunk(LookupChunk chunk, long batch) {
+  private boolean planJointChunks(LookupChunk first, BatchHeader.Builder header) {
+    List<LookupChunk> chunks =
+        List.of(first.toBuilder().clearJointChunk().build(), first.getJointChunk());
+    if (header.getPlanVersion() < 5 || !chunks.stream().allMatch(this::canPlanChunk)) {
+      return false;
+    }
+    for (LookupChunk chunk : chunks) {
+      applyChunk(chunk, header.getBatch());
+      header.addCommands(JobCommands.createLookupChunk(chunk));
+    }
+    return true;
+  }
+
+  private boolean canPlanChunk(LookupChunk chunk) {
     LookupTableState table = getTableState(chunk.getTableName());
     boolean abortsLoad = !chunk.getAbortedLoadId().isEmpty();
     boolean continuesLoad =
         chunk.getLoadId().equals(table.getLoadId())
             && chunk.getChunkIndex() == table.getNextChunkIndex();
-    if (chunk.getJobVersionNumber() != version.getNumber()
-        || (chunk.getChunkIndex() != 0 && !continuesLoad)
-        || (abortsLoad && !chunk.getAbortedLoadId().equals(table.getLoadId()))
-        || !chunk.getExpectedTablesList().stream().allMatch(this::hasTableVersion)) {
-      return false;
-    }
-    LookupTableState.Builder next = table.toBuilder();
+    return chunk.getJobVersionNumber() == version.getNumber()
+        && (chunk.getChunkIndex() == 0 || continuesLoad)
+        && (!abortsLoad || chunk.getAbortedLoadId().equals(table.getLoadId()))
+        && chunk.getExpectedTablesList().stream().allMatch(this::hasTableVersion);
+  }
+
+  private void applyChunk(LookupChunk chunk, long batch) {
+    LookupTableState.Builder next = getTableState(chunk.getTableName()).toBuilder();
     if (chunk.getLast()) {
       next.setVersionBatch(batch).clearLoadId().clearNextChunkIndex();
-    } else if (abortsLoad) {
+    } else if (!chunk.getAbortedLoadId().isEmpty()) {
       next.clearLoadId().clearNextChunkIndex();
     } else {
       next.setLoadId(chunk.getLoadId()).setNextChunkIndex(chunk.getChunkIndex() + 1);
     }
     tablesByName.put(chunk.getTableName(), next.build());
-    return true;
   }
 
   private boolean hasTableVersion(LookupTableState expected) {

@@ -68,21 +68,47 @@ class BatchTimeRulesTest {
   }
 
   @Test
-  void recordsTheHighestLoweredWatermarkUnlessAnEarlierOneIsUnknown() {
-    BatchTimes.Builder times = BatchTimes.newBuilder();
-    BatchTimeRules.recordLoweredWatermark(FROZEN, NOW_MILLIS, times);
-    assertThat(times.getMaxLoweredWatermarkMillis()).isEqualTo(FUTURE_MILLIS);
+  void pairsEachLoweredWatermarkWithItsOwnPlanTime() {
+    BatchTimes times = lowerWatermark(BatchTimes.getDefaultInstance(), 9000, 100);
+    times = lowerWatermark(times, 530, 500);
+    assertThat(formatLoweredWatermarks(times)).containsExactly("100 9000", "500 530");
 
-    BatchHeader.Builder lowered =
-        FROZEN.toBuilder()
-            .setWatermarkMillis(NOW_MILLIS)
-            .setTimes(times.setReopenedFromMillis(NOW_MILLIS));
-    BatchTimeRules.recordLoweredWatermark(lowered.build(), NOW_MILLIS - 1, times);
-    assertThat(times.getMaxLoweredWatermarkMillis()).isEqualTo(FUTURE_MILLIS);
+    times = lowerWatermark(times, 600, 50);
+    assertThat(formatLoweredWatermarks(times)).containsExactly("50 9000", "50 600");
+  }
 
-    lowered.setTimes(times.clearMaxLoweredWatermarkMillis());
-    BatchTimeRules.recordLoweredWatermark(lowered.build(), NOW_MILLIS - 1, times);
-    assertThat(times.hasMaxLoweredWatermarkMillis()).isFalse();
+  @Test
+  void keepsTheWindowsClosedThatFeatureLevel4HasClosed() {
+    BatchTimes times = BatchTimes.newBuilder().setReopenedFromMillis(100).build();
+
+    assertThat(formatLoweredWatermarks(lowerWatermark(times, 530, 500)))
+        .containsExactly("100 " + Long.MAX_VALUE, "500 530");
+  }
+
+  @Test
+  void mergesTheOldestOfManyLoweredWatermarks() {
+    BatchTimes times = BatchTimes.getDefaultInstance();
+    for (int index = 0; index < 10; index++) {
+      times = lowerWatermark(times, 9000 - index, index);
+    }
+
+    assertThat(formatLoweredWatermarks(times)).hasSize(8).startsWith("2 9000", "3 8997");
+  }
+
+  private static BatchTimes lowerWatermark(
+      BatchTimes logged, long watermarkMillis, long planTimeMillis) {
+    BatchTimes.Builder times = logged.toBuilder().setReopenedFromMillis(planTimeMillis);
+    BatchTimeRules.recordLoweredWatermark(
+        BatchHeader.newBuilder().setWatermarkMillis(watermarkMillis).setTimes(logged).build(),
+        planTimeMillis,
+        times);
+    return times.build();
+  }
+
+  private static List<String> formatLoweredWatermarks(BatchTimes times) {
+    return times.getLoweredWatermarksList().stream()
+        .map(entry -> entry.getReopenedFromMillis() + " " + entry.getPreviousWatermarkMillis())
+        .toList();
   }
 
   @Test

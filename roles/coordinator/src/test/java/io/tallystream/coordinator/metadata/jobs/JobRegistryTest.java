@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.metadata.jobs;
 
+import io.tallystream.protocol.proto.BatchHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -72,6 +73,30 @@ class JobRegistryTest {
                 JobCommands.createLoadAbort("table", "second", 0), createChunk("second", 2, true)))
         .containsExactly(3L, 0L);
     assertThat(metadata.getJobRegistry().listIncompleteLoads()).isEmpty();
+  }
+
+  @Test
+  void plansBothJointChunksInOneBatchOrNeither() {
+    JobRegistry registry = new JobRegistry();
+    BatchHeader.Builder header = BatchHeader.newBuilder().setBatch(1).setPlanVersion(5);
+
+    assertThat(registry.planCommand(createJointChunks(1), header)).isFalse();
+    assertThat(registry.planCommand(createJointChunks(0), header.clone().setPlanVersion(4))).isFalse();
+    assertThat(registry.listLoadedTables()).isEmpty();
+
+    assertThat(registry.planCommand(createJointChunks(0), header)).isTrue();
+    assertThat(JobCommands.listLoadedTableNames(header.getCommandsList()))
+        .containsExactly("table", "other");
+    assertThat(registry.listLoadedTables()).map(LookupTableState::getVersionBatch).containsExactly(1L, 1L);
+  }
+
+  private static ControlCommand createJointChunks(int jointChunkIndex) {
+    LookupChunk.Builder last = LookupChunk.newBuilder().setLast(true);
+    return JobCommands.createLookupChunk(
+        last.clone()
+            .setTableName("table")
+            .setJointChunk(last.setTableName("other").setChunkIndex(jointChunkIndex))
+            .build());
   }
 
   /** Allocates a batch, continues from a snapshot, and returns each command's batch. */

@@ -1,7 +1,7 @@
 """period-totals bills a record of the next midnight under the default max_future_time. The operator lowers that option to PT1M, and loads a cycle
 day with tomorrow as its effective_date, without --retroactive. The load must be refused, because billed usage is after that date.
 
-The load is accepted, and two records with one event time are billed in different periods. --control does not lower the option."""
+Two records with one event time must be billed in one period. --control does not lower the option."""
 import datetime
 
 from harness import Cluster, IS_CONTROL, format_records, report_result, run_isolated, write_file

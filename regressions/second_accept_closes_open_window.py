@@ -1,5 +1,5 @@
 """All clocks start 30 days ahead, and are corrected with `tally time accept`. Hours later, they are 30 s ahead, and are corrected in the same way
-while a window of one hour is open. The second accept closes that window, so all usage until its end is late.
+while a window of one hour is open. The second accept must not close that window.
 
 --control starts with the right time."""
 import itertools

@@ -1,7 +1,6 @@
-"""An upgrade has lowered min_event_time. With a site's credential, `send` checks only the rows from the value of cluster.conf on, if the file has one.
+"""An upgrade has lowered min_event_time. With a site's credential, `send` must check the order of the rows before the value of cluster.conf too.
 
-An unordered backfill that ends with one such row is sent, and valid rows become `late` rejects. The control has the lower value in cluster.conf,
-and the file is refused with nothing sent."""
+No valid row of an unordered backfill that ends with one later row may become a `late` reject. The control has the lower value in cluster.conf."""
 import re
 
 from harness import Cluster, IS_CONTROL, format_job_configuration, report_result, require_condition, run_isolated, write_file
@@ -25,7 +24,10 @@ def run_case(work_directory):
     result = cluster.run_tally("send", f"{work_directory}/backfill.csv", "--credential", f"{cluster.directory}/credentials/site/1.pem", "--publication-timeout", "60s")
     require_condition(result.returncode == 0 or re.search("out of time order", result.stderr), "the send failed for another reason")
     totals = parse_rows(cluster.run_tally("audit", "reconcile", "--format", "csv").stdout)[0]
-    return report_result("0 rejected rows", f"{totals['rejected']} rejected and {totals['billed']} billed, with exit_code={result.returncode}", totals["rejected"] == "0")
+    reasons = cluster.run_tally("ledger", "rejects", "--format", "csv", check=True, quiet=True).stdout
+    late_count = sum(row["reason"] == "late" for row in parse_rows(reasons))
+    actual = f"{totals['rejected']} rejected, {late_count} of them as late, and {totals['billed']} billed, with exit_code={result.returncode}"
+    return report_result("0 rejected rows, and 0 with the reason late", actual, totals["rejected"] == "0" and late_count == 0)
 
 
 run_isolated(run_case)
