@@ -1,12 +1,12 @@
 package io.tallystream.engine;
 
-import io.tallystream.protocol.proto.LoweredWatermark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.job.BatchContext;
 import io.tallystream.api.job.Window;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
+import io.tallystream.protocol.proto.LoweredWatermark;
 import io.tallystream.protocol.proto.TimeZoneRules;
 import java.time.Instant;
 import java.util.Optional;

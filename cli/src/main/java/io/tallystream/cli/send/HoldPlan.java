@@ -1,22 +1,22 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.protocol.config.Role;
-import io.tallystream.protocol.config.NodeSpec;
-import io.tallystream.cluster.process.Json;
-import io.tallystream.cluster.routes.TimeRoutes;
-import io.tallystream.cluster.admin.NodeHttpClient.Response;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
+import io.tallystream.cluster.admin.NodeHttpClient.Response;
 import io.tallystream.cluster.admin.Polling;
 import io.tallystream.cluster.admin.job.SourceBacklogClient;
 import io.tallystream.cluster.admin.sources.SourceRegistryClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.job.LoadedJob;
+import io.tallystream.cluster.process.Json;
+import io.tallystream.cluster.routes.TimeRoutes;
 import io.tallystream.cluster.routes.TimeRoutes.ReportResponse;
 import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.sources.SourceStore;
 import io.tallystream.protocol.sources.WatermarkHolds;
 import io.tallystream.runtime.Principal;

@@ -15,7 +15,10 @@ import java.util.OptionalLong;
  * a hash of the reject's stream id plus its sequence, so consecutive ids stay consecutive.
  */
 public final class CompletionIds {
-  private static final long TAG = 0x7E57_EC01_0000_0000L;
+  public static final long MIN_STREAM_ID = 0x7E57_EC01_0000_0000L;
+  public static final long MAX_STREAM_ID = MIN_STREAM_ID | 0xFFFF_FFFFL;
+
+  private static final long TAG = MIN_STREAM_ID;
   private static final long TAG_MASK = -1L << 32;
   private static final int ARGUMENT_BITS = 28;
   private static final int ARGUMENT_MASK = (1 << ARGUMENT_BITS) - 1;

@@ -291,15 +291,16 @@ public final class LookupTableUpload {
 
   private LookupChunk createChunk(Columns chunkRows, LookupChunk options) {
     return LookupChunks.encodeChunk(table, chunkRows, client.getPartitionCount())
-            .mergeFrom(options)
-            .setJobVersionNumber(jobVersionNumber)
-            .setLoadId(loadId)
-            .setChunkIndex(chunkCount)
-            .build();
+        .mergeFrom(options)
+        .setJobVersionNumber(jobVersionNumber)
+        .setLoadId(loadId)
+        .setChunkIndex(chunkCount)
+        .build();
   }
 
   private long submitRows(Columns chunkRows, LookupChunk options) {
-    long batch = client.submitCommand(JobCommands.createLookupChunk(createChunk(chunkRows, options)));
+    long batch =
+        client.submitCommand(JobCommands.createLookupChunk(createChunk(chunkRows, options)));
     chunkCount++;
     lastChunkNanos = monotonicNanos.getAsLong();
     return batch;

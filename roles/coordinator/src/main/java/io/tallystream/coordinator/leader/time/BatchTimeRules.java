@@ -1,6 +1,5 @@
 package io.tallystream.coordinator.leader.time;
 
-import io.tallystream.protocol.proto.LoweredWatermark;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.TimeOptions;
@@ -11,6 +10,7 @@ import io.tallystream.protocol.proto.AllocatedRange;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchTimes;
+import io.tallystream.protocol.proto.LoweredWatermark;
 import io.tallystream.protocol.proto.TimeZoneRules;
 import io.tallystream.protocol.time.ZoneRulesCodec;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.metadata.ids;
 
+import io.tallystream.protocol.CompletionIds;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.CorrectionIds.CorrectionId;
 import io.tallystream.protocol.IntervalSet;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 
 /** A set of correction streams, which is searched by the stream of the corrected records. */
@@ -35,6 +37,17 @@ public final class CorrectionStreams {
     }
   }
 
+  /** Maps the sequences of a stream to those of its corrections in {@code streamId}. */
+  private record Mapping(long streamId, long xorMask, long addend) {
+    long mapSequence(long sequence) {
+      return ((sequence ^ xorMask) + addend) & Long.MAX_VALUE;
+    }
+
+    long unmapSequence(long sequence) {
+      return ((sequence - addend) & Long.MAX_VALUE) ^ xorMask;
+    }
+  }
+
   private final Long2ObjectMap<LongSortedSet> streamIdsBySite =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -49,9 +62,14 @@ public final class CorrectionStreams {
       return List.of();
     }
     IntervalSet offsets = new IntervalSet();
-    for (CorrectionId mapping : listMappings(siteId, streamId)) {
+    for (Mapping mapping : listMappings(siteId, streamId)) {
       for (IntervalSet.Interval interval :
-          listMappedOffsets(index, siteId, mapping, firstSequence, count)) {
+          listMappedOffsets(
+              index,
+              new StreamKey(siteId, mapping.streamId()),
+              mapping::mapSequence,
+              firstSequence,
+              count)) {
         offsets.addInterval(interval.start(), interval.end());
       }
     }
@@ -66,11 +84,11 @@ public final class CorrectionStreams {
     rangesByStream
         .keySet()
         .forEach(stream -> streams.addStream(stream.siteId(), stream.streamId()));
-    Map<StreamKey, List<CorrectionId>> mappingsByStream = new LinkedHashMap<>();
+    Map<StreamKey, List<Mapping>> mappingsByStream = new LinkedHashMap<>();
     index.visitStreams(
         streams.streamIdsBySite.keySet(),
         stream -> {
-          List<CorrectionId> mappings = streams.listMappings(stream.siteId(), stream.streamId());
+          List<Mapping> mappings = streams.listMappings(stream.siteId(), stream.streamId());
           if (!mappings.isEmpty()) {
             mappingsByStream.put(stream, mappings);
           }
@@ -78,11 +96,10 @@ public final class CorrectionStreams {
     List<CorrectedRun> runs = new ArrayList<>();
     mappingsByStream.forEach(
         (stream, mappings) -> {
-          for (CorrectionId mapping : mappings) {
+          for (Mapping mapping : mappings) {
             StreamKey correctionStream = new StreamKey(stream.siteId(), mapping.streamId());
             for (Range range : rangesByStream.getOrDefault(correctionStream, List.of())) {
-              addOriginals(
-                  index, new CorrectionId(stream.streamId(), mapping.sequence()), range, runs);
+              addOriginals(index, stream, mapping, range, runs);
             }
           }
         });
@@ -90,17 +107,25 @@ public final class CorrectionStreams {
   }
 
   private static void addOriginals(
-      SequenceIndex index, CorrectionId inverse, Range corrections, List<CorrectedRun> runs) {
+      SequenceIndex index,
+      StreamKey originals,
+      Mapping mapping,
+      Range corrections,
+      List<CorrectedRun> runs) {
     StreamKey stream = corrections.stream();
     for (IntervalSet.Interval offsets :
         listMappedOffsets(
-            index, stream.siteId(), inverse, corrections.firstSequence(), corrections.count())) {
+            index,
+            originals,
+            mapping::unmapSequence,
+            corrections.firstSequence(),
+            corrections.count())) {
       long sequence = corrections.firstSequence() + offsets.start();
       runs.add(
           new CorrectedRun(
               stream.siteId(),
-              inverse.streamId(),
-              sequence ^ inverse.sequence(),
+              originals.streamId(),
+              mapping.unmapSequence(sequence),
               stream.streamId(),
               sequence,
               offsets.end() - offsets.start()));
@@ -109,18 +134,22 @@ public final class CorrectionStreams {
 
   /** Returns the offsets of the sequences whose mapped ids {@code index} has. */
   private static List<IntervalSet.Interval> listMappedOffsets(
-      SequenceIndex index, long siteId, CorrectionId mapping, long firstSequence, long count) {
+      SequenceIndex index,
+      StreamKey target,
+      LongUnaryOperator mapper,
+      long firstSequence,
+      long count) {
     List<IntervalSet.Interval> offsets = new ArrayList<>();
     for (long offset = 0; offset < count; ) {
-      long first = (firstSequence + offset) ^ mapping.sequence();
+      long first = mapper.applyAsLong(firstSequence + offset);
+      long blockSize = CorrectionIds.CONSECUTIVE_SEQUENCE_COUNT;
       long partCount =
           Math.min(
               count - offset,
-              CorrectionIds.CONSECUTIVE_SEQUENCE_COUNT
-                  - first % CorrectionIds.CONSECUTIVE_SEQUENCE_COUNT);
+              blockSize - Math.max(first % blockSize, (firstSequence + offset) % blockSize));
       for (IntervalSet.Interval present :
           index
-              .findOverlaps(siteId, mapping.streamId(), first, first + partCount - 1)
+              .findOverlaps(target.siteId(), target.streamId(), first, first + partCount - 1)
               .listPresent(first - 1, first - 1 + partCount)) {
         offsets.add(
             new IntervalSet.Interval(
@@ -131,24 +160,29 @@ public final class CorrectionStreams {
     return offsets;
   }
 
-  /**
-   * Returns the streams of this set that can correct {@code streamId}. The XOR of a result's
-   * sequence with that of an original gives the correction's sequence.
-   */
-  private List<CorrectionId> listMappings(long siteId, long streamId) {
+  /** Returns the streams of this set that can correct {@code streamId}. */
+  private List<Mapping> listMappings(long siteId, long streamId) {
     LongSortedSet streamIds = streamIdsBySite.get(siteId);
-    List<CorrectionId> mappings = new ArrayList<>();
+    List<Mapping> mappings = new ArrayList<>();
     CorrectionId id = new CorrectionId(streamId, 0);
     for (int depth = 0; depth < MAX_CORRECTION_DEPTH; depth++) {
       CorrectionId partial = CorrectionIds.derivePartialId(id.streamId(), id.sequence(), 0);
       long lastPartialId = partial.streamId() | CorrectionIds.MISSED_WINDOW_MASK;
       for (long partialId :
           streamIds.subSet(lastPartialId - CorrectionIds.MISSED_WINDOW_MASK, lastPartialId + 1)) {
-        mappings.add(new CorrectionId(partialId, partial.sequence()));
+        mappings.add(new Mapping(partialId, partial.sequence(), 0));
+      }
+      for (long completionId :
+          streamIds.subSet(CompletionIds.MIN_STREAM_ID, CompletionIds.MAX_STREAM_ID + 1)) {
+        long addend = CompletionIds.deriveSequence(id.streamId(), 0);
+        for (int step = depth; step < MAX_CORRECTION_DEPTH; step++) {
+          mappings.add(new Mapping(completionId, id.sequence(), addend));
+          addend = CompletionIds.deriveSequence(completionId, addend);
+        }
       }
       id = CorrectionIds.deriveId(id.streamId(), id.sequence(), /* planVersion= */ 2);
       if (streamIds.contains(id.streamId())) {
-        mappings.add(id);
+        mappings.add(new Mapping(id.streamId(), id.sequence(), 0));
       }
     }
     return mappings;

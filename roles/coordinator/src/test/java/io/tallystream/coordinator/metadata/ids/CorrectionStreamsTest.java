@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.metadata.ids.CorrectionStreams.CorrectedRun;
+import io.tallystream.protocol.CompletionIds;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RecordIdSet;
@@ -33,6 +34,23 @@ class CorrectionStreamsTest {
         .containsExactlyInAnyOrder(
             new RecordIdSet.Range(new StreamKey(1, 31), BOUNDARY - 1, 1),
             new RecordIdSet.Range(new StreamKey(1, 31), BOUNDARY, 2));
+  }
+
+  @Test
+  void matchesACompletionAndItsOriginalInBothDirections() {
+    AcceptedIdState state = new AcceptedIdState();
+    StreamKey completions = new StreamKey(1, CompletionIds.MIN_STREAM_ID + 1);
+    long sequence = CompletionIds.deriveSequence(31, 7);
+    insertRun(state, 31, 5, 10);
+    assertThat(state.findOriginals(List.of(new RecordIdSet.Range(completions, sequence, 2))))
+        .extracting(CorrectedRun::toOriginalRange)
+        .containsExactly(new RecordIdSet.Range(new StreamKey(1, 31), 7, 2));
+
+    insertRun(state, completions.streamId(), sequence, 1);
+    SequenceIndex index = state.getSequenceIndex();
+    index.getCorrectionStreams().addStream(1, completions.streamId());
+    assertThat(index.getCorrectionStreams().listCorrectedOffsets(index, 1, 31, 5, 10))
+        .containsExactly(new IntervalSet.Interval(2, 3));
   }
 
   @Test

@@ -1,12 +1,12 @@
 package io.tallystream.coordinator.metadata.jobs;
 
-import io.tallystream.protocol.proto.BatchHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.BatchAllocation;
+import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
@@ -81,13 +81,16 @@ class JobRegistryTest {
     BatchHeader.Builder header = BatchHeader.newBuilder().setBatch(1).setPlanVersion(5);
 
     assertThat(registry.planCommand(createJointChunks(1), header)).isFalse();
-    assertThat(registry.planCommand(createJointChunks(0), header.clone().setPlanVersion(4))).isFalse();
+    assertThat(registry.planCommand(createJointChunks(0), header.clone().setPlanVersion(4)))
+        .isFalse();
     assertThat(registry.listLoadedTables()).isEmpty();
 
     assertThat(registry.planCommand(createJointChunks(0), header)).isTrue();
     assertThat(JobCommands.listLoadedTableNames(header.getCommandsList()))
         .containsExactly("table", "other");
-    assertThat(registry.listLoadedTables()).map(LookupTableState::getVersionBatch).containsExactly(1L, 1L);
+    assertThat(registry.listLoadedTables())
+        .map(LookupTableState::getVersionBatch)
+        .containsExactly(1L, 1L);
   }
 
   private static ControlCommand createJointChunks(int jointChunkIndex) {
