@@ -10,6 +10,7 @@ import io.tallystream.simulation.cluster.SimulatedArchive;
 import io.tallystream.simulation.runtime.SimulatedObjectStores;
 import io.tallystream.simulation.runtime.Simulator;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -56,8 +57,10 @@ final class ArchivePhase {
 
   /** Ends a random run with a claim under load, and a restore. */
   void finishPhase() {
-    if (isSelected() && hasState(ArchiveStatus.State.ACTIVE)) {
+    if (isSelected()) {
+      waitForState(ArchiveStatus.State.ACTIVE);
       run.getWorkload().setProducing(true);
+      run.waitUntil("a backup after the last gap", this::hasRestorableBackup);
       simulator.runFor(simulator.drawLogUniform(1, MAX_STEP_MILLIS));
       fenceCluster();
       checkRestore();
@@ -141,7 +144,7 @@ final class ArchivePhase {
     simulator.schedule(simulator.drawLogUniform(100, MAX_STEP_MILLIS), () -> runRandomStep(pauses));
   }
 
-  private void checkRestore() {
+  private boolean hasRestorableBackup() {
     SimulatedArchive archive = run.getCluster().getArchive();
     BackupCatalog catalog = new BackupCatalog(archive.getStore());
     long batchAfterGap =
@@ -152,11 +155,17 @@ final class ArchivePhase {
             .orElse(0);
     try {
       Optional<ObjectKey> key = catalog.findLatestKey();
-      if (key.isPresent()
-          && catalog.readDescriptor(key.get()).getPlannedBatch() >= batchAfterGap - 1) {
-        simulator.countOccurrence("archive_restore");
-        new RestoredCluster(run.getCluster()).checkRestore(run);
-      }
+      return key.isPresent()
+          && catalog.readDescriptor(key.get()).getPlannedBatch() >= batchAfterGap - 1;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private void checkRestore() {
+    simulator.countOccurrence("archive_restore");
+    try {
+      new RestoredCluster(run.getCluster()).checkRestore(run);
     } catch (IOException | AssertionError failure) {
       simulator.reportFailure(new AssertionError("The restore failed: " + failure, failure));
       simulator.runFor(0);

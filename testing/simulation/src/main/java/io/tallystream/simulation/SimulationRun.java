@@ -52,6 +52,7 @@ public final class SimulationRun {
   private static final List<String> FAULT_ALARM_CODES =
       List.of(
           "archive_unavailable",
+          "backup_overdue",
           "blocks_missing",
           "checkpoint_missing",
           "disk_unreadable",
