@@ -53,7 +53,7 @@ def continue_periods(cluster):
     write_usage_file(f"{ROOT}/periods/usage.csv", 100, 250)
     send_file(cluster, "--replace")
     run_checked(cluster, "period", "close", "2026-02-01")
-    invoice = run_checked(cluster, "ledger", "export", "--period", "2026-02-01", "--adjustments-after-batch", read_file(f"{ROOT}/periods/position.txt"))
+    invoice = run_checked(cluster, "ledger", "export", "--period", "2026-02-01", "--adjustments-after-batch", read_file(f"{ROOT}/periods/position.txt"), "--uninvoiced-periods=none")
     return {"repeated_total": repeated_total, "invoiced": sum_uplink_bytes(invoice.stdout), "total": read_total(cluster)}
 
 

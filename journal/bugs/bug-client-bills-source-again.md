@@ -9,7 +9,8 @@ Independent, model-run tests of the clients found four ways.
 | Both state files are lost. | Files are deleted out of order, so the cursor of a remaining one can be stale. | The cursor counts as lost, also after a restart, until an empty send sets it. | `SpoolAccidentTest.reportsLostStateAndTrustsNoCursorOfRetainedEntries` |
 | Another cluster starts at the same addresses. | The client adopted any id from a configured address. | The Java and Python clients keep the first id, and a spool stores it. | `SpoolTest.resendsNothingToAnotherCluster` |
 
-Creating a spool only on an explicit request would also cover the loss of the parent directory. It would make the first start of every program fail, so it was not built, and that case is open.
+Creating a spool only on an explicit request would cover every loss, but would make the first start of every program fail. A second marker in the user's state directory now covers the loss of the parent directory or its volume, which billed 210 records for 110.
+The loss of both, as with a machine or a container, is open (`known-bugs/spool_is_lost_with_its_machine.py`): nothing local then differs from a first start, and the cluster knows no identity of a source.
 
 Cost: programs that use the removed method must change. A move to a cluster with another id needs `withClusterId` or `tally spool forget-cluster`. After the loss of both state files an agent stops, even if its newest cursor survived.
 The spool's state has two more trailing fields, which 0.4.0 ignores.

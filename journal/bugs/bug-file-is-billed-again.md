@@ -11,6 +11,15 @@ Found by independent, model-run tests of the clients. Each case billed a file's 
 | An edited copy got a new name. | Only files without a name were compared with samples. | It is refused if it has most sampled rows of another file. |
 
 - **Not chosen.** Obeying `--billed-rows` after a failed send: other refusals advise that option, and the unsent rows would then be lost. Refusing a named file for one sampled row: overlapping files are plain use.
-- **What remains.** Added ids are noticed only under the file's name. A file with two or three misspelled id columns, a copy with half its rows edited, and an excerpt under a new name look like new usage.
 - **Tests.** `FileRegistrarTest`, `regressions/rebuilt_jar_changes_assigned_ids.py`.
 - **Cost.** One more pass over a named file. Such new usage needs `--billed-rows 0`. The first fix needs nodes of this release, at any feature level.
+
+## Added ids without a name, excerpts and half-edited copies
+
+- **Cause.** Records with ids were compared with nothing, a named file with no filter, and a copy needed most of a sample.
+- **Fix.** With `--assign-ids`, records with ids are hashed without their id fields and compared with the samples. A quarter of a sample refuses a file, named or not.
+  A new named file is refused as an excerpt if the filters' measured false positive rate makes a chance match less likely than 1 in 10,000.
+- **Tests.** `FileRegistrarTest.refusesAnUnnamedFileWhoseRowsHaveGainedIds` and `FileSummariesTest.refusesAnExcerptOrAHalfEditedCopyUnderANewName`. Two older tests expected such files to be billed, and now give `--billed-rows 0`.
+- **What remains.** The registry is bounded and the rows are not, so it cannot find every repeated row. It misses a named excerpt that is too small for what is left of its original's filter,
+  and a copy that keeps under about a quarter of the rows. A file with ids that is sent without `--assign-ids` is not compared.
+- **Cost.** `--assign-ids` needs a leader even if every record has an id. A named file takes two more passes.

@@ -24,5 +24,6 @@ It names the earlier periods with rows that are on no invoice, and the next late
 **The override.** An independent, model-run test of this fix found that `--ignore-earlier-invoices` led to usage on two invoices: the export still demanded the earlier periods, and a discarded invoice could still be repeated.
 A forced invoice now lists no passed periods, and `InvoiceHistory` omits the invoices that end after its position. `InvoiceHistoryTest` and `regressions/forced_invoice_demands_invoiced_period.py` show it.
 
-**Open.** The first logged invoice, if it has a position, names no earlier period (`known-bugs/first_logged_invoice_omits_closed_period.py`). Release 0.4.0 stored neither its invoices nor its earlier closes.
-Demanding every earlier period would invoice most of them twice, so a fix needs the operator to state the last invoiced period.
+**The first logged invoice,** if it had a position, named no earlier period, so one that a close had passed over was never invoiced. Release 0.4.0 stored neither its invoices nor its earlier closes.
+Demanding every earlier period would invoice most of them twice, so that export is refused until `--uninvoiced-periods` states which are on no invoice; the log then demands those.
+`InvoiceIT.requiresTheUninvoicedPeriodsAfterInvoicesWithoutALog` shows it. The cost is one more option in the first invoice after an upgrade.

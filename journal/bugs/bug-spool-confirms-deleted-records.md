@@ -6,6 +6,6 @@ The spool took "no longer retained" for "published". `EvictedIds` now keeps the 
 If the ids exceed their bound, `awaitPublication` throws, but `flush` does not: a small spool of a gateway evicts in ordinary use.
 A start merges the smallest files once there are more than 32, instead of deleting the oldest above 64. The check for missing files covers those with retained entries.
 
-Two cases are open. The query knows only ids, so a lost record that reused a published id is confirmed. Acknowledged frames of a site that has a refused frame in the same file are not queried.
+One case is open. Acknowledged frames of a site that has a refused frame in the same file are not queried.
 
 Cost: an eviction reads its file first, and a state holds up to 1,024 ranges. Tests: `SpoolTest.awaitsThePublicationOfEvictedFrames`, `evictsTheOldestAcknowledgedFramesForNewOnes` and `retainsTheFramesOfManyStarts`, and `SpoolAccidentTest.reportsMissingFileOfUnpublishedRecords`.

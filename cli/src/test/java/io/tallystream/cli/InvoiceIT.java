@@ -82,6 +82,27 @@ class InvoiceIT {
     assertThat(invoicedAmounts).containsExactlyInAnyOrder(1L, 2L, 4L, 8L, 16L, 32L, 64L);
   }
 
+  @Test
+  void requiresTheUninvoicedPeriodsAfterInvoicesWithoutALog() throws IOException {
+    sendRecord("2025-01-10", 1);
+    sendRecord("2025-02-10", 2);
+    sendRecord("2025-03-10", 4);
+    closePeriod("2025-04-01");
+    recordInvoice(runCommand("ledger", "export", "--period=2025-01-01"));
+    String position = recordInvoice(runCommand("ledger", "export", "--adjustments-after-batch=0"));
+
+    checkRefusal("2025-03-01", position, "periods from 2025-01-01, 2025-02-01 are invoiced");
+    assertThat(exportInvoice("2025-03-01", position, "--uninvoiced-periods=2025-02-02").errors())
+        .contains("must be 'none', or among");
+    position =
+        recordInvoice(exportInvoice("2025-03-01", position, "--uninvoiced-periods=2025-02-01"));
+    checkRefusal("2025-04-01", position, "periods from 2025-02-01 have usage");
+    position = recordInvoice(exportInvoice("2025-02-01", position));
+    recordInvoice(exportInvoice("2025-04-01", position));
+
+    assertThat(invoicedAmounts).containsExactlyInAnyOrder(1L, 2L, 4L);
+  }
+
   private void checkInvalidRequestIsRefused() throws IOException {
     for (String body : List.of("", "null", "{}", "{\"period\": 1}")) {
       HttpURLConnection request =
@@ -111,15 +132,17 @@ class InvoiceIT {
     return invoice.errors().strip().replaceAll("(?s).* ", "");
   }
 
-  private Tally.Result exportInvoice(String period, String position) {
-    return runCommand(
-        "ledger",
-        "export",
-        "--period",
-        period,
-        "--adjustments-after-batch",
-        position,
-        "--timeout=60s");
+  private Tally.Result exportInvoice(String period, String position, String... options) {
+    Stream<String> arguments =
+        Stream.of(
+            "ledger",
+            "export",
+            "--period",
+            period,
+            "--adjustments-after-batch",
+            position,
+            "--timeout=60s");
+    return runCommand(Stream.concat(arguments, Stream.of(options)).toArray());
   }
 
   private void closePeriod(String period) {

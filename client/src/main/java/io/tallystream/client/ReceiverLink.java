@@ -83,6 +83,10 @@ final class ReceiverLink {
   /** The first id that a configured receiver named, or the options' once it matched, or empty. */
   private String learnedClusterId = "";
 
+  /** The connection of the latest acknowledgement or publication answer. */
+  private @Nullable ReceiverConnection answeringConnection;
+
+  private long connectionChangeCount;
   private boolean closed;
   private EventLoop.@Nullable Timer resumeTimer;
   private boolean rebalanceScheduled;
@@ -130,6 +134,10 @@ final class ReceiverLink {
 
   String getLastProblem() {
     return lastProblem;
+  }
+
+  long getConnectionChangeCount() {
+    return connectionChangeCount;
   }
 
   String getLearnedClusterId() {
@@ -543,6 +551,11 @@ final class ReceiverLink {
       if (answer instanceof Busy busy) {
         handleBusy(source, busy);
         return;
+      }
+      if (answer instanceof Acknowledgement || answer instanceof PublicationAnswer) {
+        connectionChangeCount +=
+            answeringConnection == null || answeringConnection == source ? 0 : 1;
+        answeringConnection = source;
       }
       if (answer instanceof PublicationAnswer publication) {
         queries.handleAnswer(publication);

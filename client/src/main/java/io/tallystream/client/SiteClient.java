@@ -155,6 +155,10 @@ public final class SiteClient {
     return selector.getAnnounced();
   }
 
+  long getConnectionChangeCount() {
+    return link.getConnectionChangeCount();
+  }
+
   String getLearnedClusterId() {
     return link.getLearnedClusterId();
   }

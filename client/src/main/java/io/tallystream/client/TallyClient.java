@@ -132,6 +132,14 @@ public final class TallyClient implements AutoCloseable {
     return environment.callOnEventLoop(client::getLastProblem);
   }
 
+  /**
+   * Returns how often an acknowledgement or a publication answer came on another connection than
+   * the one before. A restore or the loss of a receiver's disk increases it.
+   */
+  public long getConnectionChangeCount() {
+    return environment.callOnEventLoop(client::getConnectionChangeCount);
+  }
+
   /** Returns the backlog and the problems. */
   public ClientStatus getStatus() {
     return environment.callOnEventLoop(spool == null ? client::getStatus : spool::getStatus);

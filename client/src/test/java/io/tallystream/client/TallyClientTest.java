@@ -29,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TallyClientTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -176,15 +178,16 @@ class TallyClientTest {
     }
   }
 
-  @Test
-  void refusesToContinueFromADeletedSpoolUntilItsCursorIsSet(@TempDir Path directory)
-      throws Exception {
-    Path spool = directory.resolve("spool");
+  @ParameterizedTest
+  @ValueSource(strings = {"volume/spool", "volume"})
+  void refusesToContinueFromADeletedSpoolUntilItsCursorIsSet(
+      String deletedPath, @TempDir Path directory) throws Exception {
+    Path spool = directory.resolve("volume/spool");
     try (TallyClient client = connectWithSpool(spool)) {
       client.sendRecords(7, createBatch(3), new CursorUpdate(null, "3")).join();
       client.flush(TIMEOUT);
     }
-    Files.move(spool, directory.resolve("deleted"));
+    Files.move(directory.resolve(deletedPath), directory.resolve("deleted"));
 
     for (int startCount = 0; startCount < 2; startCount++) {
       try (TallyClient client = connectWithSpool(spool)) {

@@ -12,6 +12,7 @@ import io.tallystream.protocol.config.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -38,6 +39,14 @@ final class InvoiceRegistrar {
         description =
             "Export the invoice although the archive lacks it. After a restore, its usage may be invoiced again.")
     boolean allowsUnarchived;
+
+    @Option(
+        names = "--uninvoiced-periods",
+        paramLabel = "DATE",
+        split = ",",
+        description =
+            "For the first logged invoice, if it has a position: the earlier periods that are on no invoice, or 'none'.")
+    List<String> uninvoicedPeriods = new ArrayList<>();
   }
 
   /** {@code omittedPeriods} are closed, have rows, and are on no invoice. */
@@ -94,18 +103,50 @@ final class InvoiceRegistrar {
     long minBatch = Math.max(status.jobBatch(), afterBatch);
     ledger.waitUntilVisible(minBatch);
     long lastBatch = Math.max(minBatch, ledger.waitForBatch(0));
-    // A first invoice with a position follows invoices that release 0.4.0 exported without a log.
-    Optional<LocalDate> latestPeriod = history.findLatestPeriod().map(LocalDate::parse);
-    boolean passesPeriods =
-        !overrides.ignoresEarlierInvoices
-            && latestPeriod.map(period::isAfter).orElse(afterBatch == 0);
     return new Invoice(
         outputName.getName(),
         period.toString(),
         afterBatch,
         lastBatch,
-        passesPeriods ? listPeriodsBetween(latestPeriod, period) : List.of(),
+        listPassedPeriods(history, period, afterBatch),
         overrides.ignoresEarlierInvoices);
+  }
+
+  /** Returns the periods with rows before {@code period} that no earlier invoice has or lists. */
+  private List<String> listPassedPeriods(InvoiceHistory history, LocalDate period, long afterBatch)
+      throws IOException, InterruptedException {
+    Optional<LocalDate> latestPeriod = history.findLatestPeriod().map(LocalDate::parse);
+    boolean followsUnloggedInvoices =
+        latestPeriod.isEmpty() && afterBatch != 0 && !overrides.ignoresEarlierInvoices;
+    if (followsUnloggedInvoices) {
+      return selectUninvoicedPeriods(listPeriodsBetween(latestPeriod, period));
+    }
+    if (!overrides.uninvoicedPeriods.isEmpty()) {
+      throw new MalformedDataException(
+          "--uninvoiced-periods applies only to the first logged invoice, with a position other than 0 and without --ignore-earlier-invoices (nothing was exported)");
+    }
+    return !overrides.ignoresEarlierInvoices && latestPeriod.map(period::isAfter).orElse(true)
+        ? listPeriodsBetween(latestPeriod, period)
+        : List.of();
+  }
+
+  /** Only the operator knows which of {@code earlierPeriods} an export without a log invoiced. */
+  private List<String> selectUninvoicedPeriods(List<String> earlierPeriods) {
+    List<String> statedPeriods = overrides.uninvoicedPeriods;
+    if (statedPeriods.equals(List.of("none"))) {
+      return List.of();
+    }
+    if (statedPeriods.isEmpty() && !earlierPeriods.isEmpty()) {
+      throw new MalformedDataException(
+          "the log has no earlier invoice, so it is unknown whether the closed periods from %s are invoiced. Give those that are on no invoice with --uninvoiced-periods, or --uninvoiced-periods=none (nothing was exported; see docs/invoicing.md)"
+              .formatted(String.join(", ", earlierPeriods)));
+    }
+    if (!earlierPeriods.containsAll(statedPeriods)) {
+      throw new MalformedDataException(
+          "--uninvoiced-periods=%s must be 'none', or among the earlier periods with rows, %s (nothing was exported)"
+              .formatted(String.join(",", statedPeriods), earlierPeriods));
+    }
+    return earlierPeriods.stream().filter(statedPeriods::contains).toList();
   }
 
   /** A job that is not built in may close its periods in another way, which is unknown here. */

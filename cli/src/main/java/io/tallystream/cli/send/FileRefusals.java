@@ -31,15 +31,25 @@ final class FileRefusals {
   static MalformedDataException createEditedCopy(long sentRowCount) {
     return new MalformedDataException(
         sentRowCount == 0
-            ? "it has rows of a file that was sent with another first record or a name, and would bill them again; restore that record or name, or give a new --source-name if all rows are new usage"
+            ? "it has rows of a file that was sent with another first record or a name, and would bill them again; restore that record or name, or give a new --source-name and --billed-rows=0 if all rows are new usage"
             : "after its first %d rows, which were sent before, it has rows of another file that was sent, and would bill them again; remove those, or give --billed-rows=%d if they are new usage"
                 .formatted(sentRowCount, sentRowCount));
   }
 
-  static MalformedDataException createNamedCopy(long sentRowCount) {
+  static MalformedDataException createPartialCopy(long sentRowCount) {
     return new MalformedDataException(
-        "it has most rows of another registered file, and would bill them again; send it with that file's --source-name and --replace if it corrects that file, or give --billed-rows=%d if that file is reversed or the rows are new usage"
+        "it has many rows of another registered file, and would bill them again; send it with that file's --source-name and --replace if it corrects that file, or give --billed-rows=%d if that file is reversed or the rows are new usage"
             .formatted(sentRowCount));
+  }
+
+  static MalformedDataException createNamedExcerpt() {
+    return new MalformedDataException(
+        "all its rows are rows of another registered file, and would be billed again; send that whole file instead, or give --billed-rows=0 if that file is reversed or the rows are new usage");
+  }
+
+  static MalformedDataException createIdentifiedCopy() {
+    return new MalformedDataException(
+        "its records with ids include rows that a registered file sent without ids, and would bill them again; remove those records, or give --billed-rows=0 if that file is reversed or they are new usage");
   }
 
   static MalformedDataException createAddedIds(FileEntryOrBuilder entry) {
@@ -63,7 +73,7 @@ final class FileRefusals {
   static MalformedDataException createPossibleExcerpt(long sentRowCount) {
     return new MalformedDataException(
         sentRowCount == 0
-            ? "all its rows may be rows of one registered file, and would be billed again; send that whole file instead, or give a new --source-name if all rows are new usage"
+            ? "all its rows may be rows of one registered file, and would be billed again; send that whole file instead, or give a new --source-name and --billed-rows=0 if all rows are new usage"
             : "after its first %d rows, which were sent before, all its rows may be rows of another registered file; remove those, or give --billed-rows=%d if they are new usage"
                 .formatted(sentRowCount, sentRowCount));
   }

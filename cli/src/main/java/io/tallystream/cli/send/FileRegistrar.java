@@ -5,6 +5,7 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cli.send.ChunkSpool.AssignedIds;
 import io.tallystream.cli.send.EarlierFiles.SentPrefixes;
 import io.tallystream.cluster.admin.ClusterException;
+import io.tallystream.formats.RecordReader;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.FileEntry;
@@ -21,6 +22,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a file without ids is identical to a registered one, appends to one, is new, or
@@ -29,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FileRegistrar {
   static final int MAX_VERSION_COUNT = 32;
+
+  private static final Logger LOG = LoggerFactory.getLogger(FileRegistrar.class);
 
   /**
    * What the user states about the file.
@@ -129,6 +134,29 @@ final class FileRegistrar {
     return unusedSequence < sentIds.skippedCount()
         ? Optional.of(new AssignedIds(sentIds.stream(), unusedSequence))
         : Optional.empty();
+  }
+
+  /** Refuses a file whose records with ids are rows that another registered file sent without. */
+  void checkAddedIds() throws IOException {
+    if (billedRowCount != null || rows.getRowCount() == rows.getRecordCount()) {
+      return;
+    }
+    long sourceHash = rows.getRowCount() == 0 ? RecordReader.NO_ID : deriveSource().siteId();
+    if (new FileSummaries(registry, rows, sourceHash).hasRowsWithAddedIds()) {
+      throw FileRefusals.createIdentifiedCopy();
+    }
+  }
+
+  /** Call it after a registration. Without shards, only more new files are refused as excerpts. */
+  void updateFilterShards() throws IOException {
+    long sourceHash = deriveSource().siteId();
+    try {
+      new FilterShards(registry)
+          .updateShards(
+              sourceHash, rows, new FileSummaries(registry, rows, sourceHash).computeFreeBytes());
+    } catch (ClusterException unavailable) {
+      LOG.warn("Cannot update the filter shards: {}", unavailable.getMessage());
+    }
   }
 
   private StreamKey deriveSource() throws IOException {
@@ -304,8 +332,11 @@ final class FileRegistrar {
       if (sourceName == null && summaries.mayBeExcerpt(hashedCount)) {
         throw FileRefusals.createPossibleExcerpt(hashedCount);
       }
-      if (sourceName != null && summaries.hasMostRowsOfOtherFile(hashedCount)) {
-        throw FileRefusals.createNamedCopy(hashedCount);
+      if (summaries.hasManyRowsOfOtherFile(hashedCount)) {
+        throw FileRefusals.createPartialCopy(hashedCount);
+      }
+      if (sourceName != null && hashedCount == 0 && summaries.isProbableExcerpt()) {
+        throw FileRefusals.createNamedExcerpt();
       }
       // Another file of release 0.1 may be a longer version of this one, from before an edit.
       boolean isRecognized =

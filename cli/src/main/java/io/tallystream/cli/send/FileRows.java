@@ -200,6 +200,30 @@ final class FileRows implements Closeable {
         });
   }
 
+  /** As {@link #visitCells}, for the records that have a complete id. */
+  void visitIdentifiedCells(Predicate<long[]> visitor) throws IOException {
+    int fieldCount = records.getSchema().getInitialFields().getFieldCount();
+    long[] cells = new long[fieldCount + ID_SCHEMA.getFieldCount()];
+    records.startReading(AssignedIds.NONE);
+    while (records.hasNextChunk()) {
+      Chunk chunk = records.readChunk();
+      for (Run run : chunk.runs()) {
+        int runLength = run.siteId() == RecordReader.NO_ID ? 0 : run.rowCount();
+        for (int offset = 0; offset < runLength; offset++) {
+          for (int field = 0; field < fieldCount; field++) {
+            cells[field] = normalizeCell(chunk.records(), field, run.firstRow() + offset);
+          }
+          cells[fieldCount] = run.siteId();
+          cells[fieldCount + 1] = run.streamId();
+          cells[fieldCount + 2] = run.firstSequence() + offset;
+          if (!visitor.test(cells)) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
   /** Returns the least event time from {@code startIndex} on, if the schema has an event time. */
   OptionalLong findMinEventMillis(long startIndex) throws IOException {
     int fieldIndex = records.getSchema().findEventTimeIndex();

@@ -1,6 +1,7 @@
 package io.tallystream.cli.send;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.formats.RecordReader;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.FileSummary;
 import io.tallystream.protocol.proto.SourceUpdate;
@@ -15,6 +16,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.Set;
 
 /**
  * One read of the summaries of all registered files, by which every excerpt of one is detected. The
@@ -23,6 +26,26 @@ import java.util.Optional;
  */
 final class FileSummaries {
   static final int MAX_TOTAL_FILTER_BYTES = 8 << 20;
+
+  /** The greatest probability with which {@link #isProbableExcerpt} is true for a new file. */
+  private static final double MAX_REFUSAL_RATE = 1e-4;
+
+  private static final int MAX_COUNTED_ROWS = 1 << 16;
+
+  /** The filter of one file, and its shards if it has any. */
+  private record FileFilters(RowFilter filter, List<RowFilter> shards) {
+    boolean mayContainHash(long hash) {
+      return filter.mayContainHash(hash)
+          && (shards.isEmpty() || FilterShards.selectShard(shards, hash).mayContainHash(hash));
+    }
+
+    double computeFalsePositiveRate() {
+      return shards.stream()
+          .mapToDouble(RowFilter::computeFalsePositiveRate)
+          .average()
+          .orElseGet(filter::computeFalsePositiveRate);
+    }
+  }
 
   private record StoredSummary(String key, ByteString value, FileSummary summary) {}
 
@@ -53,46 +76,67 @@ final class FileSummaries {
 
   /** Returns false only if no other file has all rows from {@code startIndex} on. */
   boolean mayBeExcerpt(long startIndex) throws IOException {
-    FileSummary excerpt = RowSummary.summarizeRows(rows, startIndex, hash -> {});
-    List<String> filterKeys =
-        summaries.stream()
-            .filter(stored -> RowSummary.mayContainRows(stored.summary(), excerpt))
-            .map(stored -> FileKeys.formatFilterKey(stored.key()))
-            .toList();
-    List<RowFilter> filters = new ArrayList<>();
-    registry.readValues(filterKeys).values().forEach(value -> filters.add(new RowFilter(value)));
-    if (filters.size() < filterKeys.size()) {
-      return true;
+    return findMinFalsePositiveRate(startIndex, listCandidates(startIndex)).isPresent();
+  }
+
+  /** Returns whether another file has all rows, by filters that a new file is unlikely to match. */
+  boolean isProbableExcerpt() throws IOException {
+    List<StoredSummary> candidates = listCandidates(0);
+    OptionalDouble rate = findMinFalsePositiveRate(0, candidates);
+    if (rate.isEmpty()) {
+      return false;
     }
+    LongSet hashes = new LongOpenHashSet();
     rows.visitCells(
-        startIndex,
+        0,
         cells -> {
-          long hash = RowSummary.hashCells(cells);
-          filters.removeIf(filter -> !filter.mayContainHash(hash));
-          return !filters.isEmpty();
+          hashes.add(RowSummary.hashCells(cells));
+          return hashes.size() < MAX_COUNTED_ROWS;
         });
-    return !filters.isEmpty();
+    return candidates.size() * Math.pow(rate.getAsDouble(), hashes.size()) < MAX_REFUSAL_RATE;
   }
 
   /**
-   * Returns whether the rows from {@code startIndex} on include most sampled rows of another file,
-   * and at least two. Unlike a filter, a sample matches no row that its file lacks.
+   * Returns whether the rows from {@code startIndex} on include a quarter of the sampled rows of
+   * another file, and at least two. Unlike a filter, a sample matches no row that its file lacks.
    */
-  boolean hasMostRowsOfOtherFile(long startIndex) throws IOException {
-    LongSet absentHashes = new LongOpenHashSet();
-    summaries.forEach(stored -> absentHashes.addAll(stored.summary().getLeastHashesList()));
+  boolean hasManyRowsOfOtherFile(long startIndex) throws IOException {
+    LongSet absentHashes = collectSampledHashes();
     rows.visitCells(
         startIndex,
         cells -> {
           absentHashes.remove(RowSummary.hashCells(cells));
           return !absentHashes.isEmpty();
         });
-    return summaries.stream()
-        .map(stored -> stored.summary().getLeastHashesList())
-        .anyMatch(
-            hashes ->
-                hashes.stream().filter(hash -> !absentHashes.contains(hash.longValue())).count()
-                    > Math.max(1, hashes.size() / 2));
+    return hasMatchingSample(absentHashes, 2);
+  }
+
+  /**
+   * Returns whether the records with a complete id include a quarter of the sampled rows of another
+   * file, once they lose the id fields that the rows of that file lack.
+   */
+  boolean hasRowsWithAddedIds() throws IOException {
+    int idFieldCount = RecordReader.ID_FIELDS.size();
+    LongSet absentHashes = collectSampledHashes();
+    rows.visitIdentifiedCells(
+        cells -> {
+          long[] maskedCells = cells.clone();
+          for (int absentMask = 1; absentMask < 1 << idFieldCount; absentMask++) {
+            for (int idIndex = 0; idIndex < idFieldCount; idIndex++) {
+              int field = cells.length - idFieldCount + idIndex;
+              maskedCells[field] =
+                  (absentMask & (1 << idIndex)) == 0 ? cells[field] : RecordReader.NO_ID;
+            }
+            absentHashes.remove(RowSummary.hashCells(maskedCells));
+          }
+          return !absentHashes.isEmpty();
+        });
+    return hasMatchingSample(absentHashes, 1);
+  }
+
+  /** Returns the part of {@link #MAX_TOTAL_FILTER_BYTES} that is left for {@link FilterShards}. */
+  long computeFreeBytes() {
+    return MAX_TOTAL_FILTER_BYTES - SourceCommands.MAX_VALUE_BYTES - sumFilterBytes();
   }
 
   /** Adds the file's own summary and filter to {@code update}. */
@@ -115,9 +159,7 @@ final class FileSummaries {
    * exceed the limit.
    */
   Optional<SourceUpdate> planEviction() {
-    long excessBytes =
-        summaries.stream().mapToLong(stored -> stored.summary().getFilterBytes()).sum()
-            - MAX_TOTAL_FILTER_BYTES;
+    long excessBytes = sumFilterBytes() - MAX_TOTAL_FILTER_BYTES;
     List<StoredSummary> evicted = new ArrayList<>();
     long nextOrdinal = getNextOrdinal();
     Comparator<StoredSummary> order =
@@ -153,6 +195,66 @@ final class FileSummaries {
       update.addAllChanges(changes);
     }
     return evicted.isEmpty() ? Optional.empty() : Optional.of(update.build());
+  }
+
+  private List<StoredSummary> listCandidates(long startIndex) throws IOException {
+    FileSummary excerpt = RowSummary.summarizeRows(rows, startIndex, hash -> {});
+    return summaries.stream()
+        .filter(stored -> RowSummary.mayContainRows(stored.summary(), excerpt))
+        .toList();
+  }
+
+  /**
+   * Returns the least false positive rate per row of the {@code candidates} whose filters match all
+   * rows from {@code startIndex} on. An evicted filter matches every row.
+   */
+  private OptionalDouble findMinFalsePositiveRate(long startIndex, List<StoredSummary> candidates)
+      throws IOException {
+    Map<String, ByteString> valuesByKey =
+        registry.readValues(
+            candidates.stream().map(stored -> FileKeys.formatFilterKey(stored.key())).toList());
+    Set<String> shardSetKeys =
+        candidates.isEmpty() ? Set.of() : registry.listValues(FileKeys.SHARD_SET_PREFIX).keySet();
+    List<FileFilters> matches = new ArrayList<>();
+    valuesByKey.forEach(
+        (key, value) -> {
+          long sourceHash = FileKeys.parseSourceHash(key);
+          matches.add(
+              new FileFilters(
+                  new RowFilter(value),
+                  shardSetKeys.contains(FileKeys.formatShardSetKey(sourceHash))
+                      ? new FilterShards(registry).readShards(sourceHash)
+                      : List.of()));
+        });
+    rows.visitCells(
+        startIndex,
+        cells -> {
+          long hash = RowSummary.hashCells(cells);
+          matches.removeIf(filters -> !filters.mayContainHash(hash));
+          return !matches.isEmpty();
+        });
+    return matches.isEmpty() && valuesByKey.size() < candidates.size()
+        ? OptionalDouble.of(1)
+        : matches.stream().mapToDouble(FileFilters::computeFalsePositiveRate).min();
+  }
+
+  private LongSet collectSampledHashes() {
+    LongSet hashes = new LongOpenHashSet();
+    summaries.forEach(stored -> hashes.addAll(stored.summary().getLeastHashesList()));
+    return hashes;
+  }
+
+  private boolean hasMatchingSample(LongSet absentHashes, int minMatchCount) {
+    return summaries.stream()
+        .map(stored -> stored.summary().getLeastHashesList())
+        .anyMatch(
+            hashes ->
+                hashes.stream().filter(hash -> !absentHashes.contains(hash.longValue())).count()
+                    >= Math.max(minMatchCount, hashes.size() / 4));
+  }
+
+  private long sumFilterBytes() {
+    return summaries.stream().mapToLong(stored -> stored.summary().getFilterBytes()).sum();
   }
 
   private long getNextOrdinal() {

@@ -5,6 +5,8 @@ import io.tallystream.api.data.KeyHash;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.FileFilter;
 import io.tallystream.protocol.sources.SourceCommands;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
 
 /**
  * A Bloom filter of row hashes, with one partition per hash function, so that it can be truncated.
@@ -19,9 +21,13 @@ final class RowFilter {
   private final byte[] bits;
 
   RowFilter(long rowCount) {
+    this(rowCount, MAX_BYTES);
+  }
+
+  RowFilter(long rowCount, int maxBytes) {
     int partitionBytes =
-        (int) Math.min(MAX_BYTES, MIN_PARTITION_BYTES + rowCount / Math.log(2) / Byte.SIZE);
-    hashCount = Math.min(MAX_HASH_COUNT, MAX_BYTES / partitionBytes);
+        (int) Math.min(maxBytes, MIN_PARTITION_BYTES + rowCount / Math.log(2) / Byte.SIZE);
+    hashCount = Math.min(MAX_HASH_COUNT, maxBytes / partitionBytes);
     bits = new byte[hashCount * partitionBytes];
   }
 
@@ -46,6 +52,18 @@ final class RowFilter {
       }
     }
     return true;
+  }
+
+  /** Returns the probability that {@link #mayContainHash} is true for a hash that was not added. */
+  double computeFalsePositiveRate() {
+    int partitionBytes = bits.length / hashCount;
+    double rate = 1;
+    for (int hashIndex = 0; hashIndex < hashCount; hashIndex++) {
+      BitSet partition =
+          BitSet.valueOf(ByteBuffer.wrap(bits, hashIndex * partitionBytes, partitionBytes));
+      rate *= (double) partition.cardinality() / partitionBytes / Byte.SIZE;
+    }
+    return rate;
   }
 
   ByteString encodeFilter() {

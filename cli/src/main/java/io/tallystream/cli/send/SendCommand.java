@@ -63,7 +63,7 @@ public final class SendCommand implements Callable<Integer> {
   /** {@code duplicateCount} counts the ids that the cluster already had, if a leader answered. */
   private record Outcome(OptionalLong duplicateCount, boolean published) {}
 
-  /** {@code mayBeTruncated} is true if the last value of a file without ids may lack its end. */
+  /** {@code mayBeTruncated} is true if the last value of the file may lack its end. */
   private record CheckResult(boolean hasUnknownField, boolean mayBeTruncated) {}
 
   /** The output of {@code --json}. The two counts are null if no leader answered. */
@@ -118,8 +118,7 @@ public final class SendCommand implements Callable<Integer> {
 
   @Option(
       names = "--complete",
-      description =
-          "With --assign-ids, state that a CSV file is complete although its last line has no line break.")
+      description = "State that a CSV file is complete although its last line has no line break.")
   private boolean isComplete;
 
   @Option(names = "--check", description = "Check the file, and send nothing.")
@@ -270,7 +269,7 @@ public final class SendCommand implements Callable<Integer> {
       }
       return new CheckResult(
           reader.hasUnknownField(),
-          format == TextFormat.CSV && fileRows.getRowCount() > 0 && input.hasUnterminatedLine());
+          format == TextFormat.CSV && recordCount > 0 && input.hasUnterminatedLine());
     } catch (MalformedDataException invalid) {
       throw createRefusal(path, String.valueOf(invalid.getMessage()), invalid);
     }
@@ -294,6 +293,10 @@ public final class SendCommand implements Callable<Integer> {
             fileRows,
             job.pipeline().window().isPresent() ? prefixes : null,
             new CorrectionCheck(ids -> acceptedIds.countIds(ids, Duration.ZERO)));
+    boolean hasOwnIds = fileRows.getRowCount() < spool.getRecordCount();
+    if (hasOwnIds) {
+      checkNotTruncated(checked);
+    }
     if (checked.hasUnknownField()) {
       fileRows.markUnknownField();
       senderOptions.requireCurrentSchema(config, timeout);
@@ -348,15 +351,20 @@ public final class SendCommand implements Callable<Integer> {
       } while (!(replacement.isPresent()
           ? replacement.get().commitAndReverse(registration, spool)
           : registration.commitUpdate(registry)));
+      FileRegistrar registrar = new FileRegistrar(registry, ids, fileRows, declaration);
+      if (registration.update().isPresent()) {
+        registrar.updateFilterShards();
+      }
       AssignedIds assignedIds = registration.ids();
       spool.startReading(assignedIds);
       OptionalLong duplicateCount = acceptedIds.countDuplicates(spool);
-      FileRegistrar registrar = new FileRegistrar(registry, ids, fileRows, declaration);
+      boolean mayReuseIds = hasOwnIds && !duplicateCount.equals(OptionalLong.of(0));
       boolean published = false;
       for (Optional<AssignedIds> unsentIds = Optional.of(assignedIds); unsentIds.isPresent(); ) {
         spool.startReading(unsentIds.get());
         published =
-            sender.sendRecords(job.pipeline().window().isPresent(), holdPlan, publicationTimeout);
+            sender.sendRecords(
+                job.pipeline().window().isPresent(), holdPlan, publicationTimeout, mayReuseIds);
         unsentIds = published ? registrar.findLostRows(unsentIds.get()) : Optional.empty();
       }
       originals.checkOutcome(published);
@@ -447,6 +455,9 @@ public final class SendCommand implements Callable<Integer> {
     Registration registration;
     try {
       registration = registrar.prepareRegistration();
+      if (assignIds) {
+        registrar.checkAddedIds();
+      }
     } catch (MalformedDataException refusal) {
       throw createRefusal(path, String.valueOf(refusal.getMessage()), refusal);
     }

@@ -11,6 +11,7 @@ import io.tallystream.protocol.site.IdRange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /**
@@ -28,6 +30,8 @@ import java.util.function.LongConsumer;
 final class SpoolSender implements AutoCloseable {
   private static final int MAX_PENDING_RUNS = 20_000;
   private static final int MAX_BUCKET_ROW_COUNT = 1 << 17;
+
+  private static final int MAX_FULL_RESEND_COUNT = 3;
 
   private record PendingRun(Future<?> acknowledgement, int rowCount) {}
 
@@ -53,20 +57,26 @@ final class SpoolSender implements AutoCloseable {
    * Sends the spool, and returns whether the cluster has confirmed its publication.
    *
    * @param hasWindows whether the job has windows, so that each stream's first record goes first
+   * @param mayReuseIds whether the cluster may have other records under the ids of the spool
    */
-  boolean sendRecords(boolean hasWindows, Optional<HoldPlan> holdPlan, Duration publicationTimeout)
+  boolean sendRecords(
+      boolean hasWindows,
+      Optional<HoldPlan> holdPlan,
+      Duration publicationTimeout,
+      boolean mayReuseIds)
       throws IOException, InterruptedException {
+    long changeCount = client.getConnectionChangeCount();
     if (holdPlan.isEmpty()) {
       // Only the order protects these rows, so it must not depend on this machine's clock.
       sendChunks(hasWindows, Long.MIN_VALUE, /* nowMillis= */ Long.MAX_VALUE, minMillis -> {});
-      return awaitPublication(publicationTimeout);
+      return awaitPublication(publicationTimeout, mayReuseIds, changeCount);
     }
     WatermarkHolder holder = holdPlan.get().createHolder();
     try (holder) {
       holder.startChunk(holdPlan.get().minMillis());
       sendChunks(
           true, holdPlan.get().minValidMillis(), System.currentTimeMillis(), holder::startChunk);
-      boolean isPublished = awaitPublication(publicationTimeout);
+      boolean isPublished = awaitPublication(publicationTimeout, mayReuseIds, changeCount);
       holder.removeHold();
       return isPublished;
     } catch (ClusterException failure) {
@@ -111,27 +121,49 @@ final class SpoolSender implements AutoCloseable {
     awaitAcknowledgements(0);
   }
 
-  /** Returns false if the cluster leaves a query unanswered for {@code answerTimeout}. */
-  private boolean awaitPublication(Duration answerTimeout)
+  /**
+   * Returns false if the cluster leaves a query unanswered for {@code answerTimeout}. A query does
+   * not report a lost record whose id another record has. Such a loss also ends the connection that
+   * acknowledged the record, so with {@code mayReuseIds} all records are then sent again.
+   *
+   * @param initialChangeCount the client's count of connection changes before the first record
+   */
+  private boolean awaitPublication(
+      Duration answerTimeout, boolean mayReuseIds, long initialChangeCount)
       throws IOException, InterruptedException {
+    long changeCount = initialChangeCount;
+    int fullResendCount = 0;
     try {
-      while (resendRecords(findMissingIds(answerTimeout))) {
-        awaitAcknowledgements(0);
+      while (true) {
+        IdRangeSet missingIds = findMissingIds(answerTimeout, mayReuseIds);
+        if (mayReuseIds && client.getConnectionChangeCount() != changeCount) {
+          if (fullResendCount++ == MAX_FULL_RESEND_COUNT) {
+            return false;
+          }
+          changeCount = client.getConnectionChangeCount();
+          resendRecords(List::of);
+        } else if (missingIds.isEmpty()) {
+          return true;
+        } else {
+          resendRecords(missingIds::listOverlaps);
+        }
       }
-      return true;
     } catch (TimeoutException | ExecutionException unanswered) {
       return false;
     }
   }
 
-  private IdRangeSet findMissingIds(Duration answerTimeout)
+  /** With {@code awaitsEarlierInput}, it returns only once all acknowledged input is published. */
+  private IdRangeSet findMissingIds(Duration answerTimeout, boolean awaitsEarlierInput)
       throws IOException, InterruptedException, TimeoutException, ExecutionException {
     IdRangeSet missingIds = new IdRangeSet();
     StreamKey stream = spool.getAssignedIds().stream();
-    if (spool.getAssignedIds().skippedCount() > 0) {
+    long skippedCount = spool.getAssignedIds().skippedCount();
+    if (skippedCount > 0) {
       // Skipped rows are planned already, and any answer follows the publication of every plan.
       client
-          .findMissingIds(List.of(new IdRange(stream.siteId(), stream.streamId(), 0, 1)))
+          .findMissingIds(
+              List.of(new IdRange(stream.siteId(), stream.streamId(), skippedCount - 1, 1)))
           .get(answerTimeout.toMillis(), TimeUnit.MILLISECONDS);
     }
     try (DistinctIds ids = new DistinctIds(spool, MAX_BUCKET_ROW_COUNT)) {
@@ -140,26 +172,33 @@ final class SpoolSender implements AutoCloseable {
         while (ids.hasNextPage() && !queriedIds.isFull()) {
           queriedIds.addRanges(ids.readPage());
         }
-        missingIds.addRanges(
-            client
-                .findMissingIds(queriedIds.listRanges())
-                .get(answerTimeout.toMillis(), TimeUnit.MILLISECONDS));
+        List<IdRange> ranges = new ArrayList<>(queriedIds.listRanges());
+        if (awaitsEarlierInput && !ranges.isEmpty()) {
+          // The client's own stream is unused, and an absent id waits for all earlier input.
+          ranges.add(new IdRange(ranges.get(0).siteId(), client.getStreamId(), 0, 1));
+        }
+        client.findMissingIds(ranges).get(answerTimeout.toMillis(), TimeUnit.MILLISECONDS).stream()
+            .filter(range -> range.streamId() != client.getStreamId())
+            .forEach(missingIds::addRange);
       }
     }
     return missingIds;
   }
 
-  /** Returns false if {@code ids} is empty. */
-  private boolean resendRecords(IdRangeSet ids) throws IOException, InterruptedException {
+  /** {@code selectIds} returns the parts of a run that are sent again. */
+  private void resendRecords(Function<IdRange, List<IdRange>> selectIds)
+      throws IOException, InterruptedException {
     spool.restartReading();
-    while (!ids.isEmpty() && spool.hasNextChunk()) {
+    while (spool.hasNextChunk()) {
       Chunk chunk = spool.readChunk().selectFields(spool.getNamedSchema());
+      int sentRunCount = 0;
       for (Run run : chunk.runs()) {
         for (IdRange lost :
-            ids.listOverlaps(
+            selectIds.apply(
                 new IdRange(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount()))) {
           int firstRow = run.firstRow() + (int) (lost.firstSequence() - run.firstSequence());
           acknowledgedCount -= lost.count();
+          sentRunCount++;
           sendRun(
               chunk,
               new Run(
@@ -170,8 +209,9 @@ final class SpoolSender implements AutoCloseable {
                   (int) lost.count()));
         }
       }
+      awaitAcknowledgements(sentRunCount);
     }
-    return !ids.isEmpty();
+    awaitAcknowledgements(0);
   }
 
   @Override

@@ -148,7 +148,7 @@ class FileRegistrarTest {
   @Test
   void refusesAnEditedCopyUnderANewName() {
     sender.sendFile(createFile(1000), "usage.csv");
-    sender.assertRefusal(createFile(999) + "/x", "corrected.csv", "most rows of another");
+    sender.assertRefusal(createFile(999) + "/x", "corrected.csv", "many rows of another");
     sender.sendFile("x/" + createFile(100), "overlapping.csv");
     sender.sendFile(createFile(999) + "/y", "separate.csv", 0L);
     assertThat(sender.billedValues).hasSize(2101);
@@ -160,8 +160,21 @@ class FileRegistrarTest {
     sender.format = TextFormat.JSON_LINES;
     String rowWithId = "{\"site_id\":1,\"stream_id\":1,\"sequence\":0,\"value\":\"a\"}";
     sender.assertRefusal(rowWithId, "name", "1 rows that were sent without");
-    sender.sendFile(rowWithId, "other");
+    sender.assertRefusal(rowWithId, "other", "sent without ids");
+    sender.sendFile(rowWithId, "other", 0L);
     sender.assertBilled("a/a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\"site_id\":1,"})
+  void refusesAnUnnamedFileWhoseRowsHaveGainedIds(String partialId) {
+    sender.format = TextFormat.JSON_LINES;
+    String row = "{\"site_id\":1,\"stream_id\":1,\"sequence\":%d,\"value\":\"%s\"}/";
+    sender.sendFile("{%1$s\"value\":\"a\"}/{%1$s\"value\":\"b\"}".formatted(partialId), null);
+    sender.assertRefusal(row.formatted(0, "a") + row.formatted(1, "b"), null, "sent without ids");
+    sender.assertRefusal("{\"value\":\"x\"}/" + row.formatted(1, "b"), null, "sent without ids");
+    sender.sendFile(row.formatted(2, "c"), null);
+    sender.assertBilled("a/b/c");
   }
 
   @Test
@@ -203,14 +216,15 @@ class FileRegistrarTest {
 
   @Test
   void refusesTheLaterOfTwoConcurrentCopies() {
-    sender.sendFile("b/a/p/q", "sampled");
+    sender.sendFile("p/a", "samples-a");
+    sender.sendFile("q/b", "samples-b");
     sender.concurrentActions.add(() -> sender.sendFile("a/b", "first"));
     assertThatThrownBy(() -> sender.sendFile("a/b", "second"))
         .hasMessageContaining("--source-name=first");
     sender.concurrentActions.add(() -> sender.sendFile("c/d", null));
     assertThatThrownBy(() -> sender.sendFile("x/d", null))
         .hasMessageContaining("another first record");
-    sender.assertBilled("b/a/p/q/a/b/c/d");
+    sender.assertBilled("p/a/q/b/a/b/c/d");
   }
 
   /** Covers each pair of files of up to three distinct rows, sent concurrently under one name. */

@@ -24,6 +24,7 @@ import io.tallystream.protocol.proto.StreamEnd;
 import io.tallystream.protocol.site.IdRange;
 import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.protocol.sources.SourceStore;
+import io.tallystream.runtime.FeatureLevel;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayInputStream;
@@ -60,6 +61,7 @@ final class FileSenderFixture implements IdStore, SourceStore {
   LongPredicate deliversSequence = sequence -> true;
   int chunkRowCount = 3;
   int resentCount;
+  int featureLevel = FeatureLevel.BUILD_LEVEL;
 
   void sendFile(String file, @Nullable String sourceName) {
     sendFile(file, sourceName, null);
@@ -86,8 +88,12 @@ final class FileSenderFixture implements IdStore, SourceStore {
       Registration registration;
       do {
         registration = registrar.prepareRegistration();
+        registrar.checkAddedIds();
         Optional.ofNullable(concurrentActions.poll()).ifPresent(Runnable::run);
       } while (!registration.commitUpdate(this));
+      if (registration.update().isPresent()) {
+        registrar.updateFilterShards();
+      }
       spool.startReading(registration.ids());
       while (spool.hasNextChunk()) {
         deliverChunk(spool.readChunk());
@@ -192,6 +198,11 @@ final class FileSenderFixture implements IdStore, SourceStore {
     return registry
         .readPage(SourceQuery.newBuilder().setSiteId(siteId).build())
         .getStreamEndsList();
+  }
+
+  @Override
+  public int readFeatureLevel() {
+    return featureLevel;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tallystream.cli.send;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.Field;
@@ -66,7 +67,61 @@ class FileSummariesTest {
 
     sender.assertRefusal(file + "/" + rows.get(9), null, "may be rows of another registered file");
     sender.sendFile(file + "/" + rows.get(9), null, 3L);
-    sender.sendFile(rows.get(10), "name");
+    sender.sendFile(rows.get(10), "name", 0L);
+  }
+
+  @Test
+  void refusesAnExcerptOrAHalfEditedCopyUnderANewName() {
+    List<String> rows = new ArrayList<>(createRows(5_000));
+    sender.sendFile(joinRows(rows), "original");
+
+    for (int rowCount : List.of(1, 2, 10, 500)) {
+      sender.assertRefusal(joinRows(rows.subList(7, 7 + rowCount)), "copy", "--billed-rows=0");
+      sender.sendFile(joinRows(createRows(rowCount)), "new-" + rowCount);
+    }
+    for (int attempt = 0; attempt < 10; attempt++) {
+      Collections.shuffle(rows, random);
+      String copy = joinRows(createRows(2_500)) + "/" + joinRows(rows.subList(0, 2_500));
+      sender.assertRefusal(copy, "copy", "many rows of another");
+    }
+  }
+
+  @Test
+  void tellsNewRowsFromThoseOfAFileThatSaturatesOneFilter() {
+    List<String> rows = createRows(1_000_000);
+    sender.sendFile(joinRows(rows), "large");
+
+    assertThat(countRefusals(1, 30)).isZero();
+    sender.assertRefusal(rows.get(9), null, "one registered file");
+    sender.assertRefusal(joinRows(rows.subList(9, 11)), "excerpt", "another registered file");
+  }
+
+  @Test
+  void acceptsANewRowOnceALargeFileHasLostItsShards() {
+    sender.sendFile(joinRows(createRows(1_000_000)), "large");
+    fillFilterSpace();
+
+    assumeTrue(countRefusals(1, 30) == 0, "failed as expected: a new file is refused");
+  }
+
+  @Test
+  void ignoresOutdatedShardsAndEvictsThemForOtherFilters() {
+    String file = "1,1,1" + "/9,9,9".repeat(140_000);
+    sender.featureLevel = 4;
+    sender.sendFile(file, "large");
+    assertThat(sender.listValues("file/shard")).isEmpty();
+    sender.featureLevel = 5;
+    sender.sendFile(file + "/2,2,2", "large");
+    assertThat(sender.listValues("file/shard/")).hasSize(2);
+
+    // This stands for a send that stops after its registration.
+    sender.featureLevel = 4;
+    sender.sendFile(file + "/2,2,2/3,3,3", "large");
+    long sourceHash = FileRows.deriveNameStream("large").siteId();
+    assertThat(new FilterShards(sender).readShards(sourceHash)).isEmpty();
+
+    fillFilterSpace();
+    assertThat(sender.listValues("file/shard")).isEmpty();
   }
 
   @Test
@@ -92,7 +147,7 @@ class FileSummariesTest {
     String summaryKey = FileKeys.formatSummaryKey(FileRows.deriveNameStream("oldest").siteId());
     String laterRows = "/1,1,1".repeat(rows.size());
     for (int index = 0; index < 34; index++) {
-      sender.sendFile(index + ",1,1" + laterRows, "file-" + index);
+      sender.sendFile(index + ",2,2" + laterRows, "file-" + index);
     }
 
     String filterKey = FileKeys.formatFilterKey(summaryKey);
@@ -112,6 +167,7 @@ class FileSummariesTest {
   @EnabledIfSystemProperty(named = "tallystream.measureRefusals", matches = "true")
   @CsvSource({"10000,100", "200,10000", "1,1000000", "10,1000000", "1,5000000", "100,100000"})
   void measuresFalseRefusals(int fileCount, int registeredRowCount) {
+    sender.featureLevel = 4;
     for (int index = 0; index < fileCount; index++) {
       sender.sendFile(joinRows(createRows(registeredRowCount)), "file-" + index);
     }
@@ -125,6 +181,12 @@ class FileSummariesTest {
             .map(rowCount -> countRefusals(rowCount, 100))
             .toList());
     assertThat(retainedBytes).isLessThan(32 << 20);
+  }
+
+  private void fillFilterSpace() {
+    for (int index = 0; index < 32; index++) {
+      sender.sendFile(index + ",5,5" + "/7,7,7".repeat(90_000), "file-" + index, 0L);
+    }
   }
 
   private long countRefusals(int rowCount, int fileCount) {

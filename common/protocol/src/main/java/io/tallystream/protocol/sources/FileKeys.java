@@ -8,6 +8,8 @@ import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.proto.FileEntryOrBuilder;
 import io.tallystream.protocol.proto.FileFilter;
 import io.tallystream.protocol.proto.FileSummary;
+import io.tallystream.protocol.proto.FilterShard;
+import io.tallystream.protocol.proto.FilterShardSet;
 import io.tallystream.protocol.proto.UnfinishedReplacement;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -33,6 +35,10 @@ public final class FileKeys {
   /** The prefix of the keys whose values are {@link UnfinishedReplacement} messages. */
   public static final String UNFINISHED_PREFIX = "file/unfinished-replacement/";
 
+  /** The prefix of the keys whose values are {@link FilterShardSet} messages. */
+  public static final String SHARD_SET_PREFIX = "file/shard-set/";
+
+  private static final String SHARD_PREFIX = "file/shard/";
   private static final String FILTER_PREFIX = "file/filter/";
   private static final HexFormat HEX = HexFormat.of();
 
@@ -70,6 +76,28 @@ public final class FileKeys {
     return SUMMARY_PREFIX + HEX.toHexDigits(sourceHash);
   }
 
+  /** Returns the hash with which the key of a summary or a shard set ends. */
+  public static long parseSourceHash(String key) {
+    return HexFormat.fromHexDigitsToLong(key.substring(key.lastIndexOf('/') + 1));
+  }
+
+  public static String formatShardSetKey(long sourceHash) {
+    return SHARD_SET_PREFIX + HEX.toHexDigits(sourceHash);
+  }
+
+  /** Returns the prefix of a file's shards, which their index follows. */
+  public static String formatShardPrefix(long sourceHash) {
+    return SHARD_PREFIX + HEX.toHexDigits(sourceHash) + "/";
+  }
+
+  public static FilterShardSet parseShardSet(ByteString value) {
+    return ByteStrings.parseMessage(FilterShardSet.parser(), ByteStrings.toSlice(value));
+  }
+
+  public static FilterShard parseShard(ByteString value) {
+    return ByteStrings.parseMessage(FilterShard.parser(), ByteStrings.toSlice(value));
+  }
+
   /** Returns the key of the filter that belongs to {@code summaryKey}. */
   public static String formatFilterKey(String summaryKey) {
     return FILTER_PREFIX + summaryKey.substring(SUMMARY_PREFIX.length());
@@ -104,11 +132,14 @@ public final class FileKeys {
     } else if (key.startsWith(SUMMARY_PREFIX)) {
       ByteStrings.parseMessage(FileSummary.parser(), ByteStrings.toSlice(value));
     } else if (key.startsWith(FILTER_PREFIX)) {
-      FileFilter filter = ByteStrings.parseMessage(FileFilter.parser(), ByteStrings.toSlice(value));
-      if (filter.getHashCount() < 1 || filter.getHashCount() > filter.getBits().size()) {
+      checkFilter(key, value);
+    } else if (key.startsWith(SHARD_PREFIX)) {
+      checkFilter(key, parseShard(value).getFilter());
+    } else if (key.startsWith(SHARD_SET_PREFIX)) {
+      if (!key.matches(SHARD_SET_PREFIX + "[0-9a-f]{16}")
+          || parseShardSet(value).getShardCount() < 1) {
         throw new MalformedDataException(
-            "key=%s has hash_count=%d, expected 1 to %d"
-                .formatted(key, filter.getHashCount(), filter.getBits().size()));
+            "key=%s needs 16 hexadecimal digits and a positive shard_count".formatted(key));
       }
     } else if (key.equals(LATEST_EARLIER_EVENT_TIME)) {
       try {
@@ -116,6 +147,15 @@ public final class FileKeys {
       } catch (DateTimeParseException invalid) {
         throw new MalformedDataException("key=%s needs a time in ISO 8601".formatted(key));
       }
+    }
+  }
+
+  private static void checkFilter(String key, ByteString value) {
+    FileFilter filter = ByteStrings.parseMessage(FileFilter.parser(), ByteStrings.toSlice(value));
+    if (filter.getHashCount() < 1 || filter.getHashCount() > filter.getBits().size()) {
+      throw new MalformedDataException(
+          "key=%s has hash_count=%d, expected 1 to %d"
+              .formatted(key, filter.getHashCount(), filter.getBits().size()));
     }
   }
 

@@ -1,6 +1,6 @@
-"""An agent continues from its spool's cursor. The spool's parent directory is lost while it is stopped, so it bills its source again.
+"""An agent continues from its spool's cursor. The spool's volume and the user's state directory are lost while it is stopped, so it bills its source again.
 
---control deletes only the spool's own directory."""
+--control keeps the state directory."""
 import os
 import shutil
 
@@ -15,7 +15,9 @@ def run_case(work_directory):
     client.require_success("send_from_cursor", record_count=100)
     client.require_success("await_publication")
     client.require_success("close")
-    shutil.rmtree(spool_directory if IS_CONTROL else os.path.dirname(spool_directory))
+    shutil.rmtree(os.path.dirname(spool_directory))
+    if not IS_CONTROL:
+        shutil.rmtree(os.environ["XDG_STATE_HOME"])
     client.connect_client(list_site_addresses(cluster), spool_directory=spool_directory)
     expected_count = 110 if client.run_command("send_from_cursor", record_count=110) == "ok" else 100
     client.run_command("flush")
