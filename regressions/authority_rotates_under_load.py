@@ -1,4 +1,6 @@
-"""The authority of a TLS cluster on three hosts is replaced under load, with no restart, exact totals and its revocations intact."""
+"""The authority of a TLS cluster on three hosts is replaced under load, with no restart, exact totals and its revocations intact.
+
+No step locks out an active site without --lock-out-clients."""
 import http.client
 import json
 import os
@@ -12,6 +14,7 @@ from harness import Cluster, create_records, format_records, log_step, report_re
 
 HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
 RECORDS_PER_REQUEST = 500
+RELOAD_SECONDS = 6
 
 
 class SecureCluster(Cluster):
@@ -88,16 +91,22 @@ def run_case(work_directory):
         cluster.install_host(host)
     early_switch = cluster.rotate_authority("switch", check=False)
     cluster.install_host(HOSTS[2])
-    cluster.rotate_authority("switch")
+    first_switch = cluster.rotate_authority("switch")
+    cluster.install_host(HOSTS[0])
+    original_file_works = not wait_until(lambda: cluster.send_secure_request("site/1", 0, 7413, "/v1/history")[0] == 0, RELOAD_SECONDS, interval=1)
     cluster.install_clients()
+    require_condition(wait_until(lambda: "Run again" not in cluster.rotate_authority("switch").stdout, 30), "switch waits for a site that has its new file")
     cluster.install_host(HOSTS[0])
     actual = {"early_switch_names_the_host": early_switch.returncode == 1 and "coordinator-2, ledger-2, worker-2 did not" in early_switch.stderr,
+              "switch_waits_for_the_site": "(site 1)" in first_switch.stdout and original_file_works,
               "old_credential_in_overlap": wait_until(lambda: cluster.post_request(2, 0, original_directory) == 200, 30),
               "revocation_holds_in_overlap": wait_until(lambda: cluster.post_request(3, 0, original_directory) == 401, 30)}
     cluster.rotate_authority("switch")
     for host in HOSTS:
         cluster.install_host(host)
-    cluster.rotate_authority("finish")
+    early_finish = cluster.rotate_authority("finish", check=False)
+    actual["finish_waits_for_the_site"] = early_finish.returncode == 1 and "(site 2)" in early_finish.stderr
+    cluster.run_tally("credentials", "rotate-authority", "finish", "--lock-out-clients", check=True)
     cluster.install_clients()
     for host in HOSTS:
         cluster.install_host(host)

@@ -13,7 +13,9 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -111,7 +113,7 @@ final class CredentialsCommand {
       name = "revoke",
       description = {
         "Revoke every credential issued so far to the holders, on the running nodes too.",
-        "Exits with 1 if a node did not confirm; it then fetches the list from a coordinator."
+        "Exits with 1 if a node did not confirm; it then fetches the list from other nodes."
       },
       footer = "  tally credentials revoke --directory my-cluster --site 17")
   int revokeCredentials(
@@ -120,18 +122,24 @@ final class CredentialsCommand {
       @Option(
               names = "--upload",
               description = "Upload this directory's revocations, also without new holders.")
-          boolean upload)
+          boolean upload,
+      @Option(
+              names = "--unknown-holder",
+              description = "Also revoke a named holder that has no file in this directory.")
+          boolean allowsUnknownHolder)
       throws IOException {
     ClusterConfig config = directoryOption.openCluster().getConfig();
     if (holders == null && !upload) {
       throw new ConfigurationException("give a holder, such as --site 17, or --upload");
     }
-    RevocationPublisher.Result result =
-        RevocationPublisher.revokePrincipals(
-            config,
-            holders == null
-                ? List.of()
-                : holders.listPrincipals(name -> findRevocableNode(config, name)));
+    List<Principal> principals =
+        holders == null
+            ? List.of()
+            : holders.listPrincipals(name -> findRevocableNode(config, name));
+    if (!allowsUnknownHolder) {
+      checkHolders(config.getCredentialStore(), principals);
+    }
+    RevocationPublisher.Result result = RevocationPublisher.revokePrincipals(config, principals);
     int nodeCount = config.spec().nodes().size();
     command
         .commandLine()
@@ -159,9 +167,15 @@ final class CredentialsCommand {
   void rotateAuthority(
       @Mixin DirectoryOption directoryOption,
       @Parameters(paramLabel = "STEP", description = "start, switch or finish.")
-          AuthorityRotation.Step step)
+          AuthorityRotation.Step step,
+      @Option(
+              names = "--lock-out-clients",
+              description =
+                  "Proceed although clients still use the previous authority; they lose access.")
+          boolean locksOutClients)
       throws IOException {
-    AuthorityRotation.runStep(directoryOption.openCluster().getConfig(), step);
+    Optional<String> outdatedClients =
+        AuthorityRotation.runStep(directoryOption.openCluster().getConfig(), step, locksOutClients);
     String nodeStep = "Copy hosts/HOST/credentials to each host";
     String rotateCommand = "tally credentials rotate-authority";
     String directory = directoryOption.getDirectory().toString();
@@ -174,12 +188,39 @@ final class CredentialsCommand {
                   "The credential files now also trust the new authority.%n1. %s.%n2. Run: %s switch --directory %s"
                       .formatted(nodeStep, rotateCommand, directory);
               case SWITCH ->
-                  "The new authority has issued every credential again.%n1. Give every client its new file and ca.crt.%n2. %s.%n3. Run: %s finish --directory %s"
-                      .formatted(nodeStep, rotateCommand, directory);
+                  outdatedClients.isPresent()
+                      ? "The new authority has issued the clients' credentials again. The nodes keep theirs, because %s.%n1. Give every client its new file and ca.crt.%n2. Run again: %s switch --directory %s"
+                          .formatted(outdatedClients.get(), rotateCommand, directory)
+                      : "The new authority has issued every credential again.%n1. Give every client its new file and ca.crt.%n2. %s.%n3. Run: %s finish --directory %s"
+                          .formatted(nodeStep, rotateCommand, directory);
               case FINISH ->
                   "The credential files now trust one authority.%n1. %s.%n2. Back up the credentials directory."
                       .formatted(nodeStep);
             });
+  }
+
+  /** A site without a file is only reported, because a range may include unused ids. */
+  private void checkHolders(CredentialStore store, List<Principal> principals) {
+    List<String> unknownSiteIds = new ArrayList<>();
+    for (Principal holder : principals) {
+      if (holder.kind() == Principal.Kind.SITE) {
+        if (!store.hasFile(holder)) {
+          unknownSiteIds.add(holder.name());
+        }
+      } else if (!holder.kind().isNode() && !store.wasIssued(holder)) {
+        throw new ConfigurationException(
+            "nothing was revoked, because %s does not exist; correct name=%s, or add --unknown-holder if its file was deleted or another copy of this directory issued it"
+                .formatted(store.getFile(holder), holder.name()));
+      }
+    }
+    if (!unknownSiteIds.isEmpty()) {
+      command
+          .commandLine()
+          .getErr()
+          .printf(
+              "tally: %d of these sites, such as site_id=%s, have no file in %s; check the ids%n",
+              unknownSiteIds.size(), unknownSiteIds.get(0), store.directory());
+    }
   }
 
   /** The credential file of a removed worker or ledger node stays. */

@@ -161,7 +161,9 @@ class SecurityIT {
             List.of("ledger-0", "/v1/totals"), List.of(401, 403, 403, 403, 200, 403, 403),
             List.of("ledger-0", "/v1/batches/999999/rejects"),
                 List.of(401, 403, 403, 403, 404, 403, 403),
+            List.of("worker-1", "/v1/schema-version"), List.of(401, 200, 200, 403, 200, 403, 403),
             List.of("worker-1", "/v1/revocations"), List.of(401, 403, 403, 403, 403, 200, 403));
+    waitUpToTimeout().until(() -> getStatus("site/1", "worker-1", "/v1/schema-version") == 200);
     for (var route : expectedStatuses.entrySet()) {
       for (int index = 0; index < credentials.size(); index++) {
         assertThat(getStatus(credentials.get(index), route.getKey().get(0), route.getKey().get(1)))
@@ -280,13 +282,20 @@ class SecurityIT {
   }
 
   @Test
+  void refusesToRevokeAMistypedName() {
+    Tally.Result result = runTally("credentials", "revoke", "-d", directory, "--reader", "biling");
+
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.errors()).contains("nothing was revoked", "name=biling");
+    runTally("credentials", "revoke", "-d", directory, "--reader", "biling", "--unknown-holder")
+        .requireSuccess();
+  }
+
+  @Test
   void revokesTheCredentialOfARemovedWorker(@TempDir Path parent) throws Exception {
     try (ClusterFixture cluster = new ClusterFixture(parent.resolve("cluster"))) {
       cluster.createTlsCluster();
       cluster.runClusterCommand("remove-worker", "worker-2").requireSuccess();
-
-      runTally("credentials", "revoke", "-d", cluster.directory, "--node", "worker-2")
-          .requireSuccess();
 
       CredentialStore store = cluster.openCluster().getConfig().getCredentialStore();
       Principal removed = new Principal(Principal.Kind.WORKER, "worker-2");
@@ -295,6 +304,8 @@ class SecurityIT {
                   .readRevocations(store.readCredential(removed))
                   .isRevoked(new Identity(removed, 0)))
           .isTrue();
+      runTally("credentials", "revoke", "-d", cluster.directory, "--node", "worker-2")
+          .requireSuccess();
       assertThat(
               runTally("credentials", "revoke", "-d", cluster.directory, "--node", "wroker-2")
                   .errors())

@@ -9,6 +9,7 @@ import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.archive.ArchiveClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.cluster.config.CredentialStore;
 import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.recovery.ClusterRestorer;
@@ -17,6 +18,7 @@ import io.tallystream.engine.CompiledJob;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.archive.ArchiveReader;
 import io.tallystream.protocol.proto.ArchiveClaim;
+import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -25,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * An open archive, and the job that its first claim defines.
@@ -49,13 +52,27 @@ public record ArchivedJob(ObjectStore store, CompiledJob job, Pipeline pipeline,
     ArchivedJob archive = openUrl(fetchUrl(config, timeout));
     new ArchiveReader(archive.store()).checkOwner(config.spec().clusterId());
     Schema inputSchema =
-        new InputSchemas(config, null)
-            .findSchema()
+        findInputSchema(config)
             .orElseThrow(
                 () ->
                     new ClusterException(
                         "no node answered with the job's input fields; see 'tally cluster status'"));
     return new ArchivedJob(archive.store(), archive.job(), archive.pipeline(), inputSchema);
+  }
+
+  /** A node of release 0.4 answers only the gateway, whose credential a reader need not have. */
+  private static Optional<Schema> findInputSchema(ClusterConfig config) {
+    return Stream.of(Principal.Kind.READER, Principal.Kind.GATEWAY)
+        .map(kind -> new Principal(kind, CredentialStore.DEFAULT_NAME))
+        .filter(
+            holder ->
+                config.credentialsDirectory() == null
+                    ? holder.kind() == Principal.Kind.GATEWAY
+                    : config.getCredentialStore().hasFile(holder))
+        .map(holder -> new InputSchemas(config, config.readCredential(holder)).findSchema())
+        .filter(Optional::isPresent)
+        .map(Optional::orElseThrow)
+        .findFirst();
   }
 
   public static ArchivedJob openUrl(String url) throws IOException {

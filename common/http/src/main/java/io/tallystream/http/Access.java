@@ -17,6 +17,8 @@ public enum Access {
   READ,
   /** Sending records. The handler also checks {@link Principal#maySendForSite}. */
   INGEST,
+  /** The job's input fields, which senders and the readers of archived records need. */
+  SCHEMA,
   /** Reporting a source's backlog, which holds the watermark of every site. */
   GATEWAY,
   /** Reading and updating the source registry. */
@@ -34,6 +36,7 @@ public enum Access {
           case MONITOR -> kind == Kind.MONITOR || kind == Kind.READER || kind == Kind.ADMIN;
           case READ -> kind == Kind.READER;
           case INGEST -> kind == Kind.SITE || kind == Kind.GATEWAY;
+          case SCHEMA -> INGEST.isGrantedTo(principal) || READ.isGrantedTo(principal);
           case GATEWAY -> kind == Kind.GATEWAY;
           case SOURCES -> kind == Kind.GATEWAY || kind == Kind.ADMIN;
           case ADMIN -> kind == Kind.ADMIN;

@@ -213,6 +213,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void processInput() {
     while (!requestComplete && !pipelinedInput.isEmpty()) {
+      // Unlike a 401, a close makes the client connect again, with its renewed credential.
+      if (exchange == null && tlsSession != null && tlsSession.isReconnectRequired()) {
+        closeConnection();
+        return;
+      }
       Object message = pipelinedInput.remove();
       try {
         if (message instanceof io.netty.handler.codec.http.HttpRequest head) {

@@ -49,8 +49,10 @@ public record CredentialStore(Path directory) {
           .toList();
 
   private static final String CERTIFICATE_FILE_NAME = "ca.crt";
+  private static final String NODES_DIRECTORY_NAME = "nodes";
   private static final String TLS_NAMES_FILE_NAME = "tls-names.txt";
   private static final String AUTHORITY_FILE_NAME = "authority.pem";
+  private static final String NEXT_AUTHORITY_FILE_NAME = "next-authority.pem";
   private static final String REVOCATIONS_FILE_NAME = "revocations.txt";
 
   /**
@@ -69,6 +71,15 @@ public record CredentialStore(Path directory) {
   public boolean exists() {
     return Files.exists(directory.resolve(AUTHORITY_FILE_NAME))
         || Files.exists(directory.resolve(CERTIFICATE_FILE_NAME));
+  }
+
+  public boolean hasAuthority() {
+    return Files.exists(directory.resolve(AUTHORITY_FILE_NAME));
+  }
+
+  /** Returns the file that holds a rotation's new authority until that becomes the issuer. */
+  public Path getNextAuthorityFile() {
+    return directory.resolve(NEXT_AUTHORITY_FILE_NAME);
   }
 
   public void createAuthority(String clusterId) throws IOException {
@@ -90,23 +101,26 @@ public record CredentialStore(Path directory) {
   /** Reads the credentials of all holders that have a file here, including unusable ones. */
   public List<Credential> readHolderCredentials() throws IOException {
     List<Credential> credentials = new ArrayList<>();
-    try (Stream<Path> files = Files.walk(directory, 2, FileVisitOption.FOLLOW_LINKS)) {
-      for (Path file :
-          files
-              .filter(
-                  path ->
-                      directory.relativize(path).getNameCount() == 2
-                          && path.toString().endsWith(".pem"))
-              .toList()) {
-        credentials.add(Credential.readFile(file));
-      }
+    for (Path file : listHolderFiles()) {
+      credentials.add(Credential.readFile(file));
     }
     return credentials;
   }
 
+  private List<Path> listHolderFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(directory, 2, FileVisitOption.FOLLOW_LINKS)) {
+      return files
+          .filter(
+              path ->
+                  directory.relativize(path).getNameCount() == 2
+                      && path.toString().endsWith(".pem"))
+          .toList();
+    }
+  }
+
   /**
    * Issues credentials to those {@code principals} that have no file and were never revoked, or are
-   * nodes whose credential is not revoked and names another host.
+   * nodes whose credential is not revoked and names another host, or was revoked by their removal.
    */
   public void issueInitialCredentials(List<Principal> principals, ClusterSpec spec)
       throws IOException {
@@ -115,14 +129,24 @@ public record CredentialStore(Path directory) {
     for (Principal principal : principals) {
       NodeSpec node =
           principal.kind().isNode() ? spec.findNode(principal.name()).orElse(null) : null;
-      if (Files.exists(getFile(principal))
-          ? node != null
-              && needsNewHost(Credential.readFile(getFile(principal)), node.host(), revocations)
-          : !revocations.isRevoked(new Identity(principal, 0))) {
+      if (Files.exists(getRemovalMarker(principal))
+          || (Files.exists(getFile(principal))
+              ? node != null
+                  && needsNewHost(Credential.readFile(getFile(principal)), node.host(), revocations)
+              : !revocations.isRevoked(new Identity(principal, 0)))) {
         missing.add(principal);
       }
     }
     issueCredentials(missing, spec, DEFAULT_VALIDITY);
+  }
+
+  /** Lets {@link #issueInitialCredentials} serve a later node with the name of {@code removed}. */
+  public void recordRemoval(Principal removed) throws IOException {
+    OwnerOnlyFiles.writeText(getRemovalMarker(removed), "");
+  }
+
+  private Path getRemovalMarker(Principal principal) {
+    return getFile(principal).resolveSibling(principal.name() + ".removed");
   }
 
   private static boolean needsNewHost(
@@ -158,19 +182,30 @@ public record CredentialStore(Path directory) {
             getFile(new Principal(Kind.MONITOR, DEFAULT_NAME)),
             directory.resolve(CERTIFICATE_FILE_NAME),
             directory.resolve(REVOCATIONS_FILE_NAME))) {
-      OwnerOnlyFiles.writeBytes(
-          target.directory.resolve(directory.relativize(file)), Files.readAllBytes(file));
+      copyFile(file, target);
     }
   }
 
+  private void copyFile(Path file, CredentialStore target) throws IOException {
+    OwnerOnlyFiles.writeBytes(
+        target.directory.resolve(directory.relativize(file)), Files.readAllBytes(file));
+  }
+
   /**
-   * Copies the authority and its lists to {@code target}, and returns the certificates that it
-   * trusts.
+   * Copies the authority, its lists and the clients' files, by which a rotation finds its holders,
+   * to {@code target}. Returns the certificates that the authority trusts.
    */
   public List<X509Certificate> copyAuthority(CredentialStore target) throws IOException {
     for (String name : List.of(AUTHORITY_FILE_NAME, CERTIFICATE_FILE_NAME, REVOCATIONS_FILE_NAME)) {
-      OwnerOnlyFiles.writeBytes(
-          target.directory.resolve(name), Files.readAllBytes(directory.resolve(name)));
+      copyFile(directory.resolve(name), target);
+    }
+    if (Files.exists(getNextAuthorityFile())) {
+      copyFile(getNextAuthorityFile(), target);
+    }
+    for (Path file : listHolderFiles()) {
+      if (!file.startsWith(directory.resolve(NODES_DIRECTORY_NAME))) {
+        copyFile(file, target);
+      }
     }
     target.addTlsNames(readTlsNames());
     return readAuthority().credential().listAuthorities();
@@ -194,7 +229,7 @@ public record CredentialStore(Path directory) {
   /** Returns the path of the credential of {@code principal}, whether or not it exists. */
   public Path getFile(Principal principal) {
     return principal.kind().isNode()
-        ? directory.resolve("nodes").resolve(principal.name() + ".pem")
+        ? directory.resolve(NODES_DIRECTORY_NAME).resolve(principal.name() + ".pem")
         : directory
             .resolve(principal.kind().name().toLowerCase(Locale.ROOT))
             .resolve(principal.name() + ".pem");
@@ -225,6 +260,9 @@ public record CredentialStore(Path directory) {
       credential.certificate().checkValidity();
       if (!credential.getPrincipal().equals(principal)) {
         throw new GeneralSecurityException("it was issued to " + credential.getPrincipal());
+      }
+      if (principal.kind().isNode()) {
+        credential.verifyIntegrity();
       }
     } catch (GeneralSecurityException invalid) {
       throw new IOException("cannot use %s: %s".formatted(file, invalid.getMessage()), invalid);
@@ -274,6 +312,7 @@ public record CredentialStore(Path directory) {
                           findHosts.apply(principal),
                           validity);
                   OwnerOnlyFiles.rewriteText(getFile(principal), credential.formatPem());
+                  Files.deleteIfExists(getRemovalMarker(principal));
                 } catch (IOException | GeneralSecurityException failure) {
                   throw new UncheckedIOException(
                       new IOException(
@@ -287,11 +326,21 @@ public record CredentialStore(Path directory) {
 
   /** Adds {@code principals} to this directory's revocation list, and returns the new list. */
   public RevocationList revokePrincipals(List<Principal> principals) throws IOException {
+    return extendList(principals, List.of());
+  }
+
+  /** Like {@link #revokePrincipals}, and also retires {@code retiredAuthorities}. */
+  public RevocationList extendList(
+      List<Principal> principals, List<X509Certificate> retiredAuthorities) throws IOException {
+    // After a restore, this list may be older than the one whose version a credential carries.
+    // The current time exceeds every version that another copy of the directory has signed.
+    long minVersion = principals.isEmpty() ? 0 : System.currentTimeMillis();
     CertificateAuthority authority = readAuthority();
     try (FileChannel lockFile = openLockFile()) {
       lockFile.lock();
       RevocationList list =
-          authority.revokePrincipals(readRevocations(authority.credential()), principals);
+          authority.extendList(
+              readRevocations(authority.credential()), principals, retiredAuthorities, minVersion);
       if (principals.size() > MAX_UNCHECKED_REVOCATION_COUNT
           && list.getText().length() > MAX_BULK_LIST_BYTES) {
         throw new ConfigurationException(
@@ -306,6 +355,26 @@ public record CredentialStore(Path directory) {
       return list;
     } catch (GeneralSecurityException failure) {
       throw new IOException("cannot sign the revocation list: " + failure.getMessage(), failure);
+    }
+  }
+
+  /**
+   * Ends the trust in each authority that this directory's list retires, as in a copy from during a
+   * rotation. Refuses a directory whose own authority is retired.
+   */
+  public void removeRetiredAuthorities() throws IOException {
+    Credential authority = readAuthority().credential();
+    RevocationList list = readRevocations(authority);
+    if (list.isRetired(authority.certificate())) {
+      throw new ConfigurationException(
+          "a rotation has retired the authority %s; use a copy of the credentials from after that rotation"
+              .formatted(authority.certificate().getSubjectX500Principal()));
+    }
+    List<X509Certificate> trusted =
+        authority.otherAuthorities().stream().filter(other -> !list.isRetired(other)).toList();
+    if (trusted.size() < authority.otherAuthorities().size()) {
+      revokePrincipals(List.of()); // A retired authority may have signed a part of the list.
+      writeAuthority(authority.withAuthorities(trusted));
     }
   }
 

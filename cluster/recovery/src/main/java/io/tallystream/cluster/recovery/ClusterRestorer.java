@@ -176,6 +176,7 @@ public final class ClusterRestorer {
     for (String text : lists) {
       credentials.adoptRevocations(text);
     }
+    credentials.removeRetiredAuthorities();
     // The saved files of these holders may be revoked, or may name the former hosts.
     credentials.issueCredentials(
         Stream.concat(

@@ -13,6 +13,7 @@ import io.tallystream.cluster.process.JvmDefaults;
 import io.tallystream.cluster.routes.HealthRoutes;
 import io.tallystream.cluster.security.CertificateMonitor;
 import io.tallystream.cluster.security.CredentialReloader;
+import io.tallystream.cluster.security.OutdatedClientsRoute;
 import io.tallystream.cluster.security.RevocationService;
 import io.tallystream.http.AdminAuthenticator;
 import io.tallystream.http.HttpRoutes;
@@ -34,8 +35,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -122,7 +123,7 @@ public final class NodeMain {
       environment.requireNodeSecret(prepareSecret(config));
     }
     HttpRoutes routes = new HttpRoutes();
-    environment.callOnEventLoop(() -> startRole(config, node, environment, routes));
+    environment.callOnEventLoop(() -> startRole(config, node, environment, routes)).join();
     // Started last, so that no route is missing while the node recovers.
     HttpServer.startServer(
         environment,
@@ -147,6 +148,30 @@ public final class NodeMain {
     return secret;
   }
 
+  private static RevocationService startSecurity(NodeContext context, TlsContext tls)
+      throws IOException {
+    CredentialReloader reloader = new CredentialReloader(context.node(), tls);
+    reloader.addRoute(context.routes());
+    new OutdatedClientsRoute(tls).addRoutes(context.routes());
+    NodeAlarmReporter.startChecks(
+        context,
+        () -> {
+          tls.getRecentClients().startInterval();
+          return new CertificateMonitor(
+                  context.node().name(), reloader.reloadCredential(), tls.getExpiringPeers())
+              .listAlarms(tls.getSteadyTime());
+        });
+    RevocationService service =
+        RevocationService.start(
+            context.environment(),
+            tls,
+            context.config(),
+            context.node().name(),
+            context.messenger());
+    service.addRoutes(context.routes());
+    return service;
+  }
+
   private static void installLogRotation() throws IOException {
     String logFile = System.getProperty(LOG_FILE_PROPERTY);
     if (logFile != null) {
@@ -158,7 +183,8 @@ public final class NodeMain {
     }
   }
 
-  private static NodeContext startRole(
+  /** Returns a future that completes once the node may serve clients. */
+  private static CompletableFuture<Void> startRole(
       ClusterConfig config, NodeSpec node, ProcessEnvironment environment, HttpRoutes routes)
       throws IOException {
     NodeContext context =
@@ -170,17 +196,10 @@ public final class NodeMain {
             routes,
             ShutdownHook.registerHook(environment));
     TlsContext tls = environment.getTlsContext();
-    if (tls != null) {
-      CredentialReloader reloader = new CredentialReloader(node, tls);
-      reloader.addRoute(routes);
-      NodeAlarmReporter.startChecks(
-          context,
-          () ->
-              new CertificateMonitor(
-                      node.name(), reloader.reloadCredential(), tls.getExpiringPeers())
-                  .listAlarms(Instant.ofEpochMilli(environment.getWallClockMillis())));
-      RevocationService.start(environment, tls, config, context.messenger()).addRoutes(routes);
-    }
+    CompletableFuture<Void> revocationExchange =
+        tls == null
+            ? CompletableFuture.completedFuture(null)
+            : startSecurity(context, tls).getInitialExchange();
     if (node.role() != Role.WORKER) { // A worker refuses input before its disk is full.
       NodeAlarmReporter.startChecks(
           context,
@@ -196,7 +215,7 @@ public final class NodeMain {
     }
     HealthRoutes.addRoutes(context, RoleAssembly.startRole(context, tls));
     MetricsExporter.start(context);
-    return context;
+    return revocationExchange;
   }
 
   /** The nodes of one role on one host share its cores; the roles peak at different times. */

@@ -32,7 +32,7 @@ public final class SchemaRoute {
             context.environment().getEventLoop(),
             coordinator,
             createHandler(context, coordinator::findSchemaVersion));
-    context.routes().addRoute("GET", PATH, Access.INGEST, handler);
+    context.routes().addRoute("GET", PATH, Access.SCHEMA, handler);
   }
 
   public static void addWorkerRoute(
@@ -40,7 +40,7 @@ public final class SchemaRoute {
     HttpHandler handler =
         HttpHandler.runOnLoop(
             context.environment().getEventLoop(), createHandler(context, version));
-    context.routes().addRoute("GET", PATH, Access.INGEST, handler);
+    context.routes().addRoute("GET", PATH, Access.SCHEMA, handler);
   }
 
   private static HttpHandler createHandler(

@@ -34,7 +34,6 @@ public record CredentialReloader(NodeSpec node, TlsContext tls) {
 
   private void checkReplacement(Credential replacement) throws IOException {
     try {
-      replacement.certificate().checkValidity();
       if (!tls.getCredential().listAuthorities().contains(replacement.authorityCertificate())) {
         throw new GeneralSecurityException("an authority that this node does not trust issued it");
       }

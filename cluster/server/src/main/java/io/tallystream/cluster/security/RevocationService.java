@@ -10,6 +10,7 @@ import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.http.HttpRoutes;
+import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Envelope;
@@ -23,13 +24,19 @@ import io.tallystream.runtime.log.CorruptDataException;
 import io.tallystream.runtime.security.RevocationList;
 import io.tallystream.runtime.security.TlsContext;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node's revocation list current. An administrator uploads a list, and every node compares
- * versions with the coordinators in turn, so one that was down or lost its disk catches up.
+ * versions with the coordinators and some other nodes in turn. One that was down or lost its disk
+ * fetches their lists before it accepts clients.
  */
 public final class RevocationService {
   public static final String PATH = "/v1/revocations";
@@ -38,12 +45,22 @@ public final class RevocationService {
   private static final String FILE_NAME = "revocations";
   private static final long EXCHANGE_INTERVAL_MILLIS = 2_000;
 
+  /** The nodes, beside the coordinators, that each node asks. It bounds the added connections. */
+  private static final int MAX_NEIGHBOR_COUNT = 8;
+
+  /**
+   * Bounds the initial exchange if no peer answers. The first answer shortens it to one interval.
+   */
+  private static final long INITIAL_TIMEOUT_MILLIS = 10_000;
+
   private final NodeEnvironment environment;
   private final TlsContext tls;
   private final Messenger messenger;
   private final TaskExecutor writer;
   private final Metric versionGauge;
-  private int nextCoordinatorIndex;
+  private final Set<String> awaitedPeers = new HashSet<>();
+  private final CompletableFuture<Void> initialExchange = new CompletableFuture<>();
+  private int exchangeCount;
 
   private RevocationService(NodeEnvironment environment, TlsContext tls, Messenger messenger) {
     this.environment = environment;
@@ -59,7 +76,11 @@ public final class RevocationService {
    * connection.
    */
   public static RevocationService start(
-      NodeEnvironment environment, TlsContext tls, ClusterConfig config, Messenger messenger)
+      NodeEnvironment environment,
+      TlsContext tls,
+      ClusterConfig config,
+      String nodeName,
+      Messenger messenger)
       throws IOException {
     RevocationService service = new RevocationService(environment, tls, messenger);
     RevocationList installed = config.getCredentialStore().readRevocations(tls.getCredential());
@@ -76,12 +97,64 @@ public final class RevocationService {
     }
     service.versionGauge.set(tls.getRevocations().getVersion());
     messenger.setHandler(Envelope.BodyCase.REVOCATIONS, service::handleRevocations);
-    List<NodeSpec> coordinators = config.spec().getNodes(Role.COORDINATOR);
-    coordinators.forEach(coordinator -> service.sendVersion(coordinator.name(), false));
+    service.startExchanges(
+        config.spec().getNodes(Role.COORDINATOR).stream()
+            .map(NodeSpec::name)
+            .filter(name -> !name.equals(nodeName))
+            .toList(),
+        listNeighbors(config.spec(), nodeName));
+    return service;
+  }
+
+  /** Completes once the reachable peers have sent their lists. Until then, serve no client. */
+  public CompletableFuture<Void> getInitialExchange() {
+    return initialExchange;
+  }
+
+  /** Returns the workers and ledger nodes that follow {@code nodeName}, in cyclic order. */
+  private static List<String> listNeighbors(ClusterSpec spec, String nodeName) {
+    List<NodeSpec> nodes = new ArrayList<>(spec.nodes());
+    Collections.rotate(nodes, -nodes.indexOf(spec.findNode(nodeName).orElseThrow()));
+    return nodes.stream()
+        .skip(1)
+        .filter(node -> node.role() != Role.COORDINATOR)
+        .limit(MAX_NEIGHBOR_COUNT)
+        .map(NodeSpec::name)
+        .toList();
+  }
+
+  private void startExchanges(List<String> coordinators, List<String> neighbors) {
+    tls.setAcceptingSites(false);
+    awaitedPeers.addAll(coordinators);
+    awaitedPeers.addAll(neighbors);
+    messenger.addDisconnectListener(this::stopAwaitingPeer);
+    // Version 0 differs from that of every signed list, so each peer answers with its own.
+    for (String peer : List.copyOf(awaitedPeers)) {
+      messenger.sendMessage(
+          peer, Envelope.newBuilder().setRevocations(Revocations.getDefaultInstance()));
+    }
+    environment.getEventLoop().schedule(INITIAL_TIMEOUT_MILLIS, this::finishInitialExchange);
     environment
         .getEventLoop()
-        .scheduleRepeating(EXCHANGE_INTERVAL_MILLIS, () -> service.askNextOf(coordinators));
-    return service;
+        .scheduleRepeating(
+            EXCHANGE_INTERVAL_MILLIS,
+            () -> {
+              exchangeCount++;
+              askNextOf(coordinators);
+              askNextOf(neighbors);
+            });
+  }
+
+  private void stopAwaitingPeer(String peer) {
+    if (awaitedPeers.remove(peer) && awaitedPeers.isEmpty()) {
+      finishInitialExchange();
+    }
+  }
+
+  private void finishInitialExchange() {
+    awaitedPeers.clear();
+    tls.setAcceptingSites(true);
+    initialExchange.complete(null);
   }
 
   public void addRoutes(HttpRoutes routes) {
@@ -101,9 +174,10 @@ public final class RevocationService {
     storeList(() -> responder.sendResponse(HttpResponse.createJson(200, "{\"stored\": true}")));
   }
 
-  private void askNextOf(List<NodeSpec> coordinators) {
-    nextCoordinatorIndex = (nextCoordinatorIndex + 1) % coordinators.size();
-    sendVersion(coordinators.get(nextCoordinatorIndex).name(), false);
+  private void askNextOf(List<String> peers) {
+    if (!peers.isEmpty()) {
+      sendVersion(peers.get(Math.floorMod(exchangeCount, peers.size())), false);
+    }
   }
 
   private void handleRevocations(String sender, Envelope envelope) {
@@ -115,6 +189,10 @@ public final class RevocationService {
     } catch (MalformedDataException invalid) {
       LOG.warn("Ignored a revocation list from {}: {}", sender, invalid.getMessage());
       return;
+    }
+    if (!received.getText().isEmpty() && awaitedPeers.contains(sender)) {
+      environment.getEventLoop().schedule(EXCHANGE_INTERVAL_MILLIS, this::finishInitialExchange);
+      stopAwaitingPeer(sender);
     }
     RevocationList list = tls.getRevocations();
     if (received.getVersion() != list.getVersion() || received.getDigest() != list.getDigest()) {

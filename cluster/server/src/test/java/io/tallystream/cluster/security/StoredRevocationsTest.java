@@ -73,7 +73,9 @@ class StoredRevocationsTest {
         ProcessEnvironment.createEnvironment(
             new ProcessEnvironment.Options("worker-0", directory, 1, false, null))) {
       environment.callOnEventLoop(
-          () -> RevocationService.start(environment, tls, config, new DisconnectedMessenger()));
+          () ->
+              RevocationService.start(
+                  environment, tls, config, "worker-0", new DisconnectedMessenger()));
     }
 
     RevocationList nodeList = tls.getRevocations();

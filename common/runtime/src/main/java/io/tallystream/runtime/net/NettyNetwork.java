@@ -152,6 +152,7 @@ public final class NettyNetwork implements Network {
     SocketConnection connection = new SocketConnection(this, audience);
     SocketAddress remoteAddress = channel.remoteAddress();
     if (remoteAddress == null
+        || (audience == Audience.SITES && tls != null && !tls.isAcceptingSites())
         || !configureChannel(channel, audience, /* accepted= */ true)
         || !limiter.admitConnection(connection, audience)) {
       channel.unsafe().closeForcibly();

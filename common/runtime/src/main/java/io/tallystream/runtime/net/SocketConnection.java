@@ -345,7 +345,7 @@ final class SocketConnection implements Connection, RawSocket.Listener {
     }
   }
 
-  /** Returns whether the peer's credential is unrevoked, and closes the connection otherwise. */
+  /** Returns whether the peer's credential is still valid, and closes the connection otherwise. */
   private boolean checkCredential() {
     boolean valid = tls == null || tls.getPrincipal().kind() != Principal.Kind.ANONYMOUS;
     if (!valid) {

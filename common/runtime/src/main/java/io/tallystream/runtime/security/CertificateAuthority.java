@@ -104,7 +104,20 @@ public record CertificateAuthority(Credential credential) {
   /** Returns the successor of {@code current} that also revokes {@code principals}. */
   public RevocationList revokePrincipals(RevocationList current, Collection<Principal> principals)
       throws GeneralSecurityException {
-    return current.addPrincipals(principals, credential.privateKey());
+    return extendList(current, principals, List.of(), 0);
+  }
+
+  /**
+   * Returns a successor of {@code current}, with a version of at least {@code minVersion}, that
+   * also revokes {@code principals} and retires {@code retiredAuthorities}.
+   */
+  public RevocationList extendList(
+      RevocationList current,
+      Collection<Principal> principals,
+      Collection<X509Certificate> retiredAuthorities,
+      long minVersion)
+      throws GeneralSecurityException {
+    return current.addEntries(principals, retiredAuthorities, minVersion, credential.privateKey());
   }
 
   private static GeneralName toGeneralName(String host) {

@@ -11,6 +11,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -39,6 +40,7 @@ public record Credential(
     @Nullable Path file) {
   private static final String KEY_LABEL = "PRIVATE KEY";
   private static final String CERTIFICATE_LABEL = "CERTIFICATE";
+  private static final String HOLDER_SIGNATURE_ALGORITHM = "SHA256withECDSA";
 
   public Credential(
       PrivateKey privateKey, X509Certificate certificate, X509Certificate authorityCertificate) {
@@ -121,6 +123,31 @@ public record Credential(
 
   public Principal getPrincipal() throws GeneralSecurityException {
     return Identity.parseCertificate(certificate).principal();
+  }
+
+  /**
+   * Verifies what {@link #readFile} does not: the signature of each certificate, and that the
+   * private key belongs to the holder's certificate.
+   */
+  public void verifyIntegrity() throws GeneralSecurityException {
+    try {
+      certificate.verify(authorityCertificate.getPublicKey());
+      for (X509Certificate authority : listAuthorities()) {
+        authority.verify(authority.getPublicKey());
+      }
+    } catch (GeneralSecurityException invalid) {
+      throw new GeneralSecurityException("a certificate has an invalid signature", invalid);
+    }
+    byte[] message = certificate.getEncoded();
+    Signature signature = Signature.getInstance(HOLDER_SIGNATURE_ALGORITHM);
+    signature.initSign(privateKey);
+    signature.update(message);
+    byte[] signatureBytes = signature.sign();
+    signature.initVerify(certificate.getPublicKey());
+    signature.update(message);
+    if (!signature.verify(signatureBytes)) {
+      throw new GeneralSecurityException("the private key does not match the certificate");
+    }
   }
 
   /** Returns a key store of {@code type} that holds the key and its certificate chain. */

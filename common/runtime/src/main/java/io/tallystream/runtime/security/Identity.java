@@ -12,7 +12,7 @@ import javax.security.auth.x500.X500Principal;
  * What a certificate says about its holder. The subject is {@code CN=name,OU=KIND}.
  *
  * @param generation the revocation list's version when the certificate was issued, stored in the
- *     serial number. It orders issue and revocation without reference to a clock.
+ *     serial number. It orders issue and revocation, even if a clock is wrong.
  */
 public record Identity(Principal principal, long generation) {
   static final int RANDOM_SERIAL_BITS = 96;

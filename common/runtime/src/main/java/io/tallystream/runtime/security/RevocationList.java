@@ -22,6 +22,7 @@ import java.util.TreeMap;
  * tallystream-revocations 1
  * version 2
  * SITE:17 2                  (credentials of site 17 with a generation below 2)
+ * AUTHORITY:5f3a 2           (the authority with this serial number is retired)
  * -----BEGIN SIGNATURE-----
  * </pre>
  *
@@ -95,7 +96,7 @@ public final class RevocationList {
     return Long.parseLong(line.substring(line.indexOf(' ') + 1));
   }
 
-  /** Returns a number that grows by one with every change. */
+  /** Returns a number that grows with every change. */
   public long getVersion() {
     return version;
   }
@@ -107,6 +108,11 @@ public final class RevocationList {
 
   public boolean isRevoked(Identity identity) {
     return identity.generation() < minimumGenerations.getOrDefault(toKey(identity.principal()), 0L);
+  }
+
+  /** Returns whether a rotation has ended the trust in {@code authority}. */
+  public boolean isRetired(X509Certificate authority) {
+    return minimumGenerations.containsKey(toKey(authority));
   }
 
   /** Returns a hash that is equal for lists with equal entries. */
@@ -136,13 +142,18 @@ public final class RevocationList {
         Math.max(version, other.version), union, text.strip() + "\n" + other.text);
   }
 
-  /** Returns the next version, which also revokes {@code principals}. */
-  RevocationList addPrincipals(Collection<Principal> principals, PrivateKey authorityKey)
+  /** Returns a later version, at least {@code minVersion}, that also has the given entries. */
+  RevocationList addEntries(
+      Collection<Principal> principals,
+      Collection<X509Certificate> retiredAuthorities,
+      long minVersion,
+      PrivateKey authorityKey)
       throws GeneralSecurityException {
-    long nextVersion = version + 1;
+    long nextVersion = Math.max(version + 1, minVersion);
     Map<String, Long> extended = new TreeMap<>(minimumGenerations);
     principals.forEach(Identity::checkPrincipal);
     principals.forEach(principal -> extended.put(toKey(principal), nextVersion));
+    retiredAuthorities.forEach(authority -> extended.put(toKey(authority), nextVersion));
     StringBuilder body = new StringBuilder(FORMAT_LINE + "\nversion " + nextVersion + "\n");
     extended.forEach((key, minimum) -> body.append(key).append(' ').append(minimum).append('\n'));
     Signature signature = Signature.getInstance(CertificateAuthority.SIGNATURE_ALGORITHM);
@@ -150,6 +161,10 @@ public final class RevocationList {
     signature.update(body.toString().getBytes(UTF_8));
     return new RevocationList(
         nextVersion, extended, body + Pem.formatBlock(SIGNATURE_LABEL, signature.sign()));
+  }
+
+  private static String toKey(X509Certificate authority) {
+    return "AUTHORITY:" + authority.getSerialNumber().toString(16);
   }
 
   private static String toKey(Principal principal) {

@@ -16,6 +16,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
@@ -46,6 +47,9 @@ public final class TlsContext {
     }
   }
 
+  /** An authenticated peer, the authority that issued its certificate, and that one's expiry. */
+  public record Peer(Identity identity, X509Certificate issuer, long expiryMillis) {}
+
   /** Refuses a credential that must not replace the current one. */
   public interface ReplacementCheck {
     void checkReplacement(Credential replacement) throws IOException;
@@ -64,8 +68,43 @@ public final class TlsContext {
   private final ExpiringPeers expiringPeers = new ExpiringPeers();
   private volatile RevocationList revocations = RevocationList.EMPTY;
 
+  private final RecentClients recentClients = new RecentClients();
+  private final CertificateClock clock;
+  private volatile boolean acceptingSites = true;
+
   public TlsContext(Credential credential) {
+    this(credential, new CertificateClock());
+  }
+
+  public TlsContext(Credential credential, CertificateClock clock) {
     this.credential = credential;
+    this.clock = clock;
+  }
+
+  /** Returns the current time without a recent step of the wall clock. Call it periodically. */
+  public Instant getSteadyTime() {
+    return Instant.ofEpochMilli(clock.getSteadyMillis(credential.certificate()));
+  }
+
+  public boolean isExpired(long expiryMillis) {
+    return clock.isExpired(expiryMillis, credential.certificate());
+  }
+
+  public boolean isTrustedAuthority(X509Certificate authority) {
+    return credential.listAuthorities().contains(authority) && !revocations.isRetired(authority);
+  }
+
+  public boolean isAcceptingSites() {
+    return acceptingSites;
+  }
+
+  /** While {@code accepting} is false, the site port closes each new connection. */
+  public void setAcceptingSites(boolean accepting) {
+    acceptingSites = accepting;
+  }
+
+  public RecentClients getRecentClients() {
+    return recentClients;
   }
 
   public Credential getCredential() {
@@ -116,7 +155,7 @@ public final class TlsContext {
   }
 
   /** Returns the peer of a completed handshake, if it has a credential that {@code side} takes. */
-  public Identity authenticatePeer(SSLEngine engine, Side side) throws SSLException {
+  public Peer authenticatePeer(SSLEngine engine, Side side) throws SSLException {
     try {
       return checkPeer((X509Certificate) engine.getSession().getPeerCertificates()[0], side);
     } catch (CertificateException refused) {
@@ -124,9 +163,9 @@ public final class TlsContext {
     }
   }
 
-  private Identity checkPeer(X509Certificate certificate, Side side) throws CertificateException {
+  private Peer checkPeer(X509Certificate certificate, Side side) throws CertificateException {
     // A resumed session skips the trust manager.
-    certificate.checkValidity();
+    checkValidity(certificate);
     Identity identity = Identity.parseCertificate(certificate);
     Principal peer = identity.principal();
     if (!side.peerKinds.contains(peer.kind())) {
@@ -137,7 +176,38 @@ public final class TlsContext {
       throw new CertificateException(
           "the %s credential %s is revoked".formatted(peer.kind(), peer.name()));
     }
-    return identity;
+    // The trust manager has verified the signature, and each authority has a subject of its own.
+    X509Certificate issuer =
+        credential.listAuthorities().stream()
+            .filter(
+                authority ->
+                    authority.getSubjectX500Principal().equals(certificate.getIssuerX500Principal())
+                        && !revocations.isRetired(authority))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new CertificateException(
+                        "a retired authority issued the %s credential %s"
+                            .formatted(peer.kind(), peer.name())));
+    return new Peer(identity, issuer, certificate.getNotAfter().toInstant().toEpochMilli());
+  }
+
+  private void checkValidity(X509Certificate certificate) throws CertificateException {
+    certificate.checkValidity(clock.selectValidationTime(certificate, credential.certificate()));
+  }
+
+  private void checkUsable(Credential replacement) throws IOException {
+    try {
+      replacement.verifyIntegrity();
+      checkValidity(replacement.certificate());
+      if (revocations.isRevoked(Identity.parseCertificate(replacement.certificate()))
+          || revocations.isRetired(replacement.authorityCertificate())) {
+        throw new GeneralSecurityException("it is revoked, or its authority is retired");
+      }
+    } catch (GeneralSecurityException invalid) {
+      throw new IOException(
+          "cannot use %s: %s".formatted(replacement.file(), invalid.getMessage()), invalid);
+    }
   }
 
   /**
@@ -171,6 +241,7 @@ public final class TlsContext {
       if (!version.equals(fileVersion)) {
         Credential current = Credential.readFile(file);
         if (!current.equals(credential)) {
+          checkUsable(current);
           check.checkReplacement(current);
           replaceCredential(current);
           LOG.info("Using the new credential in {}", file);
@@ -191,16 +262,15 @@ public final class TlsContext {
 
   private SslContext createContext(Side side) {
     try {
+      ChainValidator chainValidator = new ChainValidator(credential, clock);
       SslContextBuilder builder;
       if (side == Side.NODE_CLIENT || side == Side.SITE_CLIENT) {
         builder =
             SslContextBuilder.forClient()
                 .keyManager(credential.privateKey(), credential.certificate())
-                .trustManager(credential.createTrustManagerFactory())
+                .trustManager(chainValidator)
                 .endpointIdentificationAlgorithm("HTTPS");
       } else {
-        X509TrustManager chainValidator =
-            (X509TrustManager) credential.createTrustManagerFactory().getTrustManagers()[0];
         builder =
             SslContextBuilder.forServer(credential.privateKey(), credential.certificate())
                 .trustManager(new ListenerTrustManager(chainValidator, side))

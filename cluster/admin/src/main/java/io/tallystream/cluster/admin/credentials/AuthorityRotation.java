@@ -12,6 +12,7 @@ import io.tallystream.runtime.security.CertificateAuthority;
 import io.tallystream.runtime.security.Credential;
 import io.tallystream.runtime.security.Identity;
 import io.tallystream.runtime.security.OwnerOnlyFiles;
+import io.tallystream.runtime.security.RecentClients;
 import io.tallystream.runtime.security.RevocationList;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -26,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -33,22 +36,24 @@ import java.util.stream.Collectors;
 
 /**
  * Replaces the authority of a running cluster. A step first checks that every node has loaded the
- * previous step's credential, so that any two nodes always trust each other. Each step can be
- * repeated after an interruption.
+ * previous step's credential, so that any two nodes always trust each other. No step locks out an
+ * active client. Each step can be repeated after an interruption.
  */
 public final class AuthorityRotation {
   /** The steps, in order. */
   public enum Step {
     /** Creates the new authority, and adds its certificate to every credential file. */
     START,
-    /** Lets the new authority issue every credential again. Both authorities stay trusted. */
+    /**
+     * Lets the new authority issue the clients' credentials again, and the nodes' once the active
+     * clients use theirs. Both authorities stay trusted.
+     */
     SWITCH,
     /** Removes the previous authority's certificate from every credential file. */
     FINISH
   }
 
-  /** Exists from {@link Step#START} until {@link Step#SWITCH} has installed it. */
-  private static final String NEXT_AUTHORITY_FILE_NAME = "next-authority.pem";
+  private static final int MAX_NAMED_CLIENTS = 20;
 
   /** A node checks its credential file every 5 s. */
   private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(12);
@@ -59,15 +64,25 @@ public final class AuthorityRotation {
   private final CredentialStore store;
   private final Path nextAuthorityFile;
 
-  private AuthorityRotation(ClusterConfig config) {
+  private final boolean locksOutClients;
+
+  private AuthorityRotation(ClusterConfig config, boolean locksOutClients) {
+    this.locksOutClients = locksOutClients;
     this.config = config;
     store = config.getCredentialStore();
-    nextAuthorityFile = store.directory().resolve(NEXT_AUTHORITY_FILE_NAME);
+    nextAuthorityFile = store.getNextAuthorityFile();
   }
 
-  /** Rewrites the files in the administrator's directory, including those under hosts/. */
-  public static void runStep(ClusterConfig config, Step step) throws IOException {
-    AuthorityRotation rotation = new AuthorityRotation(config);
+  /**
+   * Rewrites the files in the administrator's directory, including those under hosts/.
+   *
+   * @param locksOutClients whether to proceed while clients use the previous authority
+   * @return a description of the clients for which {@link Step#SWITCH} must be repeated, if any
+   */
+  public static Optional<String> runStep(ClusterConfig config, Step step, boolean locksOutClients)
+      throws IOException {
+    AuthorityRotation rotation = new AuthorityRotation(config, locksOutClients);
+    Optional<String> outdatedClients = Optional.empty();
     Path lockPath = rotation.store.directory().resolve(".rotation.lock");
     try (FileChannel lockFile =
         FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -75,12 +90,13 @@ public final class AuthorityRotation {
       Credential authority = rotation.store.readAuthority().credential();
       switch (step) {
         case START -> rotation.startRotation(authority);
-        case SWITCH -> rotation.switchAuthority(authority);
+        case SWITCH -> outdatedClients = rotation.switchAuthority(authority);
         case FINISH -> rotation.finishRotation(authority);
       }
       if (Files.exists(config.file().resolveSibling(SecureClusterSetup.BUNDLES_DIRECTORY_NAME))) {
         SecureClusterSetup.writeHostBundles(config);
       }
+      return outdatedClients;
     } catch (GeneralSecurityException failure) {
       throw new IOException("cannot rotate the authority: " + failure.getMessage(), failure);
     }
@@ -104,7 +120,8 @@ public final class AuthorityRotation {
     writeTrustedAuthorities(authority, List.of(authority.certificate(), next.certificate()));
   }
 
-  private void switchAuthority(Credential authority) throws IOException, GeneralSecurityException {
+  private Optional<String> switchAuthority(Credential authority)
+      throws IOException, GeneralSecurityException {
     if (authority.otherAuthorities().isEmpty()) {
       throw new ConfigurationException("no rotation is in progress; run the step start first");
     }
@@ -116,17 +133,15 @@ public final class AuthorityRotation {
       Files.delete(nextAuthorityFile);
     }
     // A node cannot verify a list of the previous authority after the step finish.
-    List<String> unconfirmedNodes =
-        RevocationPublisher.revokePrincipals(config, List.of()).unconfirmedNodes();
-    if (!unconfirmedNodes.isEmpty()) {
-      throw new ClusterException(
-          "%s did not confirm the new authority's revocation list; start them, and repeat this command"
-              .formatted(String.join(", ", unconfirmedNodes)));
+    publishList(List.of());
+    reissueCredentials(holder -> !holder.kind().isNode());
+    // A client with a file from before the step start cannot verify a node's new certificate.
+    Optional<String> outdatedClients =
+        groupOutdatedHolders().isEmpty() ? Optional.empty() : describeOutdatedClients();
+    if (outdatedClients.isEmpty()) {
+      reissueCredentials(holder -> true);
     }
-    for (Map.Entry<Instant, List<Principal>> holders : groupOutdatedHolders().entrySet()) {
-      store.issueCredentials(
-          holders.getValue(), config.spec(), Duration.between(Instant.now(), holders.getKey()));
-    }
+    return outdatedClients;
   }
 
   private void finishRotation(Credential authority) throws IOException, GeneralSecurityException {
@@ -135,7 +150,56 @@ public final class AuthorityRotation {
     }
     String certificateText = Credential.formatCertificate(authority.certificate());
     waitForNodes("use a credential of the new authority", text -> text.startsWith(certificateText));
+    if (!authority.otherAuthorities().isEmpty()) {
+      Optional<String> outdatedClients = describeOutdatedClients();
+      if (outdatedClients.isPresent()) {
+        throw new ClusterException(
+            "nothing was changed, because %s; give them their new files and repeat this command, or add --lock-out-clients"
+                .formatted(outdatedClients.get()));
+      }
+      // The list reaches the archive, so that no restore trusts the previous authority again.
+      publishList(authority.otherAuthorities());
+    }
     writeTrustedAuthorities(authority, List.of(authority.certificate()));
+  }
+
+  private void publishList(List<X509Certificate> retiredAuthorities) throws IOException {
+    List<String> unconfirmedNodes =
+        RevocationPublisher.publishList(config, List.of(), retiredAuthorities).unconfirmedNodes();
+    if (!unconfirmedNodes.isEmpty()) {
+      throw new ClusterException(
+          "%s did not confirm the new authority's revocation list; start them, and repeat this command"
+              .formatted(String.join(", ", unconfirmedNodes)));
+    }
+  }
+
+  private void reissueCredentials(Predicate<Principal> isSelected)
+      throws IOException, GeneralSecurityException {
+    for (Map.Entry<Instant, List<Principal>> holders : groupOutdatedHolders().entrySet()) {
+      List<Principal> selected = holders.getValue().stream().filter(isSelected).toList();
+      if (!selected.isEmpty()) {
+        store.issueCredentials(
+            selected, config.spec(), Duration.between(Instant.now(), holders.getKey()));
+      }
+    }
+  }
+
+  private Optional<String> describeOutdatedClients() throws IOException {
+    if (locksOutClients) {
+      return Optional.empty();
+    }
+    Set<String> holders =
+        new OutdatedClientFinder(config)
+            .listClients(store.readAuthority().credential().certificate());
+    return holders.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "%d clients have used the previous authority's credentials in the last %d minutes (%s%s)"
+                .formatted(
+                    holders.size(),
+                    RecentClients.RETENTION.toMinutes(),
+                    holders.stream().limit(MAX_NAMED_CLIENTS).collect(Collectors.joining(", ")),
+                    holders.size() > MAX_NAMED_CLIENTS ? ", ..." : ""));
   }
 
   /** Writes the authority's file last, because that file records the completion of the step. */

@@ -10,6 +10,7 @@ import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Credential;
 import io.tallystream.runtime.security.RevocationList;
 import java.io.IOException;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +33,43 @@ public final class RevocationPublisher {
   /** Signs a list that also revokes {@code principals}, and uploads it to every node. */
   public static Result revokePrincipals(ClusterConfig config, List<Principal> principals)
       throws IOException {
+    return publishList(config, principals, List.of());
+  }
+
+  /**
+   * Revokes the credential of a node that has left the cluster, if this directory has the
+   * authority. Returns what remains for the operator to do.
+   */
+  public static Optional<String> revokeRemovedNode(ClusterConfig config, Principal removed)
+      throws IOException {
+    CredentialStore store = config.getCredentialStore();
+    if (!store.hasAuthority()) {
+      return Optional.of(
+          "The credential of %s is still valid. In the directory that has authority.pem, run: tally credentials revoke --node %s"
+              .formatted(removed.name(), removed.name()));
+    }
+    store.recordRemoval(removed);
+    List<String> unconfirmedNodes =
+        revokePrincipals(config, List.of(removed)).unconfirmedNodes().stream()
+            .filter(name -> !name.equals(removed.name()))
+            .toList();
+    return unconfirmedNodes.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "The credential of %s is revoked. %s did not confirm that, and will fetch the list from the other nodes."
+                .formatted(removed.name(), String.join(", ", unconfirmedNodes)));
+  }
+
+  /** Like {@link #revokePrincipals}, and also retires {@code retiredAuthorities}. */
+  static Result publishList(
+      ClusterConfig config, List<Principal> principals, List<X509Certificate> retiredAuthorities)
+      throws IOException {
     boolean adopted = adoptClusterLists(config);
-    RevocationList list = signList(config, principals);
+    RevocationList list = signList(config, principals, retiredAuthorities);
     // In an old copy of the directory, only the administrator's replacement can read the nodes'
     // lists.
     if (!adopted && adoptClusterLists(config)) {
-      list = signList(config, principals);
+      list = signList(config, principals, retiredAuthorities);
     }
     List<NodeSpec> nodes = config.spec().nodes();
     List<CompletableFuture<Optional<Response>>> uploads =
@@ -53,10 +85,11 @@ public final class RevocationPublisher {
     return new Result(list.getVersion(), unconfirmedNodes);
   }
 
-  private static RevocationList signList(ClusterConfig config, List<Principal> principals)
+  private static RevocationList signList(
+      ClusterConfig config, List<Principal> principals, List<X509Certificate> retiredAuthorities)
       throws IOException {
     CredentialStore store = config.getCredentialStore();
-    RevocationList list = store.revokePrincipals(principals);
+    RevocationList list = store.extendList(principals, retiredAuthorities);
     if (principals.contains(ADMINISTRATOR)) {
       // Nodes accept the replacement under both the old and the new list.
       store.issueCredentials(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
+import io.tallystream.cluster.admin.credentials.RevocationPublisher;
 import io.tallystream.cluster.admin.credentials.SecureClusterSetup;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ConfigLock;
@@ -195,7 +196,7 @@ public final class ClusterResizer {
             onProgress.accept("Waiting until every shard is current on the other ledger nodes.");
           }
         });
-    deleteNode(cluster, name, onProgress);
+    deleteNode(cluster, new Principal(Principal.Kind.LEDGER, name), onProgress);
   }
 
   /**
@@ -222,17 +223,21 @@ public final class ClusterResizer {
             listWaitReasons(cluster.getStatus(), name).stream()
                 .filter(reportedReasons::add)
                 .forEach(onProgress));
-    deleteNode(cluster, name, onProgress);
+    deleteNode(cluster, new Principal(Principal.Kind.WORKER, name), onProgress);
   }
 
-  private static void deleteNode(LocalCluster cluster, String name, Consumer<String> onProgress)
-      throws IOException {
+  private static void deleteNode(
+      LocalCluster cluster, Principal removed, Consumer<String> onProgress) throws IOException {
     ClusterConfig config = cluster.getConfig();
+    String name = removed.name();
     if (config.spec().findNode(name).isPresent()) {
       cluster.stopNode(name);
       if (!NodeEntries.deleteEntry(config.file(), name)) {
         onProgress.accept("Delete the entry of %s from %s by hand.".formatted(name, config.file()));
       }
+    }
+    if (config.credentialsDirectory() != null) {
+      RevocationPublisher.revokeRemovedNode(config, removed).ifPresent(onProgress);
     }
   }
 
