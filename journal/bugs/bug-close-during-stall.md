@@ -15,3 +15,5 @@ Giving the stalled batches the new code with their earlier bound was not chosen.
 The cost: a close delays planning until the planned batches are committed, and at most for the command's `--timeout`. A close that release 0.4 has already planned behind a stalled batch still blocks the repair.
 
 Tests: `CommandValidatorTest.marksUpgradeThatRaisesABoundAsClose`, `LeaderCommandsTest.upgradeRepairsFailedBatchWhileACloseIsRetried` and `regressions/close_behind_stalled_batch.py`.
+
+Only `period close` marked a close in release 0.4, and it accepts only the built-in jobs, so that remainder needs a stalled batch of a built-in job. No such stall has been reproduced.

@@ -23,3 +23,5 @@ of the metadata log still ends at the last batch of 0.1.0, so nothing new is sto
 `regressions/flat_map_counts_of_first_release.py` opens a cluster that 0.1.0 wrote, and replaces the engine's expected failure: stored plans must replay with their old counts.
 
 **An absent key in a JAR built for 0.1** is no bug: a value range that includes 0 states the default, as [the manual](../../docs/job-api.md#lookup-tables) says. On a real cluster, a JAR compiled against 0.1.0 joined an absent key as 0 with the range 0 to 100, and rejected it as `lookup_key_absent` with 1 to 100.
+
+**A key without output** that a release before 0.4.0 evicted (`FinalTotalsTest.billsOnlyTheIncreaseOfACounterThatWasEvictedWithoutOutput`) cannot be fixed. It left no row in the ledger and no tombstone, so the stored data equals that of a cluster that never had the key. The same record must then count in full in one cluster, and only with its increase in the other.

@@ -17,3 +17,12 @@ A restart whose counters pass the old ones between two updates looks exactly lik
 The cost is the account id in each session's state and in each forwarded row. Sessions are now partitioned by subscriber, for which the job API has `partitionByFirstField`.
 
 Tests: `SessionTotalsJobTest`, `SessionTotalsVersion1Test` (expected to fail for the cases that a cluster of release 0.4 keeps), `regressions/session_correction_bills_counter_again.py` and `regressions/rating_group_change_bills_counter_again.py`.
+
+## What stays open
+
+| Case | Attempt or argument |
+|---|---|
+| A restart passes the old counters between two updates, or arrives first with a future time. | The input equals that of a valid session, which must be billed, so no fix is possible. |
+| The update that shows a restart arrives after four later ones. | An update between two others is valid only if its counters are between theirs, so an exact check needs every update of the session, and no bounded state suffices. An attempt rejected each update that precedes the four stored ones with lower counters. It reported the restart, but rejected valid delayed updates in `orderOfUpdatesAndAccountChangesLeavesNoNegativeRowAndTheSameMonths`, and was not kept. |
+| State version 1: another rating group, or moved usage | The counters of one session are in several partitions, and no state names the account that was billed. That information is lost for running sessions. An upgrade to version 2 is refused, since it changes the key (`clusterWithoutStateVersionKeepsItsSessionKey`). |
+| State version 1: a restart that arrives out of order | A stricter check would change the rejects of published batches in a replay, because a job cannot see the plan version. A new job version with that check is possible, and was not built. |

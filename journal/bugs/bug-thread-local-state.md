@@ -8,6 +8,10 @@ A second such test kept the set in a subclass of `ThreadLocal`, which passed, be
 
 Giving each task a fresh `ThreadLocal` was not chosen: the job would charge the fee once per task, just as wrongly.
 
-The cost: new code that resets its buffer later, or only after use, is refused with the line and the remedy. Code that already runs is not checked again. State in a byte array or a library still passes; no analysis can find all of it.
+The cost: new code that resets its buffer later, or only after use, is refused with the line and the remedy. Code that already runs is not checked again.
 
-Tests: `DeterminismScannerTest.refusesStateInAThreadLocal`, `acceptsABufferInAThreadLocal` and `refusesStateInASubclassOfAJdkClass`. `refusesStateInAByteArrayOfAThreadLocal` and `refusesStateInALibraryObject` are expected to fail. `regressions/hidden_counter_publishes.py` keeps its counter in a byte array, and checks that each record of such a job has one outcome.
+The scan also refuses a compound assignment to the array that `get()` returns, and a void `add`, `put`, `remove`, `insert` or `append` on a shared object of a library. Both were accepted before.
+
+**Still open:** other state in a byte array or a library. An attempt that counted every array of a `ThreadLocal` and every instance call into a library as shared state refused all known cases, but also the valid buffer of `acceptsABufferInAThreadLocal`, and by its rule every call of an immutable library object. It was not kept. Whether a call's result depends on earlier calls is undecidable, so a scan must either accept some state or refuse some valid jobs.
+
+Tests: `DeterminismScannerTest.refusesStateInAThreadLocal`, `acceptsABufferInAThreadLocal`, `refusesStateInASubclassOfAJdkClass`, `refusesStateInAByteArrayOfAThreadLocal` and `refusesStateInALibraryObject`. `refusesStateInAWrappedByteArrayOfAThreadLocal` and `refusesStateInALibraryObjectWhoseMethodReturnsAValue` are expected to fail. `regressions/hidden_counter_publishes.py` keeps its counter in a byte array, and checks that each record of such a job has one outcome.

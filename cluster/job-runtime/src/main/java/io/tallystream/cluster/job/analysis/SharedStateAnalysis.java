@@ -49,6 +49,12 @@ final class SharedStateAnalysis extends MethodAnalysis {
               "java/lang/(Inheritable)?ThreadLocal\\.set",
               "java/util/(Arrays|Collections)\\.(fill|sort|reverse|rotate|swap|shuffle|addAll)",
               "java/lang/StringBu(ilder|ffer)\\.(append|insert|delete\\w*|set\\w+|replace|reverse)"));
+
+  /** The void methods of other libraries that are taken to change their receiver. */
+  private static final Pattern CHANGES_LIBRARY_OBJECT =
+      Pattern.compile(
+          "(?!java/|io/tallystream/api/).*\\.(add|put|remove|insert|append)([A-Z]\\w*)?");
+
   private static final Pattern RETURNS_CONTENT =
       Pattern.compile(
           "java/(util/.*|lang/Iterable)\\.(get|getOrDefault|getValue|computeIfAbsent|peek|keySet|values|entrySet)");
@@ -239,7 +245,7 @@ final class SharedStateAnalysis extends MethodAnalysis {
     }
     String name = owner + "." + call.name;
     String change = "calls %s on an object".formatted(name.replace('/', '.'));
-    if (CHANGES_FIRST_ARGUMENT.matcher(name).matches()) {
+    if (CHANGES_FIRST_ARGUMENT.matcher(name).matches() || changesLibraryObject(call, name)) {
       checkNotShared(call, receiver, change);
     } else if (!SHALLOW_COPY.equals(receiver)
         && CHANGES_ITERATED_COLLECTION.matcher(name).matches()) {
@@ -253,6 +259,13 @@ final class SharedStateAnalysis extends MethodAnalysis {
     }
     return markIfShared(
         result, RETURNS_CONTENT.matcher(name).matches() || RETURNS_ELEMENT.matcher(name).matches());
+  }
+
+  private boolean changesLibraryObject(MethodInsnNode call, String name) {
+    return call.getOpcode() != Opcodes.INVOKESTATIC
+        && Type.getReturnType(call.desc).equals(Type.VOID_TYPE)
+        && CHANGES_LIBRARY_OBJECT.matcher(name).matches()
+        && graph.listCallees(call).isEmpty();
   }
 
   /** A function's captures are all shared; its other parameters only if a caller's argument is. */

@@ -31,7 +31,7 @@ final class ThreadLocalBuffers {
     AbstractInsnNode next = findNextInstruction(get);
     if (next instanceof TypeInsnNode cast && cast.getOpcode() == Opcodes.CHECKCAST) {
       if (BUFFER_ARRAY_TYPES.contains(cast.desc)) {
-        return true;
+        return !isCompoundAssignment(findNextInstruction(cast));
       }
       next = findNextInstruction(cast);
     }
@@ -43,6 +43,16 @@ final class ThreadLocalBuffers {
           && isReset(findNextInstruction(load));
     }
     return isReset(next);
+  }
+
+  /** Returns whether {@code index} starts an expression such as {@code array[0]++}. */
+  private static boolean isCompoundAssignment(@Nullable AbstractInsnNode index) {
+    AbstractInsnNode next = findNextInstruction(index);
+    // The opcodes up to ILOAD push a constant or an int variable.
+    return index != null
+        && index.getOpcode() <= Opcodes.ILOAD
+        && next != null
+        && next.getOpcode() == Opcodes.DUP2;
   }
 
   /** Returns whether the instructions from {@code start} reset the object on the stack. */

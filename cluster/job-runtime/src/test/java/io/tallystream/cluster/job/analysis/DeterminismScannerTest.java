@@ -1,5 +1,7 @@
 package io.tallystream.cluster.job.analysis;
 
+import org.objectweb.asm.ClassWriter;
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -1264,10 +1266,10 @@ class DeterminismScannerTest {
         });
   }
 
-  /** Expected to fail; see the known issues in README.md. */
   @Test
   void refusesStateInAByteArrayOfAThreadLocal() {
-    assertHiddenStateIsRefused(
+    assertRefusedAsNewCode(
+        "shared between calls",
         new FilterJob() {
           private static final ThreadLocal<byte[]> COUNT =
               ThreadLocal.withInitial(() -> new byte[1]);
@@ -1279,10 +1281,10 @@ class DeterminismScannerTest {
         });
   }
 
-  /** Expected to fail; see the known issues in README.md. */
   @Test
   void refusesStateInALibraryObject() {
-    assertHiddenStateIsRefused(
+    assertRefusedAsNewCode(
+        "shared between calls",
         new FilterJob() {
           private static final InsnList CALLS = new InsnList();
 
@@ -1290,6 +1292,36 @@ class DeterminismScannerTest {
           boolean keepRow(Row row) {
             CALLS.add(new LabelNode());
             return CALLS.size() > 7;
+          }
+        });
+  }
+
+  /** Expected to fail; see the known issues in README.md. */
+  @Test
+  void refusesStateInAWrappedByteArrayOfAThreadLocal() {
+    assertHiddenStateIsRefused(
+        new FilterJob() {
+          private static final ThreadLocal<byte[]> COUNT =
+              ThreadLocal.withInitial(() -> new byte[Long.BYTES]);
+
+          @Override
+          boolean keepRow(Row row) {
+            ByteBuffer count = ByteBuffer.wrap(COUNT.get());
+            return count.putLong(0, count.getLong(0) + 1).getLong(0) > 7;
+          }
+        });
+  }
+
+  /** Expected to fail; see the known issues in README.md. */
+  @Test
+  void refusesStateInALibraryObjectWhoseMethodReturnsAValue() {
+    assertHiddenStateIsRefused(
+        new FilterJob() {
+          private static final ClassWriter CONSTANTS = new ClassWriter(0);
+
+          @Override
+          boolean keepRow(Row row) {
+            return CONSTANTS.newConst(row.getLong(KEY)) > 7;
           }
         });
   }
