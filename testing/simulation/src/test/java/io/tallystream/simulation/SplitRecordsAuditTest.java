@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tallystream.api.data.PartialRejects;
 import io.tallystream.http.HttpResponse;
+import io.tallystream.protocol.CompletionIds;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.cluster.HttpExchange;
 import io.tallystream.simulation.model.SharedChargesModel;
@@ -50,8 +51,15 @@ class SplitRecordsAuditTest extends ScenarioTestBase {
               reject.get("site_id").asLong(),
               reject.get("rejected_stream_id").asLong(),
               reject.get("rejected_sequence").asLong());
-      assertThat(reject.get("stream_id").asLong() == id.streamId())
-          .as("%s keeps its id", reject)
+      long streamId = reject.get("stream_id").asLong();
+      String reason = reject.get("reason").asText();
+      int missedCount =
+          PartialRejects.isPart(reason) ? 0 : PartialRejects.parseMissedWindowCount(reason);
+      assertThat(CompletionIds.getWindowCount(streamId))
+          .as("%s is completed in its missed windows", reject)
+          .isEqualTo(missedCount);
+      assertThat(streamId == id.streamId() || missedCount > 0)
+          .as("%s keeps its id or is a completion", reject)
           .isEqualTo(charges.getCountedIds().contains(id));
       rejectedIds.add(id);
     }
