@@ -8,7 +8,8 @@
 | `records reverse --file` refused the sent file, and accepted one with the rounded values. | It compared the file with the sum that had replaced the input's column. | The replay keeps a copy of each replaced input, which the command compares. |
 | `jq` rounded a printed id, which then named another record. | Only exports of rejects quoted large integers. | Every JSON row with a record id quotes its large parts. |
 
-**Not chosen.** To credit a job with such a key, a reversal needs a column for each of the two values, which is a new format of the command. The refusal loses nothing, and the export keeps both.
+**Jobs with such a key** were at first refused by `records get` and `reverse`. Their lookups and reversal commands now have a column for each of the two values, which the command sends only from feature level 5.
+`regressions/key_named_site_id_blocks_reversal.py` shows it. The refusal stays for Parquet files of release 0.4.0, which lack the id, and for a job whose first version kept the id in that key.
 
 **Tests.** `StoredColumnsTest`, `RowWriterTest` and `regressions/reversal_compares_file_with_terms.py`.
 

@@ -75,7 +75,7 @@ final class BilledRecordCollector {
     firstRowsByRange.add(inputs.getRowCount());
   }
 
-  void addReversal(Columns reversals, int row) {
+  void addReversal(Columns reversals, Columns ids, int row) {
     int targetRow = records.addRows(1);
     int firstCopyField = layout.getBatchFieldIndex();
     for (int field = 0; field < reversals.getSchema().getFieldCount(); field++) {
@@ -85,7 +85,7 @@ final class BilledRecordCollector {
     // Of the copied fields, a reversal has only the id.
     for (int index = 0; index < copiedFields.length; index++) {
       if (copiedFields[index] < JobSchemas.RECORD_ID_FIELDS.size()) {
-        records.copyCell(firstCopyField + index, targetRow, reversals, copiedFields[index], row);
+        records.copyCell(firstCopyField + index, targetRow, ids, copiedFields[index], row);
       } else {
         records.setLong(firstCopyField + index, targetRow, 0);
       }

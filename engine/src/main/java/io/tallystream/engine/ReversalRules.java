@@ -30,9 +30,12 @@ public final class ReversalRules {
   /** Throws {@link MalformedDataException} unless every worker can apply {@code command}. */
   public static void checkCommand(ControlCommand command, Pipeline pipeline) {
     checkReversible(pipeline);
-    BilledLayout layout = new BilledLayout(pipeline);
-    Schema schema = layout.getSchema();
     Columns records = ReversalCommands.decodeRecords(ReversalCommands.parseReversal(command));
+    BilledLayout layout = new BilledLayout(pipeline);
+    if (records.getSchema().getFieldCount() > layout.getSchema().getFieldCount()) {
+      layout = layout.separateIds();
+    }
+    Schema schema = layout.getSchema();
     if (!describeColumns(records.getSchema()).equals(describeColumns(schema))) {
       throw new MalformedDataException(
           "a reversal must have the columns " + describeColumns(schema));

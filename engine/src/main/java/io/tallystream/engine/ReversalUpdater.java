@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ReversalUpdater {
   /** The reversals of a batch, as billed records and as output rows with the original amounts. */
   private record DecodedReversals(
-      BatchHeader header, Columns records, Columns outputs, int[] partitions) {}
+      BatchHeader header, Columns records, Columns ids, Columns outputs, int[] partitions) {}
 
   private final Program program;
   private final Pipeline pipeline;
@@ -59,7 +60,7 @@ final class ReversalUpdater {
           && subtractRow(state, reversals.outputs(), row, context)) {
         changed = true;
         if (state.billedRecords != null) {
-          state.billedRecords.addReversal(reversals.records(), row);
+          state.billedRecords.addReversal(reversals.records(), reversals.ids(), row);
         }
       }
     }
@@ -68,8 +69,9 @@ final class ReversalUpdater {
 
   private DecodedReversals decodeReversals(OperatorContext context) {
     Columns records = new Columns(billedLayout.getSchema(), 0);
+    Columns ids = new Columns(new Schema(JobSchemas.RECORD_ID_FIELDS), 0);
     ReversalCommands.listReversals(context.getHeader())
-        .forEach(reversal -> appendOriginals(reversal, records));
+        .forEach(reversal -> appendOriginals(reversal, records, ids));
     int[] outputFields = Program.getFieldIndexes(records.getSchema(), outputSchema.fields());
     Columns outputs = new Columns(outputSchema, 0);
     RowBatch.appendProjection(records, outputFields, outputs);
@@ -88,20 +90,37 @@ final class ReversalUpdater {
       records.setLong(billedLayout.getSignFieldIndex(), row, -1);
       partitions[row] = program.schemas.getPartition(outputs, row, program.partitionCount);
     }
-    return new DecodedReversals(context.getHeader(), records, outputs, partitions);
+    return new DecodedReversals(context.getHeader(), records, ids, outputs, partitions);
   }
 
-  /** Matches columns by name. A field that {@code reversal} lacks stays 0 or empty. */
-  private static void appendOriginals(Reversal reversal, Columns target) {
+  /** Matches columns by name. A field that {@code reversal} lacks stays 0 or empty. A separate output replaces the id field of its name. */
+  private void appendOriginals(Reversal reversal, Columns target, Columns ids) {
     Columns source = ReversalCommands.decodeRecords(reversal);
-    int[] targetFields = Program.getFieldIndexes(target.getSchema(), source.getSchema().fields());
+    BilledLayout separateLayout = billedLayout.separateIds();
+    int[] targetFields =
+        source.getSchema().fields().stream()
+            .map(field -> separateLayout.findOutputName(field.name()))
+            .mapToInt(target.getSchema()::getFieldIndex)
+            .toArray();
+    boolean[] isReplaced = new boolean[targetFields.length];
+    for (int field = ids.getSchema().getFieldCount(); field < targetFields.length; field++) {
+      if (targetFields[field] < ids.getSchema().getFieldCount()) {
+        isReplaced[targetFields[field]] = true;
+      }
+    }
     BitSet repeatedRows = ReversalCommands.getRepeatedRows(reversal);
     for (int row = repeatedRows.nextClearBit(0);
         row < source.getRowCount();
         row = repeatedRows.nextClearBit(row + 1)) {
       int targetRow = target.addRows(1);
       for (int field = 0; field < targetFields.length; field++) {
-        target.copyCell(targetFields[field], targetRow, source, field, row);
+        if (!isReplaced[field]) {
+          target.copyCell(targetFields[field], targetRow, source, field, row);
+        }
+      }
+      ids.addRows(1);
+      for (int field = 0; field < ids.getSchema().getFieldCount(); field++) {
+        ids.setLong(field, targetRow, source.getLong(field, row));
       }
     }
   }

@@ -29,6 +29,10 @@ public final class StoredColumns {
   private static final int TRAILING_FIELD_COUNT = 2;
 
   private final BilledLayout layout;
+
+  /** That of {@link #convertRecords}, which may have separate ids. */
+  private final BilledLayout readerLayout;
+
   private final Pipeline pipeline;
 
   /** The id, and then the input fields. */
@@ -36,12 +40,28 @@ public final class StoredColumns {
 
   /** A reader's {@code layout} has version 0 of the job, and the latest input fields. */
   public StoredColumns(BilledLayout layout) {
-    this.layout = layout;
+    this.layout = layout.mergeIds();
+    readerLayout = layout;
     pipeline = layout.getPipeline();
     sourceFields =
         Stream.concat(
                 JobSchemas.RECORD_ID_FIELDS.stream(), layout.getInputSchema().fields().stream())
             .toList();
+  }
+
+  /** Returns {@code layout}, with separate ids if an output of the job may differ from the id. */
+  public static BilledLayout selectReaderLayout(BilledLayout layout) {
+    StoredColumns columns = new StoredColumns(layout);
+    return IntStream.range(0, ID_FIELD_COUNT).filter(columns::isOutput).anyMatch(columns::mayDiffer)
+        ? layout.separateIds()
+        : layout;
+  }
+
+  /** Returns the columns of stored {@code rows} that hold the site id, stream id and sequence. */
+  public int[] findIdColumns(Columns rows) {
+    return IntStream.range(0, ID_FIELD_COUNT)
+        .map(field -> Math.max(field, findColumn(rows, getCopyField(field).name())))
+        .toArray();
   }
 
   /**
@@ -88,17 +108,22 @@ public final class StoredColumns {
    */
   public Columns convertRecords(Columns rows) {
     checkIds(rows);
-    Schema schema = layout.getSchema();
+    Schema schema = readerLayout.getSchema();
+    int[] idColumns = findIdColumns(rows);
     if (rows.getSchema().equals(schema)) {
       return rows;
     }
     Columns converted = new Columns(schema, rows.getRowCount());
     converted.addRows(rows.getRowCount());
     for (int field = 0; field < schema.getFieldCount(); field++) {
-      int sourceField =
-          field < layout.getBatchFieldIndex()
-              ? findColumn(rows, schema.getField(field).name())
-              : rows.getSchema().getFieldCount() - schema.getFieldCount() + field;
+      int sourceField;
+      if (field < ID_FIELD_COUNT) {
+        sourceField = idColumns[field];
+      } else if (field < readerLayout.getBatchFieldIndex()) {
+        sourceField = findColumn(rows, readerLayout.findOutputName(schema.getField(field).name()));
+      } else {
+        sourceField = rows.getSchema().getFieldCount() - schema.getFieldCount() + field;
+      }
       if (sourceField >= 0) {
         RowBatch.copyColumn(rows, sourceField, converted, field, 0, rows.getRowCount());
       }
@@ -137,8 +162,8 @@ public final class StoredColumns {
   }
 
   /**
-   * Throws {@link MalformedDataException} if an output field has replaced a part of a record's id.
-   * A reversal has one column for both values, so it would name another record or another key.
+   * Throws {@link MalformedDataException} if an output field has replaced a part of a record's id,
+   * and either the rows or the reader's layout have only one column for both values.
    */
   public void checkIds(Columns rows) {
     for (int index = 0; index < ID_FIELD_COUNT && rows.getRowCount() > 0; index++) {
@@ -147,11 +172,11 @@ public final class StoredColumns {
       boolean isReplaced =
           copyField < 0
               ? isOutput(field) && !readsIds()
-              : IntStream.range(0, rows.getRowCount())
+              : !readerLayout.hasSeparateIds() && IntStream.range(0, rows.getRowCount())
                   .anyMatch(row -> rows.getLong(field, row) != rows.getLong(copyField, row));
       if (isReplaced) {
         throw new MalformedDataException(
-            "the job's output field %s replaces that part of the record id, so its records cannot be listed or reversed"
+            "the job's output field %s replaces that part of the record id, and the Parquet file or the first job version has no column for both, so its records cannot be listed or reversed"
                 .formatted(sourceFields.get(field).name()));
       }
     }
@@ -167,9 +192,7 @@ public final class StoredColumns {
   }
 
   private boolean isOutput(int index) {
-    String name = sourceFields.get(index).name();
-    return findSum(name).isPresent()
-        || pipeline.keyFields().stream().anyMatch(field -> field.name().equals(name));
+    return layout.isOutput(sourceFields.get(index).name());
   }
 
   /** Returns whether the output field with the name of a source field may have another value. */

@@ -66,7 +66,7 @@ class StoredColumnsTest {
   }
 
   @Test
-  void refusesAKeyThatReplacesTheId() {
+  void needsTwoColumnsForAKeyThatReplacesTheId() {
     Pipeline pipeline =
         INPUT
             .withLong(JobSchemas.SITE_ID, row -> row.getLong(ACCOUNT) / 10)
@@ -81,6 +81,11 @@ class StoredColumnsTest {
       assertThatThrownBy(() -> createColumns(pipeline).convertRecords(rows))
           .hasMessageContaining("output field site_id replaces");
     }
+    StoredColumns reader =
+        new StoredColumns(StoredColumns.selectReaderLayout(new BilledLayout(pipeline)));
+    assertThat(formatRow(reader.convertRecords(stored)))
+        .isEqualTo(ID + "account=20 amount=1234 site_id__output=2 batch=1 sign=1");
+    assertThatThrownBy(() -> reader.convertRecords(withoutCopy)).hasMessageContaining("replaces");
   }
 
   @Test

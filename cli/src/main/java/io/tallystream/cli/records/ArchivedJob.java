@@ -1,5 +1,6 @@
 package io.tallystream.cli.records;
 
+import io.tallystream.engine.StoredColumns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.archive.records.RecordFinder;
@@ -106,7 +107,7 @@ public record ArchivedJob(ObjectStore store, CompiledJob job, Pipeline pipeline,
   }
 
   public BilledLayout createLayout() {
-    return new BilledLayout(pipeline, inputSchema);
+    return StoredColumns.selectReaderLayout(new BilledLayout(pipeline, inputSchema));
   }
 
   public RecordFinder createFinder() {

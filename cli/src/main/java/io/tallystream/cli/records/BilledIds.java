@@ -31,6 +31,8 @@ public final class BilledIds {
   private final RecordIdSet multiRowIds = new RecordIdSet();
   private final RecordFinder.Coverage coverage;
 
+  private boolean hasDifferingOutputs;
+
   /** Null once there are too many. */
   private @Nullable Columns retainedOriginals;
 
@@ -90,6 +92,11 @@ public final class BilledIds {
     return multiRowIds.subtractIds(reversedIds);
   }
 
+  /** Returns whether a record's output field differs from the part of its id with that name. */
+  boolean hasDifferingOutputs() {
+    return hasDifferingOutputs;
+  }
+
   /** Passes on the originals of {@code ids} that were billed after {@code afterBatch}. */
   void visitOriginals(RecordIdSet ids, long afterBatch, Consumer<Columns> consumer)
       throws IOException {
@@ -113,6 +120,7 @@ public final class BilledIds {
   }
 
   private void addRecords(Columns records, Pipeline pipeline) {
+    hasDifferingOutputs |= layout.hasDifferingOutputs(records);
     Optional<KeyBound> bound = pipeline.keyBound();
     int boundField =
         bound

@@ -1,5 +1,6 @@
 package io.tallystream.cli.records;
 
+import io.tallystream.protocol.sources.SourceStore;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
@@ -28,6 +29,9 @@ import java.util.function.Consumer;
 public final class RecordReverser {
   /** An upper bound on the encoded size of a cell, without its text. */
   private static final int MAX_CELL_BYTES = 10;
+
+  /** The first feature level at which a reversal may have separate columns for ids and outputs. */
+  private static final int SEPARATE_IDS_LEVEL = 5;
 
   /**
    * What became of the requested records.
@@ -87,12 +91,14 @@ public final class RecordReverser {
   private final ArchivedJob archive;
   private final ClusterConfig config;
   private final Duration timeout;
+  private final SourceStore registry;
   private final JobClient client;
   private final LoadedJob currentJob;
   private long versionNumber;
 
   /** Throws {@link MalformedDataException} unless the job's current version allows reversals. */
-  public RecordReverser(ArchivedJob archive, ClusterConfig config, Duration timeout) {
+  public RecordReverser(ArchivedJob archive, ClusterConfig config, Duration timeout, SourceStore registry) {
+    this.registry = registry;
     this.archive = archive;
     this.config = config;
     this.timeout = timeout;
@@ -131,6 +137,11 @@ public final class RecordReverser {
     BilledIds found =
         new BilledIds(
             archive, currentJob.pipeline(), selection.listIds(), batch, selection::checkOriginals);
+    if (found.hasDifferingOutputs() && registry.readFeatureLevel() < SEPARATE_IDS_LEVEL) {
+      throw new MalformedDataException(
+          "an output field of the job has the name of an id field, so a reversal needs feature_level=%d; run 'tally cluster finalize-upgrade' (nothing was reversed)"
+              .formatted(SEPARATE_IDS_LEVEL));
+    }
     // The planner would apply only the first row of an id.
     List<RecordIdSet.Range> multiRowIds = found.listMultiRowIds().listRanges();
     if (!multiRowIds.isEmpty()) {
@@ -219,7 +230,7 @@ public final class RecordReverser {
       try {
         client.submitCommand(
             ReversalCommands.createCommand(
-                UUID.randomUUID().toString(), chunk, versionNumber, unreversedBatch));
+                UUID.randomUUID().toString(), archive.createLayout().dropEqualOutputs(chunk), versionNumber, unreversedBatch));
         chunk.clear();
       } catch (ClusterException failure) {
         // The leader refuses a command for an earlier version, as after a concurrent period close.

@@ -433,7 +433,7 @@ public final class SendCommand implements Callable<Integer> {
             timeout,
             registry,
             ids,
-            new RecordReverser(archive, config, timeout),
+            new RecordReverser(archive, config, timeout, registry),
             command.commandLine().getErr()::println),
         new FileReplacement.Request(
             Objects.requireNonNull(sourceName), billedRowCount != null, allowsRejects),

@@ -1,5 +1,8 @@
 package io.tallystream.archive.records;
 
+import io.tallystream.api.job.Pipeline;
+import io.tallystream.engine.BilledLayout;
+import io.tallystream.engine.StoredColumns;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
@@ -35,6 +38,7 @@ public final class ParquetExporter {
   private final RecordFiles files;
   private final ArchiveReplay replay;
   private final String sortFieldName;
+  private final StoredColumns storedColumns;
   private final long maxBufferBytes;
   private Columns buffer = new Columns(Schema.of(), 0);
   private RecordIdSet bufferedIds = new RecordIdSet();
@@ -58,7 +62,9 @@ public final class ParquetExporter {
     exportedEnd = RecordFiles.getEnd(entries);
     bufferedEnd = exportedEnd;
     replay = new ArchiveReplay(store, job, OptionalInt.empty(), exportedEnd);
-    sortFieldName = new BatchItemizer(job).getInitialPipeline().keyFields().get(0).name();
+    Pipeline pipeline = new BatchItemizer(job).getInitialPipeline();
+    storedColumns = new StoredColumns(new BilledLayout(pipeline));
+    sortFieldName = pipeline.keyFields().get(0).name();
   }
 
   /** Returns the last batch that is in a file. */
@@ -155,12 +161,13 @@ public final class ParquetExporter {
       buffer = new Columns(records.getSchema(), 0);
     }
     RowBatch.appendProjection(records, IntStream.range(0, fieldCount).toArray(), buffer);
+    int[] idColumns = storedColumns.findIdColumns(records);
     // A partition's reversals come first, and no plan lists their ids as accepted.
     for (int row = 0;
         row < records.getRowCount() && records.getLong(fieldCount - 1, row) < 0;
         row++) {
       bufferedIds.addIds(
-          StreamKey.fromRow(records, row), records.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1);
+          new StreamKey(records.getLong(idColumns[0], row), records.getLong(idColumns[1], row)), records.getLong(idColumns[RecordIdSet.SEQUENCE_FIELD], row), 1);
     }
   }
 

@@ -49,6 +49,7 @@ public final class RecordFinder {
   private final CompiledJob job;
   private final Pipeline pipeline;
   private final StoredColumns storedColumns;
+  private final BilledLayout layout;
   private final Schema schema;
 
   /** {@code pipeline} is any version of {@code job}, and the results have {@code layout}. */
@@ -57,6 +58,7 @@ public final class RecordFinder {
     this.job = job;
     this.pipeline = pipeline;
     storedColumns = new StoredColumns(layout);
+    this.layout = layout;
     schema = layout.getSchema();
   }
 
@@ -74,7 +76,7 @@ public final class RecordFinder {
     int[] fields =
         key.getSchema().fields().stream()
             .map(Field::name)
-            .mapToInt(schema::getFieldIndex)
+            .mapToInt(layout::getOutputFieldIndex)
             .toArray();
     RowPredicate hasKey = (rows, row) -> hasKey(rows, row, fields, key);
     List<RecordFiles.Entry> entries = new RecordFiles(store).listFiles();
@@ -169,11 +171,12 @@ public final class RecordFinder {
     return new Coverage(acceptedIds, missingBatches);
   }
 
-  private static void visitMatches(Columns rows, RecordIdSet ids, Consumer<Columns> consumer) {
+  private void visitMatches(Columns rows, RecordIdSet ids, Consumer<Columns> consumer) {
+    int[] idColumns = storedColumns.findIdColumns(rows);
     Columns page = new Columns(rows.getSchema(), 0);
     for (int row = 0; row < rows.getRowCount(); row++) {
       if (ids.containsId(
-          StreamKey.fromRow(rows, row), rows.getLong(RecordIdSet.SEQUENCE_FIELD, row))) {
+          new StreamKey(rows.getLong(idColumns[0], row), rows.getLong(idColumns[1], row)), rows.getLong(idColumns[RecordIdSet.SEQUENCE_FIELD], row))) {
         page.appendRow(rows, row);
       }
       if (page.getRowCount() == PAGE_ROW_COUNT

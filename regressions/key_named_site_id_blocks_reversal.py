@@ -1,0 +1,27 @@
+"""A job computes a key field named `site_id`. `records get` and `records reverse` must use the key and the id apart, in a replay and in Parquet files.
+
+--control names the key `cell_site`."""
+from credits_support import list_records, start_cluster
+from harness import IS_CONTROL, format_job_configuration, report_result, run_isolated, write_file
+
+KEY_NAME = "cell_site" if IS_CONTROL else "site_id"
+HEADER = "site_id,stream_id,sequence,cell,amount\n"
+
+
+def run_case(work_directory):
+    cluster = start_cluster(work_directory, format_job_configuration(work_directory, "SiteTotalsJob", key_name=KEY_NAME))
+    cluster.post_records(HEADER + "1,1,0,20,1\n2,1,0,10,1000\n3,1,0,20,50\n")
+    cluster.require_outcomes(3)
+    exit_codes = [cluster.run_tally("records", "export").returncode, cluster.run_tally("records", "reverse", "1", "1", "0").returncode]
+    exit_codes.append(cluster.run_tally("records", "export").returncode)
+    repetition = cluster.run_tally("records", "reverse", "1", "1", "0")
+    write_file(f"{work_directory}/usage.csv", HEADER + "3,1,0,20,50\n")
+    exit_codes.append(cluster.run_tally("records", "reverse", "--file", f"{work_directory}/usage.csv").returncode)
+    actual = {"exit_codes": exit_codes, "was_reversed": "1 reversed before" in repetition.stdout,
+              "totals": {int(row[KEY_NAME]): int(row["amount"]) for row in cluster.read_rows("/v1/totals")},
+              "records": sorted((row["site_id"], row["amount"]) for row in list_records(cluster, "2")[1])}
+    expected = {"exit_codes": [0] * 4, "was_reversed": True, "totals": {1: 1000, 2: 0}, "records": [(1, -1), (1, 1), (3, -50), (3, 50)]}
+    return report_result(expected, actual, actual == expected)
+
+
+run_isolated(run_case)
