@@ -15,3 +15,16 @@
 - **Fix.** For the ids that a file states itself, `FileRejects` compares the ledger's stored rejects with the file's rows. Only the corrections of equal ones are reversed and closed, and at most 4,096 runs are closed.
 - **Tests.** `regressions/reversal_credits_correction_of_other_record.py`, `regressions/reversal_of_filtered_file_fills_registry.py`, `regressions/reversal_limits_closed_ids.py`.
 - **Cost.** One scan of the stored rejects. A correction whose reject is deleted must be reversed by its id. Above the limit, open rejects must be dismissed first. Closed ids are still never deleted.
+
+## A conflict that was billed with `--bill-anyway` stayed billed
+
+- **Found by** a model's reading of these fixes, and then reproduced.
+- **Symptom.** If the id's first record was a reject, the reversal left the conflict billed and exited with 0. If it was billed, the reversal was refused.
+- **Fix.** `FileRejects` takes the correction id of each stored conflict or unverified duplicate that has the file's values. If the cluster has accepted it, it is reversed, and a conflict's own id is left alone.
+- **Test.** `regressions/reversed_file_keeps_billed_conflict.py`.
+- **Not covered.** `send --replace` lacks the earlier file's values, and only the first of a file's rows with one id is compared.
+
+## Closed ids are never deleted
+
+An export of rejects can be sent at any later time, so no entry can be deleted safely, and their number must be limited. Above 4,096 runs, the corrections of dismissed rejects stay billable.
+That is open (`known-bugs/dismissed_rejects_of_reversed_file_are_billed.py`). Closing whole correction streams would also reject the corrections of other records, and storing every run filled the registry, as above.

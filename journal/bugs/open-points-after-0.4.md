@@ -9,7 +9,7 @@ Independent, model-run tests read each group of fixes and ran it on real process
 - The simulator sends no corrections, so it does not cover adjustment rows, and its `session-totals` has state version 1. Random runs have none of the faults behind the fixes of membership.
 - Four fixes of the ledger's heap have no test in the project: the limit on the index's deltas, the filter budget, the rebuild's buffer, and `audit reconcile` with many gaps.
 - Many new unit tests were not run without their fix. The script that first showed each bug failed before it.
-- `mismatched_spool_strands_records.py` can pass with nothing spooled; a paused worker would make it use `--unsent`. No test covers root's commands against another user's nodes of 0.4.0, which one script outside the project showed and then passed.
+- No test covers root's commands against another user's nodes of 0.4.0, which one script outside the project showed and then passed.
 - `lookups_of_closed_periods_exhaust_ledger_heap.py` does not fail in every run. The export of a large partition failed in one of three runs under heavy load, for an unknown reason.
 
 ## Suspicions from reading
@@ -17,9 +17,7 @@ Independent, model-run tests read each group of fixes and ran it on real process
 - A coordinator that is emptied together with a worker can learn an old membership from a cut-off coordinator, and the two then confirm it.
 - After a rollback of the coordinators, a cut-off side with one worker domain and its own ledger node may be missed by the leader's comparison.
 - A former PostgreSQL primary answers again for 5 s when its stepped clock re-enters the lease.
-- `records reverse --file` does not reverse a conflict that was billed with `--bill-anyway`. The entries that close a reversed file's ids are never deleted.
 - `deliver` ignores partitions that a recreated topic no longer has, and misses a loss if other writers refill the partition before its next check.
-- A spool does not query the acknowledged frames of a site that has a refused frame in the same file.
 
 ## Formats at level 4
 

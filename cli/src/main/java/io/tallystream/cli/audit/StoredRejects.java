@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /** Reads the open rejects, and the corrected and dismissed ones that the ledger still stores. */
 public record StoredRejects(ClusterConfig config, Duration timeout) {
-  /** Passes on pages of the export as of {@code batch} or later, which cover {@code ids}. */
+  /** Passes on pages of the export as of {@code batch} or later, which cover {@code ids}. Each row has the id of its correction. */
   public void visitPages(RecordIdSet ids, long batch, Consumer<Columns> consumer)
       throws IOException, InterruptedException {
     List<Long> siteIds = ids.listStreams().stream().map(StreamKey::siteId).distinct().toList();
@@ -22,7 +22,7 @@ public record StoredRejects(ClusterConfig config, Duration timeout) {
     ledger.waitUntilVisible(batch);
     String filter = siteIds.size() == 1 ? "&site_id=" + siteIds.get(0) : "";
     try (LedgerConnection.RowSource source =
-        ledger.openRows("/v1/rejects?include_closed=1" + filter)) {
+        ledger.openRows("/v1/rejects?include_closed=1&bill_anyway=1" + filter)) {
       for (Columns page = new Columns(source.schema(), 0); source.readPage(page); page.clear()) {
         consumer.accept(page);
       }

@@ -1,5 +1,11 @@
 package io.tallystream.cli.send;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import io.tallystream.protocol.site.IdRange;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.ledger.audit.RejectExport.AddedField;
@@ -20,12 +26,19 @@ final class FileRejects {
   private final RecordIdSet openMatchingIds = new RecordIdSet();
   private final RecordIdSet differingIds = new RecordIdSet();
 
+  /** The accepted corrections of those rows of the file that were rejected for a reused id. */
+  private final RecordIdSet conflictCorrectionIds = new RecordIdSet();
+
+  /** The ids of the conflicts among those rows, which belong to other records. */
+  private final RecordIdSet conflictIds = new RecordIdSet();
+
   FileRejects(RecordIdSet statedIds) {
     this.statedIds = statedIds;
   }
 
   /** Compares a page of the reject export with {@code file}. */
-  void addPage(Columns page, SentFile file) {
+  void addPage(Columns page, SentFile file, IdStore acceptedIds) {
+    Map<IdRange, Integer> rowsByCorrectionId = new HashMap<>();
     int reasonField = AddedField.BATCH.getIndex(page) - 1;
     boolean[] matches = file.compareRejects(page);
     for (int row = 0; row < page.getRowCount(); row++) {
@@ -33,8 +46,12 @@ final class FileRejects {
           new StreamKey(
               page.getLong(0, row), page.getLong(AddedField.STREAM_ID.getIndex(page), row));
       long sequence = page.getLong(AddedField.SEQUENCE.getIndex(page), row);
-      if (statedIds.containsId(stream, sequence)
-          && !CorrectionIds.isReusedId(page.getString(reasonField, row))) {
+      if (CorrectionIds.isReusedId(page.getString(reasonField, row))) {
+        if (matches[row]) {
+          rowsByCorrectionId.put(
+              new IdRange(stream.siteId(), page.getLong(1, row), page.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1), row);
+        }
+      } else if (statedIds.containsId(stream, sequence)) {
         (matches[row] ? matchingIds : differingIds).addIds(stream, sequence, 1);
         if (matches[row]
             && page.getString(AddedField.RESOLUTION.getIndex(page), row).equals("open")) {
@@ -42,6 +59,23 @@ final class FileRejects {
         }
       }
     }
+    for (IdRange id : acceptedIds.listAcceptedIds(List.copyOf(rowsByCorrectionId.keySet()))) {
+      int row = Objects.requireNonNull(rowsByCorrectionId.get(id));
+      conflictCorrectionIds.addIds(new StreamKey(id.siteId(), id.streamId()), id.firstSequence(), 1);
+      if (page.getString(reasonField, row).equals(JobSchemas.CONFLICT_REASON)) {
+        conflictIds.addIds(
+            new StreamKey(id.siteId(), page.getLong(AddedField.STREAM_ID.getIndex(page), row)),
+            page.getLong(AddedField.SEQUENCE.getIndex(page), row),
+            1);
+      }
+    }
+  }
+
+  /** Returns {@code fileIds}, with the ids under which {@code --bill-anyway} has billed rows. */
+  RecordIdSet replaceConflictIds(RecordIdSet fileIds) {
+    RecordIdSet ids = fileIds.subtractIds(conflictIds);
+    ids.addAll(conflictCorrectionIds);
+    return ids;
   }
 
   RecordIdSet getStatedIds() {
@@ -55,7 +89,7 @@ final class FileRejects {
 
   /** Returns the stated ids under which only another record is rejected. */
   RecordIdSet listForeignIds() {
-    return differingIds.subtractIds(matchingIds);
+    return differingIds.subtractIds(matchingIds).subtractIds(conflictIds);
   }
 
   /**

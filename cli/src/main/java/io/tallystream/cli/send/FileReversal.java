@@ -23,13 +23,13 @@ public record FileReversal(
     IdStore acceptedIds = new ClusterIdStore(config, new AcceptedIds(config, null), timeout);
     FileRejects rejects = new FileRejects(file.getIds().subtractIds(file.getAssignedIds()));
     new StoredRejects(config, timeout)
-        .visitPages(rejects.getStatedIds(), batch, page -> rejects.addPage(page, file));
+        .visitPages(file.getIds(), batch, page -> rejects.addPage(page, file, acceptedIds));
     if (countCorrections(rejects.listForeignIds(), acceptedIds) > 0) {
       throw new MalformedDataException(
           "a record with one of the file's ids was rejected with other values than the file has, and then corrected; see 'tally ledger rejects --include-closed' (nothing was reversed)");
     }
     FileIds ids =
-        new FileIds(registry, acceptedIds, file.getIds(), file.getAssignedIds(), rejects) {
+        new FileIds(registry, acceptedIds, rejects.replaceConflictIds(file.getIds()), file.getAssignedIds(), rejects) {
           @Override
           public void checkOriginals(Columns originals) {
             file.checkValues(selectRows(originals, file.getIds()));
