@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Sends records of EvolvingJob through a spool, and prints the count of those whose future has
- * completed. The arguments are HOST PORT SPOOL_DIRECTORY RECORD_COUNT APPENDED_FIELD...
+ * Sends records of EvolvingJob through a spool, prints a line for each whose future has
+ * completed, and last their count. The arguments are HOST PORT SPOOL_DIRECTORY RECORD_COUNT APPENDED_FIELD...
  */
 public final class FieldListSender {
   public static void main(String[] arguments) throws Exception {
@@ -38,6 +38,7 @@ public final class FieldListSender {
             new RecordBatch(schema)
                 .addRecord(Map.of("account", 1, "amount", 10, "note", "roaming"));
         client.sendRecords(client.assignIds(1, batch)).join();
+        System.out.println("stored");
         Thread.sleep(100);
       }
       client.flush(Duration.ofSeconds(20));

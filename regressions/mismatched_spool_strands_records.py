@@ -1,11 +1,13 @@
 """A client that has stopped for a schema mismatch goes on completing sends into its spool. No client and no command can then get those records out.
 
 The job has appended `surcharge` and `note`, and the client declares only `note`. With the corrected schema, `connect` refuses the spool, and `tally spool export` writes nothing.
+The worker is paused until the spool has a record, so the client cannot learn of the mismatch before.
 --control declares both fields from the start."""
 import os
+import signal
 import subprocess
 
-from harness import Cluster, IS_CONTROL, compile_source, format_job_configuration, log_step, read_file, report_result, run_isolated
+from harness import Cluster, IS_CONTROL, compile_source, format_job_configuration, log_step, read_file, report_result, require_condition, run_isolated
 
 
 def run_case(work_directory):
@@ -17,12 +19,19 @@ def run_case(work_directory):
     host, port = cluster.addresses["worker-0"]
 
     def run_sender(record_count, *field_names):
+        if record_count:
+            cluster.signal_nodes(signal.SIGSTOP, "worker-0")
         arguments = [host, str(port + 2), spool_directory, str(record_count), *field_names]
-        result = subprocess.run(["java", "-Xmx128m", "-XX:-UsePerfData", "-cp", class_path, "com.example.FieldListSender", *arguments], capture_output=True, text=True, check=True)
-        log_step(f"fields={field_names} completed_count={result.stdout.strip()}", *(line for line in result.stderr.splitlines() if "Exception" in line))
-        return int(result.stdout)
+        sender = subprocess.Popen(["java", "-Xmx128m", "-XX:-UsePerfData", "-cp", class_path, "com.example.FieldListSender", *arguments], stdout=subprocess.PIPE, text=True)
+        first_line = sender.stdout.readline() if record_count else ""
+        cluster.signal_nodes(signal.SIGCONT, "worker-0")
+        output = first_line + sender.stdout.read()
+        require_condition(sender.wait() == 0, f"the sender failed with fields={field_names}")
+        log_step(f"fields={field_names} completed_count={output.split()[-1]}")
+        return int(output.split()[-1])
 
     completed_count = run_sender(50, *(("surcharge", "note") if IS_CONTROL else ("note",)))
+    require_condition(completed_count > 0, "no record was spooled")
     run_sender(0, "surcharge", "note")
     for arguments in (("status", spool_directory), ("export", spool_directory, "--unsent", "--output", export_path)):
         log_step(subprocess.run(["bin/tally", "spool", *arguments], capture_output=True, text=True).stdout.strip())

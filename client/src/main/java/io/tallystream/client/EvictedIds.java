@@ -34,9 +34,14 @@ final class EvictedIds {
   private boolean incompleteUnreported;
 
   EvictedIds(Stored stored) {
-    stored.ranges().forEach(range -> addRange(range, EARLIER_PROCESS, Position.START));
+    stored.ranges().forEach(this::addEarlierRange);
     incomplete = stored.incomplete();
     incompleteUnreported = incomplete;
+  }
+
+  /** Adds ids that precede every entry of this process. */
+  void addEarlierRange(IdRange range) {
+    addRange(range, EARLIER_PROCESS, Position.START);
   }
 
   /** Adds ids of the entry between {@code start} and {@code end}. */

@@ -55,6 +55,10 @@ public final class IdRangeSet {
     return List.copyOf(ranges);
   }
 
+  void clear() {
+    ranges.clear();
+  }
+
   int countRanges() {
     return ranges.size();
   }

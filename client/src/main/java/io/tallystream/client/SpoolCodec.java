@@ -125,17 +125,10 @@ final class SpoolCodec {
       output.writeVarLong(file.retainedOffset());
       writeList(file.refusedSiteIds(), output, output::writeVarLong);
     }
-    writeList(
-        state.evictedIds().ranges(),
-        output,
-        range -> {
-          output.writeVarLong(range.siteId());
-          output.writeVarLong(range.streamId());
-          output.writeVarLong(range.firstSequence());
-          output.writeVarLong(range.count());
-        });
+    writeRanges(state.evictedIds().ranges(), output);
     output.writeByte(state.evictedIds().incomplete() ? 1 : 0);
     output.writeVarLong(state.minCursorVersion());
+    state.files().forEach(file -> writeRanges(file.refusedIds(), output));
     int length = output.getLength() - STATE_HEADER_BYTES;
     output.setInt(0, length);
     output.setInt(
@@ -177,9 +170,17 @@ final class SpoolCodec {
                     file.endOffset(),
                     file.completeOffset(),
                     input.readVarLong(),
-                    readList(input, input::readVarLong)));
+                    readList(input, input::readVarLong), List.of()));
       }
       boolean hasEvictedIds = input.getRemaining() > 0;
+      EvictedIds.Stored evictedIds =
+          hasEvictedIds
+              ? new EvictedIds.Stored(readRanges(input), input.readByte() != 0)
+              : EvictedIds.Stored.NONE;
+      long minCursorVersion = hasEvictedIds ? input.readVarLong() : 0;
+      if (input.getRemaining() > 0) {
+        files.replaceAll(file -> file.withRefusedIds(readRanges(input)));
+      }
       return new SpoolState(
           generation,
           schema,
@@ -190,24 +191,30 @@ final class SpoolCodec {
           configuredReceivers,
           clusterId,
           acknowledgingClusterId,
-          hasEvictedIds ? readEvictedIds(input) : EvictedIds.Stored.NONE,
-          hasEvictedIds ? input.readVarLong() : 0);
+          evictedIds, minCursorVersion);
     } catch (MalformedDataException truncated) {
       return null;
     }
   }
 
-  private static EvictedIds.Stored readEvictedIds(ByteReader input) {
-    List<IdRange> ranges =
-        readList(
-            input,
-            () ->
-                new IdRange(
-                    input.readVarLong(),
-                    input.readVarLong(),
-                    input.readVarLong(),
-                    input.readVarLong()));
-    return new EvictedIds.Stored(ranges, input.readByte() != 0);
+  private static void writeRanges(List<IdRange> ranges, ByteWriter output) {
+    writeList(
+        ranges,
+        output,
+        range -> {
+          output.writeVarLong(range.siteId());
+          output.writeVarLong(range.streamId());
+          output.writeVarLong(range.firstSequence());
+          output.writeVarLong(range.count());
+        });
+  }
+
+  private static List<IdRange> readRanges(ByteReader input) {
+    return readList(
+        input,
+        () ->
+            new IdRange(
+                input.readVarLong(), input.readVarLong(), input.readVarLong(), input.readVarLong()));
   }
 
   private static SyncedFile readFile(ByteReader input, int version) {
@@ -215,7 +222,7 @@ final class SpoolCodec {
     long fileId = input.readVarLong();
     long endOffset = input.readVarLong();
     long completeOffset = version < 3 ? 0 : input.readVarLong();
-    return new SyncedFile(prefix, fileId, endOffset, completeOffset, completeOffset, List.of());
+    return new SyncedFile(prefix, fileId, endOffset, completeOffset, completeOffset, List.of(), List.of());
   }
 
   private static int readVersion(ByteReader input) throws IOException {

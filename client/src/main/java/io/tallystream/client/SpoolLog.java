@@ -52,6 +52,12 @@ final class SpoolLog implements Closeable {
     /** The sites whose frames in this file are not retained, because one of them was refused. */
     final Set<Long> refusedSiteIds = new TreeSet<>();
 
+    /** The refused frames. A site of {@link #refusedSiteIds} without any has lost this detail. */
+    final IdRangeSet refusedIds = new IdRangeSet();
+
+    /** The sites of {@link #refusedIds}. */
+    final Set<Long> itemizedSiteIds = new TreeSet<>();
+
     private LogFile(long id) {
       this.id = id;
     }
@@ -161,6 +167,8 @@ final class SpoolLog implements Closeable {
       if (file != null && synced.prefix().equals(prefix)) {
         file.retainedOffset = Math.max(file.retainedOffset, synced.retainedOffset());
         file.refusedSiteIds.addAll(synced.refusedSiteIds());
+        file.refusedIds.addRanges(synced.refusedIds());
+        synced.refusedIds().forEach(range -> file.itemizedSiteIds.add(range.siteId()));
       }
     }
   }
@@ -195,7 +203,7 @@ final class SpoolLog implements Closeable {
                     file.endOffset,
                     file.getCompleteOffset(),
                     file.retainedOffset,
-                    List.copyOf(file.refusedSiteIds)))
+                    List.copyOf(file.refusedSiteIds), file.refusedIds.listRanges()))
         .toList();
   }
 

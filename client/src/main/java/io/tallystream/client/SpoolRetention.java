@@ -24,6 +24,9 @@ final class SpoolRetention {
   /** Bounds the state. A file with refusals of more sites retains nothing. */
   private static final int MAX_REFUSED_SITE_COUNT = 64;
 
+  /** Bounds the state likewise, for all files together. */
+  private static final int MAX_REFUSED_RANGE_COUNT = 1024;
+
   /** The answer to the last query, from the cluster {@code clusterId}. */
   record Answer(String clusterId, List<IdRange> missingRanges) {}
 
@@ -81,11 +84,21 @@ final class SpoolRetention {
   }
 
   /** A refused frame is missing too, but the application decides whether it is sent again. */
-  static void excludeSite(LogFile file, long siteId) {
-    file.refusedSiteIds.add(siteId);
-    if (file.refusedSiteIds.size() > MAX_REFUSED_SITE_COUNT) {
+  void excludeFrame(LogFile file, Frame frame) {
+    if (!log.containsFile(file) || file.retainedOffset == Long.MAX_VALUE) {
+      return;
+    }
+    if (file.refusedSiteIds.add(frame.siteId()) || file.itemizedSiteIds.contains(frame.siteId())) {
+      file.itemizedSiteIds.add(frame.siteId());
+      file.refusedIds.addRange(frame.getIds());
+    }
+    if (file.refusedSiteIds.size() > MAX_REFUSED_SITE_COUNT
+        || log.listFiles().stream().mapToInt(each -> each.refusedIds.countRanges()).sum()
+            > MAX_REFUSED_RANGE_COUNT) {
       file.refusedSiteIds.clear();
+      file.refusedIds.clear();
       releaseEntries(file, Long.MAX_VALUE);
+      evictedIds.markIncomplete();
     }
   }
 
@@ -226,8 +239,14 @@ final class SpoolRetention {
 
   private static List<Frame> listRetainedFrames(LogFile file, LocatedEntry located) {
     return located.entry().frames().stream()
-        .filter(frame -> !file.refusedSiteIds.contains(frame.siteId()))
+        .filter(frame -> !mayBeRefused(file, frame))
         .toList();
+  }
+
+  private static boolean mayBeRefused(LogFile file, Frame frame) {
+    return file.itemizedSiteIds.contains(frame.siteId())
+        ? file.refusedIds.listOverlaps(frame.getIds()).contains(frame.getIds())
+        : file.refusedSiteIds.contains(frame.siteId());
   }
 
   private static void releaseEntries(LogFile file, long endOffset) {

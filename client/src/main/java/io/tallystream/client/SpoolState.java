@@ -1,5 +1,6 @@
 package io.tallystream.client;
 
+import io.tallystream.protocol.site.IdRange;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.SpoolEntry.Cursor;
 import io.tallystream.runtime.Endpoint;
@@ -49,7 +50,7 @@ record SpoolState(
    * A file of the log {@code prefix}, whose entries up to {@code endOffset} were synced. Those
    * before {@code completeOffset} are acknowledged or have moved to the refused frames. Those of
    * them from {@code retainedOffset} on may be unpublished, and are retained except for the frames
-   * of {@code refusedSiteIds}.
+   * of {@code refusedIds}, and all frames of those {@code refusedSiteIds} that have none there.
    */
   record SyncedFile(
       String prefix,
@@ -57,5 +58,9 @@ record SpoolState(
       long endOffset,
       long completeOffset,
       long retainedOffset,
-      List<Long> refusedSiteIds) {}
+      List<Long> refusedSiteIds, List<IdRange> refusedIds) {
+    SyncedFile withRefusedIds(List<IdRange> ranges) {
+      return new SyncedFile(prefix, fileId, endOffset, completeOffset, retainedOffset, refusedSiteIds, ranges);
+    }
+  }
 }

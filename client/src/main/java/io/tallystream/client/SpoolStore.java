@@ -294,8 +294,9 @@ final class SpoolStore implements Closeable {
     for (Refusal refusal : request.refusals()) {
       waitingRefusals.add(encodeWrite(refusal.entry()));
       refusalSources.add(refusal.source());
-      SpoolRetention.excludeSite(refusal.source().file(), refusal.entry().frames().get(0).siteId());
+      retention.excludeFrame(refusal.source().file(), refusal.entry().frames().get(0));
     }
+    trackAcceptedRefusals(request);
     if (request.answer() != null) {
       awaitsAnswer = false;
       retention.applyAnswer(request.answer());
@@ -378,6 +379,17 @@ final class SpoolStore implements Closeable {
   public void close() throws IOException {
     for (Closeable file : openFiles) {
       file.close();
+    }
+  }
+
+  /** The refused log retains nothing, so the queries get the ids of its acknowledged frames. */
+  private void trackAcceptedRefusals(Request request) {
+    Set<ReadEntry> refusedAgain = Collections.newSetFromMap(new IdentityHashMap<>());
+    request.refusals().forEach(refusal -> refusedAgain.add(refusal.source()));
+    for (ReadEntry read : request.completions()) {
+      if (!read.entry().refusalReason().isEmpty() && !refusedAgain.contains(read)) {
+        read.entry().frames().forEach(frame -> evictedIds.addEarlierRange(frame.getIds()));
+      }
     }
   }
 

@@ -648,6 +648,40 @@ class SpoolTest {
   }
 
   @Test
+  void resendsTheLostFramesOfASiteWithARefusedOne() {
+    maxSpoolBytes = 1 << 30;
+    receiver.responder =
+        frame ->
+            frame.firstSequence() == 1
+                ? new Refusal(frame.requestId(), RefusalCode.INVALID_FRAME, "")
+                : FakeReceiver.acknowledgeFrame(frame);
+    acknowledgeWithoutPublication(3);
+    var unusedVisit = site.callOnEventLoop(() -> spool.visitRefusedFrames(refused -> {}));
+    var unusedRemoval = site.callOnEventLoop(spool::removeVisitedFrames);
+    simulator.runFor(1_000);
+    site.killProcess();
+    receiver.missingRanges = List.of(new IdRange(7, 42, 0, 3));
+    restartSite();
+
+    assertThat(awaitPublication()).isCompleted();
+
+    assertThat(listReceivedSequences()).containsExactly(0L, 2L);
+  }
+
+  @Test
+  void reportsTheLossOfARefusedFrameThatWasAcknowledgedLater() {
+    receiver.responder = frame -> new Refusal(frame.requestId(), RefusalCode.FORBIDDEN_SITE, "");
+    acknowledgeWithoutPublication(1);
+    site.killProcess();
+    receiver.responder = FakeReceiver::acknowledgeFrame;
+    restartSite();
+    assertThat(drainSpool()).isCompleted();
+    receiver.missingRanges = List.of(new IdRange(7, 42, 0, 1));
+
+    assertThat(awaitPublication()).isCompletedExceptionally();
+  }
+
+  @Test
   void sendsTwoQueriesAMinuteAtFiveFramesASecond() {
     maxSpoolBytes = 1 << 30;
     startHosts(1);
