@@ -13,3 +13,16 @@ Cost: a few more connections while publication is stopped.
 
 The first fix for signals took every error from a module outside the client and the standard library for a handler's. An independent, model-run test of it used a subclass of `socket`, and the client stopped resending.
 It now looks for a function that got its caller's frame as an argument.
+
+## One sender blocked others, and a resend exhausted `send`
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| A sender leaves a query that the leader cannot decide. | Its worker kept the query in its only request. | The request is dropped, or after 5 s repeated without that query. | `ConfirmationRelayTest` |
+| One site of a gateway is at a limit. | Its held frames took all of `maxPendingBytes`. | They count only for the sends of limited sites. | `TallyClientTest.blocksOnlyTheSendsOfALimitedSite` |
+| `send` resends a lost file of 650 MB. | It waited for no acknowledgement between chunks. | It keeps two chunks in flight, as in the first send. | The independent script, which needs 3 GB of disk and is not in the project. |
+
+Cost: a client with limited sites can take twice `maxPendingBytes`.
+
+Open: a spool reads its log in order, so a limited site still blocks the others (`known-bugs/limited_site_blocks_spool.py`); it would have to move held frames to a further log.
+An undecidable query also still delays its worker's other queries for as long as its sender waits. Partial answers need new fields in the poll. Neither was tried.

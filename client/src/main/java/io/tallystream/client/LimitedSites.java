@@ -16,6 +16,11 @@ import java.util.function.Consumer;
  * more.
  */
 final class LimitedSites {
+  /** Receives each change of the memory that a site's held frames take. */
+  interface Listener {
+    void handleHeldBytes(long siteId, long byteCount);
+  }
+
   private static final class SiteQueue {
     final PriorityQueue<Entry> entries =
         new PriorityQueue<>(Comparator.comparingLong(entry -> entry.requestId));
@@ -27,6 +32,7 @@ final class LimitedSites {
   private final Consumer<Entry> releaseHandler;
   private final Runnable transmitAction;
   private final Map<Long, SiteQueue> queuesBySite = new LinkedHashMap<>(0);
+  private Listener listener = (siteId, byteCount) -> {};
 
   /**
    * Creates an empty set.
@@ -37,6 +43,10 @@ final class LimitedSites {
     this.eventLoop = eventLoop;
     this.releaseHandler = releaseHandler;
     this.transmitAction = transmitAction;
+  }
+
+  void setListener(Listener listener) {
+    this.listener = listener;
   }
 
   /** Holds {@code entry} and returns true if its site is limited. */
@@ -84,13 +94,15 @@ final class LimitedSites {
   List<Entry> removeAll() {
     List<Entry> entries = new ArrayList<>();
     queuesBySite.values().forEach(queue -> entries.addAll(queue.entries));
+    queuesBySite.keySet().forEach(siteId -> listener.handleHeldBytes(siteId, 0));
     queuesBySite.clear();
     return entries;
   }
 
-  private static void addEntry(SiteQueue queue, Entry entry) {
+  private void addEntry(SiteQueue queue, Entry entry) {
     queue.memoryBytes += entry.memoryBytes;
     queue.entries.add(entry);
+    listener.handleHeldBytes(entry.siteId, queue.memoryBytes);
   }
 
   private void releaseEntry(long siteId) {
@@ -98,6 +110,7 @@ final class LimitedSites {
     if (queue != null) {
       Entry entry = queue.entries.remove();
       queue.memoryBytes -= entry.memoryBytes;
+      listener.handleHeldBytes(siteId, queue.memoryBytes);
       if (queue.entries.isEmpty()) {
         queuesBySite.remove(siteId);
       }

@@ -72,6 +72,10 @@ final class PendingFrames {
     limitedSites = new LimitedSites(eventLoop, unsent::add, transmitAction);
   }
 
+  void setLimitListener(LimitedSites.Listener listener) {
+    limitedSites.setListener(listener);
+  }
+
   long getByteCount() {
     return byteCount;
   }

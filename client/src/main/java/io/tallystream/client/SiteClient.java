@@ -134,6 +134,10 @@ public final class SiteClient {
     workerListListener = listener;
   }
 
+  void setLimitListener(LimitedSites.Listener listener) {
+    frames.setLimitListener(listener);
+  }
+
   void setWelcomeListener(Runnable listener) {
     welcomeListener = listener;
   }

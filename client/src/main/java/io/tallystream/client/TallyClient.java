@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -40,7 +39,7 @@ public final class TallyClient implements AutoCloseable {
   private final Map<Long, Long> nextSequencesBySite = new HashMap<>();
   private final Set<PendingSend> pendingSends = ConcurrentHashMap.newKeySet();
   private final int maxPendingBytes;
-  private final Semaphore freeBytes;
+  private final PendingBytes pendingBytes;
   private final SiteClient client;
   private final @Nullable Spool spool;
   private final @Nullable CursorMarker cursorMarker;
@@ -52,13 +51,14 @@ public final class TallyClient implements AutoCloseable {
       ClientOptions options, ProcessEnvironment environment, @Nullable SpoolOptions spoolOptions) {
     this.environment = environment;
     maxPendingBytes = options.maxPendingBytes();
-    freeBytes = new Semaphore(maxPendingBytes, true);
+    pendingBytes = new PendingBytes(maxPendingBytes);
     schema = options.schema();
     client =
         environment.callOnEventLoop(() -> new SiteClient(environment, options, random.nextLong()));
     if (spoolOptions == null) {
       spool = null;
       cursorMarker = null;
+      environment.getEventLoop().execute(() -> client.setLimitListener(pendingBytes::setHeldBytes));
     } else {
       cursorMarker = new CursorMarker(spoolOptions.directory());
       boolean hadCursor = cursorMarker.isPresent();
@@ -409,7 +409,7 @@ public final class TallyClient implements AutoCloseable {
     PendingSend send =
         new PendingSend(
             spool == null ? frames.size() : 1, (int) Math.min(maxPendingBytes, byteCount), true);
-    freeBytes.acquire(send.reservedBytes);
+    pendingBytes.acquireBytes(frames, send.reservedBytes);
     startSend(send, () -> submission.accept(send));
     return send.outcome.copy();
   }
@@ -433,7 +433,7 @@ public final class TallyClient implements AutoCloseable {
     if (spool != null) {
       return spool.storeFrames(frames, cursor, send);
     }
-    // The semaphore has applied the bound on the sending thread.
+    // PendingBytes has applied the bound on the sending thread.
     client.queueSend(frames, send);
     return true;
   }
@@ -520,7 +520,7 @@ public final class TallyClient implements AutoCloseable {
 
     private void releaseBytes() {
       if (pendingSends.remove(this)) {
-        freeBytes.release(reservedBytes);
+        pendingBytes.releaseBytes(reservedBytes);
         completionSignal.complete(null);
       }
     }

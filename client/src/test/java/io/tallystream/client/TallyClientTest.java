@@ -1,5 +1,7 @@
 package io.tallystream.client;
 
+import java.util.concurrent.TimeUnit;
+import io.tallystream.protocol.site.SiteMessage.SiteLimited;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -292,6 +294,31 @@ class TallyClientTest {
     client.close();
     assertThat(first).failsWithin(TIMEOUT);
     assertThat(second.get()).failsWithin(TIMEOUT);
+  }
+
+  @Test
+  void blocksOnlyTheSendsOfALimitedSite() throws Exception {
+    receiver.responder =
+        frame ->
+            frame.siteId() == 7
+                ? new SiteLimited(frame.requestId(), 10, "too many gaps")
+                : FakeReceiver.acknowledgeFrame(frame);
+    try (TallyClient client =
+        TallyClient.connect(options.withSchema(FakeReceiver.SCHEMA).withMaxPendingBytes(2_000))) {
+      // Three frames of one record fill the bound.
+      for (int index = 0; index < 3; index++) {
+        var unused = client.sendRecords(client.assignIds(7, createBatch(1)));
+      }
+      FutureTask<CompletableFuture<?>> limitedSend =
+          new FutureTask<>(() -> client.sendRecords(client.assignIds(7, createBatch(1))));
+      FutureTask<CompletableFuture<?>> otherSend =
+          new FutureTask<>(() -> client.sendRecords(client.assignIds(8, createBatch(1))));
+      new Thread(limitedSend).start();
+      new Thread(otherSend).start();
+
+      assertThat(otherSend.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).succeedsWithin(TIMEOUT);
+      assertThat(limitedSend).isNotDone();
+    }
   }
 
   @Test

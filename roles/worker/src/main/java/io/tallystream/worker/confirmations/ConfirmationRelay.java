@@ -1,5 +1,8 @@
 package io.tallystream.worker.confirmations;
 
+import java.util.Set;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import io.tallystream.protocol.proto.ConfirmationRequest;
 import io.tallystream.protocol.proto.ConfirmationStatus;
 import io.tallystream.protocol.proto.QueriedRange;
@@ -20,6 +23,9 @@ public final class ConfirmationRelay {
   /** Bounds the memory at about 6 MB. */
   private static final int MAX_QUEUED_RANGES = 16 * SiteMessage.MAX_QUERY_RANGES;
 
+  /** The age at which a request is repeated without its abandoned queries, which may block it. */
+  private static final long RESTART_MILLIS = 5_000;
+
   /** A site's connection. */
   public interface Site {
     void handlePublicationAnswer(PublicationAnswer answer);
@@ -29,14 +35,18 @@ public final class ConfirmationRelay {
   private record RequestedRange(IdRange range, PublicationAnswer answer) {}
 
   private final LongSupplier randomIds;
+  private final LongSupplier monotonicMillis;
   private final Map<Site, PublicationQuery> queuedQueriesBySite = new LinkedHashMap<>();
   private final Map<Site, PublicationAnswer> answersBySite = new LinkedHashMap<>();
   private final List<RequestedRange> requestedRanges = new ArrayList<>();
   private int queuedRangeCount;
   private long requestId;
+  private long requestStartMillis;
+  private boolean hasAbandonedQuery;
   private boolean leaderHasRequest;
 
-  public ConfirmationRelay(LongSupplier randomIds) {
+  public ConfirmationRelay(LongSupplier randomIds, LongSupplier monotonicMillis) {
+    this.monotonicMillis = monotonicMillis;
     this.randomIds = randomIds;
   }
 
@@ -57,7 +67,7 @@ public final class ConfirmationRelay {
   }
 
   public void cancelQuery(Site site) {
-    answersBySite.remove(site);
+    hasAbandonedQuery |= answersBySite.remove(site) != null;
     PublicationQuery queued = queuedQueriesBySite.remove(site);
     queuedRangeCount -= queued == null ? 0 : queued.ranges().size();
   }
@@ -85,6 +95,15 @@ public final class ConfirmationRelay {
   }
 
   public void addToReport(WorkerReport.Builder report) {
+    if (hasAbandonedQuery
+        && (answersBySite.isEmpty()
+            || monotonicMillis.getAsLong() - requestStartMillis >= RESTART_MILLIS)) {
+      // No query joins, so the number of restarts is finite.
+      Set<PublicationAnswer> awaitedAnswers = Collections.newSetFromMap(new IdentityHashMap<>());
+      awaitedAnswers.addAll(answersBySite.values());
+      requestedRanges.removeIf(requested -> !awaitedAnswers.contains(requested.answer()));
+      renewRequestId();
+    }
     if (requestedRanges.isEmpty()) {
       if (queuedQueriesBySite.isEmpty()) {
         return;
@@ -109,9 +128,15 @@ public final class ConfirmationRelay {
     report.setConfirmation(request);
   }
 
-  private void startRequest() {
+  private void renewRequestId() {
     requestId = randomIds.getAsLong();
+    requestStartMillis = monotonicMillis.getAsLong();
     leaderHasRequest = false;
+    hasAbandonedQuery = false;
+  }
+
+  private void startRequest() {
+    renewRequestId();
     while (!queuedQueriesBySite.isEmpty()
         && requestedRanges.size() < SiteMessage.MAX_QUERY_RANGES) {
       Map.Entry<Site, PublicationQuery> oldest = queuedQueriesBySite.entrySet().iterator().next();
