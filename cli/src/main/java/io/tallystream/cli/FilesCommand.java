@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import io.tallystream.protocol.AlarmCommands;
 import com.google.protobuf.ByteString;
 import io.tallystream.cli.send.ReplacementNames;
 import io.tallystream.cluster.admin.ClusterException;
@@ -88,8 +89,8 @@ final class FilesCommand {
       }
       options.printResult(
           Map.of("abandoned", sourceName),
-          "The replacement is abandoned. To bill the new file's unsent rows, send it with --source-name='%s' and without --replace."
-              .formatted(sourceName));
+          "The replacement is abandoned. To bill the new file's unsent rows, send it with --source-name=%s and without --replace."
+              .formatted(AlarmCommands.quoteArgument(sourceName)));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.cluster.admin.credentials.SecureClusterSetup;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
@@ -55,7 +56,7 @@ final class HostOptions {
     List<String> distinctHosts =
         config.spec().nodes().stream().map(NodeSpec::host).distinct().toList();
     if (distinctHosts.size() == 1) {
-      out.printf("Start with:    tally cluster start --directory %s%n", directory);
+      out.printf("Start with:    tally cluster start --directory %s%n", AlarmCommands.quoteArgument(directory.toString()));
       return;
     }
     out.printf(

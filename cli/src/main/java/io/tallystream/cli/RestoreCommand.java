@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.archive.restore.ArchiveRestorer;
 import io.tallystream.archive.store.ObjectStores;
 import io.tallystream.cli.common.DirectoryOption;
@@ -140,7 +141,7 @@ final class RestoreCommand implements Callable<Integer> {
       }
       out.printf(
           "Once the senders have resent what was not archived, run: tally cluster dismiss-loss %d --directory %s%n",
-          summary.lossNumber(), directoryOption.directory);
+          summary.lossNumber(), AlarmCommands.quoteArgument(directoryOption.directory.toString()));
     }
     return ExitCode.SUCCESS;
   }

@@ -1,5 +1,8 @@
 package io.tallystream.cli;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cli.audit.AuditCommand;
 import io.tallystream.cli.audit.LedgerCommand;
@@ -67,6 +70,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CommandLine.HelpCommand.class,
     })
 public final class TallyCommand {
+  /** The quoted commands of an error that lack only {@code --directory}. */
+  private static final Pattern ADVISED_COMMAND =
+      Pattern.compile(
+          "'tally (archive resume|backup|cluster finalize-upgrade|files list|files finish-upgrade( --latest-event-time TIME)?)'");
+
   private TallyCommand() {}
 
   public static void main(String[] arguments) {
@@ -132,8 +140,22 @@ public final class TallyCommand {
     } else {
       throw failure;
     }
-    command.getErr().println("tally: " + describeFailure(failure).replaceAll("\\R\\s*", " "));
+    String description = describeFailure(failure).replaceAll("\\R\\s*", " ");
+    command.getErr().println("tally: " + addDirectory(description, command));
     return exitCode;
+  }
+
+  /** Gives the advised commands in {@code description} the directory of the failed one. */
+  private static String addDirectory(String description, CommandLine command) {
+    Object directory = command.getParseResult().matchedOptionValue("--directory", null);
+    return directory == null
+        ? description
+        : ADVISED_COMMAND
+            .matcher(description)
+            .replaceAll(
+                match ->
+                    Matcher.quoteReplacement(
+                        AlarmCommands.addDirectory(match.group(), directory.toString())));
   }
 
   private static String describeFailure(Exception failure) {

@@ -74,7 +74,7 @@ class InvoiceIT {
 
     runCommand("archive", "pause").requireSuccess();
     sendRecord("2025-01-13", 32, "--publication-timeout=0s");
-    checkRefusal("2025-04-01", februaryPosition, "tally archive resume");
+    checkRefusal("2025-04-01", februaryPosition, "tally archive resume --directory ");
     runCommand("archive", "resume").requireSuccess();
     sendRecord("2025-01-14", 64);
     recordInvoice(exportInvoice("2025-04-01", februaryPosition));

@@ -1,5 +1,6 @@
 package io.tallystream.cli.common;
 
+import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.cluster.admin.local.LaunchOptions;
 import io.tallystream.cluster.admin.local.LocalCluster;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ public final class DirectoryOption {
           .getErr()
           .printf(
               "The cluster is stopped. Waiting for: tally cluster start --directory %s%n",
-              directory);
+              AlarmCommands.quoteArgument(directory.toString()));
     }
     return cluster;
   }

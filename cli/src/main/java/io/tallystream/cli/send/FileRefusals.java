@@ -1,5 +1,6 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.proto.FileEntryOrBuilder;
 import io.tallystream.protocol.sources.FileKeys;
@@ -14,7 +15,7 @@ final class FileRefusals {
             .formatted(
                 FileKeys.getRowCount(entry),
                 entry.hasSourceName()
-                    ? "--source-name=" + entry.getSourceName()
+                    ? "--source-name=" + AlarmCommands.quoteArgument(entry.getSourceName())
                     : "a file with the same first record",
                 entry.hasSourceName() ? "give --replace if it corrects them, " : ""));
   }
@@ -24,8 +25,14 @@ final class FileRefusals {
         "it starts with all rows of a registered file, and would bill them again; send it %s if it is that file, or with --billed-rows=0 if those rows are new usage"
             .formatted(
                 original.hasSourceName()
-                    ? "with --source-name=" + original.getSourceName()
+                    ? "with --source-name=" + AlarmCommands.quoteArgument(original.getSourceName())
                     : "without --source-name"));
+  }
+
+  static MalformedDataException createReplacedCopy(FileEntryOrBuilder original, String successor) {
+    return new MalformedDataException(
+        "it starts with all rows of the file with --source-name=%s, which was replaced; to bill it instead of the current one, give --replace with --source-name=%s, or give --billed-rows=0 if those rows are new usage"
+            .formatted(AlarmCommands.quoteArgument(original.getSourceName()), AlarmCommands.quoteArgument(successor)));
   }
 
   static MalformedDataException createEditedCopy(long sentRowCount) {

@@ -215,11 +215,7 @@ final class FileRegistrar {
                                         .anyMatch(
                                             prefix -> prefix.getSha256().equals(each.getSha256()))))
             .toList();
-    for (FileEntry original : originals) {
-      if (!allowsCopyOf.test(original)) {
-        throw FileRefusals.createRenamedFile(original);
-      }
-    }
+    checkNoCopy(originals);
 
     // This precedes the checks, so that a concurrent edited copy fails either them or the update.
     List<Long> sampledHashes = listAbsentFingerprints(sample.listHashes());
@@ -254,6 +250,26 @@ final class FileRegistrar {
     update.addChanges(SourceCommands.createChange(entryKey, value, entry.build().toByteString()));
     return new Registration(
         selectIds(entry), Optional.of(update.build()), summaries.planEviction());
+  }
+
+  /** The refusal names a current original in preference to a replaced one. */
+  private void checkNoCopy(List<FileEntry> originals) {
+    MalformedDataException replacedRefusal = null;
+    for (FileEntry original : originals) {
+      if (!allowsCopyOf.test(original)) {
+        Optional<String> successor =
+            original.hasSourceName()
+                ? new ReplacementNames(registry).findSuccessor(original.getSourceName())
+                : Optional.empty();
+        if (successor.isEmpty()) {
+          throw FileRefusals.createRenamedFile(original);
+        }
+        replacedRefusal = FileRefusals.createReplacedCopy(original, successor.get());
+      }
+    }
+    if (replacedRefusal != null) {
+      throw replacedRefusal;
+    }
   }
 
   /** A registered row that the cluster lacks would be sent, although the user calls it billed. */

@@ -1,5 +1,6 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.protocol.AlarmCommands;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cli.audit.OpenRejects;
@@ -170,8 +171,8 @@ final class FileReplacement {
         new OpenRejects(target.config(), target.timeout()).countUnbilledRejects(stream.siteId());
     if (rejectCount > 0) {
       throw new ClusterException(
-          "the file is replaced, but %d of its rows are open rejects, and in no total; correct those of 'tally ledger rejects --site %d', or remove their cause and give --replace with --source-name='%s'"
-              .formatted(rejectCount, stream.siteId(), getNewName()));
+          "the file is replaced, but %d of its rows are open rejects, and in no total; correct those of 'tally ledger rejects --site %d', or remove their cause and give --replace with --source-name=%s"
+              .formatted(rejectCount, stream.siteId(), AlarmCommands.quoteArgument(getNewName())));
     }
   }
 
@@ -244,8 +245,8 @@ final class FileReplacement {
     }
     if (reversedCount > 0 && billedCount > 0) {
       throw createRefusal(
-          "the file is registered as --source-name='%s', with %d records billed and %d reversed; to bill all of them, first run 'tally records reverse --file' with that name"
-              .formatted(latest.getSourceName(), billedCount, reversedCount));
+          "the file is registered as --source-name=%s, with %d records billed and %d reversed; to bill all of them, first run 'tally records reverse --file' with that name"
+              .formatted(AlarmCommands.quoteArgument(latest.getSourceName()), billedCount, reversedCount));
     }
     // Otherwise the rows need new ids: those of a reject stay used, and unused ones may be closed.
     return reversedCount == 0
@@ -304,11 +305,10 @@ final class FileReplacement {
   private MalformedDataException createRepetitionRefusal(FileEntry latest, String change) {
     String latestName = latest.getSourceName();
     return createRefusal(
-        "this file has already replaced the earlier one, but %s; give --source-name='%s' without --replace to send only its missing rows, or --source-name='%s' with --replace to bill exactly this file again"
+        "this file has already replaced the earlier one, but %s; give --source-name=%s without --replace to send only its missing rows, or --source-name=%s with --replace to bill exactly this file again"
             .formatted(
                 change,
-                latestName,
-                latestName.equals(request.sourceName()) ? getNextName() : latestName));
+AlarmCommands.quoteArgument(latestName), AlarmCommands.quoteArgument(latestName.equals(request.sourceName()) ? getNextName() : latestName)));
   }
 
   private static MalformedDataException createRefusal(String reason) {

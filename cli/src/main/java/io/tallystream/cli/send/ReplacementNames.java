@@ -1,5 +1,6 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.protocol.AlarmCommands;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.proto.FileEntry;
@@ -89,14 +90,14 @@ public record ReplacementNames(SourceStore registry) {
     Optional<String> successor = findSuccessor(sourceName);
     if (successor.isPresent()) {
       throw new MalformedDataException(
-          "the file with --source-name=%s was replaced, and its records are reversed; the current one has --source-name='%s' (%s)"
-              .formatted(sourceName, successor.get(), outcome));
+          "the file with --source-name=%s was replaced, and its records are reversed; the current one has --source-name=%s (%s)"
+              .formatted(sourceName, AlarmCommands.quoteArgument(successor.get()), outcome));
     }
     String originalName = getOriginalName(sourceName);
     if (!originalName.equals(sourceName) && readEntry(sourceName).isEmpty()) {
       throw new MalformedDataException(
           "--source-name=%s is not registered; only 'tally send --replace --source-name=%s' creates such a name (%s)"
-              .formatted(sourceName, originalName, outcome));
+              .formatted(sourceName, AlarmCommands.quoteArgument(originalName), outcome));
     }
   }
 

@@ -124,6 +124,14 @@ class FileRegistrarTest {
   }
 
   @Test
+  void advisesTheQuotedNameOfTheCurrentFile() {
+    sender.sendFile("a/b", "north");
+    sender.sendFile("c/d", "north (replacement 1)");
+    sender.assertRefusal("c/d", "copy", "send it with --source-name='north (replacement 1)' if");
+    sender.assertRefusal("a/b", "copy", "--replace with --source-name='north (replacement 1)'");
+  }
+
+  @Test
   void neverSendsRowsThatWereDeclaredBilled() {
     sender.assertRefusal("a/b/c", "name", 4L, "exceeds its 3 rows");
     sender.sendFile("a/b/c", "name", 2L);

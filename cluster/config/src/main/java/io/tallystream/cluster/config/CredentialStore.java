@@ -82,13 +82,28 @@ public record CredentialStore(Path directory) {
     return directory.resolve(NEXT_AUTHORITY_FILE_NAME);
   }
 
+  /** Writes the key first, from which {@link #completeAuthority} derives the other files. */
   public void createAuthority(String clusterId) throws IOException {
     try {
-      writeAuthority(CertificateAuthority.createAuthority(clusterId).credential());
+      OwnerOnlyFiles.rewriteText(
+          directory.resolve(AUTHORITY_FILE_NAME),
+          CertificateAuthority.createAuthority(clusterId).credential().formatPem());
     } catch (GeneralSecurityException failure) {
       throw new IOException("cannot create the authority: " + failure.getMessage(), failure);
     }
-    revokePrincipals(List.of());
+    completeAuthority();
+  }
+
+  /** Writes the files that an interrupted {@link #createAuthority} has left out. */
+  public void completeAuthority() throws IOException {
+    if (!Files.exists(directory.resolve(CERTIFICATE_FILE_NAME))) {
+      if (!Files.exists(directory.resolve(REVOCATIONS_FILE_NAME))) {
+        revokePrincipals(List.of());
+      }
+      OwnerOnlyFiles.rewriteText(
+          directory.resolve(CERTIFICATE_FILE_NAME),
+          readAuthority().credential().formatAuthorities());
+    }
   }
 
   /** Makes {@code authority} the issuer of later credentials and revocation lists. */

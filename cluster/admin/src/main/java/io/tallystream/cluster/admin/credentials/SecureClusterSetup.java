@@ -27,6 +27,7 @@ public final class SecureClusterSetup {
     if (!store.exists()) {
       store.createAuthority(config.spec().clusterId());
     }
+    store.completeAuthority();
     List<Principal> principals = new ArrayList<>(CredentialStore.DEFAULT_PRINCIPALS);
     config.spec().nodes().forEach(node -> principals.add(CredentialStore.getPrincipal(node)));
     store.issueInitialCredentials(principals, config.spec());

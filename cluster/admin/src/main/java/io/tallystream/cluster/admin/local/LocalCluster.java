@@ -1,5 +1,6 @@
 package io.tallystream.cluster.admin.local;
 
+import io.tallystream.protocol.AlarmCommands;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.tallystream.cluster.admin.ClusterException;
@@ -136,8 +137,8 @@ public final class LocalCluster {
   public static LocalCluster openCluster(Path directory, LaunchOptions launchOptions) {
     if (!hasCluster(directory)) {
       throw new ConfigurationException(
-          "%s holds no cluster (no %s); create one with: tally cluster start --directory %1$s"
-              .formatted(directory, ClusterConfig.FILE_NAME));
+          "%s holds no cluster (no %s); create one with: tally cluster start --directory %s"
+              .formatted(directory, ClusterConfig.FILE_NAME, AlarmCommands.quoteArgument(directory.toString())));
     }
     return new LocalCluster(directory.toAbsolutePath().normalize(), launchOptions);
   }
