@@ -229,7 +229,7 @@ final class SpoolLog implements Closeable {
   }
 
   boolean containsFile(LogFile file) {
-    return filesById.containsKey(file.id);
+    return filesById.get(file.id) == file;
   }
 
   long countBytes(Predicate<LogFile> filter) {
