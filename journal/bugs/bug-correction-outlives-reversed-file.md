@@ -21,8 +21,15 @@
 - **Found by** a model's reading of these fixes, and then reproduced.
 - **Symptom.** If the id's first record was a reject, the reversal left the conflict billed and exited with 0. If it was billed, the reversal was refused.
 - **Fix.** `FileRejects` takes the correction id of each stored conflict or unverified duplicate that has the file's values. If the cluster has accepted it, it is reversed, and a conflict's own id is left alone.
-- **Test.** `regressions/reversed_file_keeps_billed_conflict.py`.
-- **Not covered.** `send --replace` lacks the earlier file's values, and only the first of a file's rows with one id is compared.
+  Under an assigned id or that of a correction, every such conflict is the file's, so `send --replace` reverses it too. An independent, model-run test of billing found that case.
+- **Tests.** `regressions/reversed_file_keeps_billed_conflict.py` left 7,112 bytes for 7,000, and `regressions/replacement_keeps_billed_conflict.py` 2,001 for 1,001.
+- **Cost.** One scan of the stored rejects, also for a file without ids.
+- **Not covered.** Only the first of a file's rows with one id is compared, and a conflict that the ledger has deleted is not found.
+
+## A wrong `--source-name` credited another file's corrections
+
+The same test reversed a file under the name of another, all of whose rows were corrected rejects. Only billed rows were compared, so 11,000 bytes were credited.
+The stored rejects of assigned ids are now compared too (`regressions/reversal_credits_corrections_of_other_name.py`).
 
 ## Closed ids are never deleted
 

@@ -55,6 +55,10 @@ class FileIds implements RecordReverser.Selection {
       CorrectionIds.listPossibleIds(next).stream()
           .filter(corrections -> acceptedIds.countIds(corrections) > 0)
           .forEach(pendingSets::add);
+      RecordIdSet conflictCorrections = rejects.listConflictCorrections(next).subtractIds(ids);
+      if (!conflictCorrections.isEmpty()) {
+        pendingSets.add(conflictCorrections);
+      }
     }
     return ids;
   }

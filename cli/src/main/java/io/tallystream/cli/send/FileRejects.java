@@ -1,5 +1,8 @@
 package io.tallystream.cli.send;
 
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.Map;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +24,9 @@ final class FileRejects {
   /** The closed corrections of each run take about 480 bytes of the source registry, for good. */
   private static final int MAX_CLOSED_RUN_COUNT = 4096;
 
+  private record BilledConflict(StreamKey stream, long sequence, IdRange correctionId) {}
+
+  private final List<BilledConflict> billedConflicts = new ArrayList<>();
   private final RecordIdSet statedIds;
   private final RecordIdSet matchingIds = new RecordIdSet();
   private final RecordIdSet openMatchingIds = new RecordIdSet();
@@ -36,22 +42,25 @@ final class FileRejects {
     this.statedIds = statedIds;
   }
 
-  /** Compares a page of the reject export with {@code file}. */
+  /**
+   * Compares a page of the reject export with {@code file}.
+   *
+   * @throws MalformedDataException if a registered row was rejected with other values
+   */
   void addPage(Columns page, SentFile file, IdStore acceptedIds) {
-    Map<IdRange, Integer> rowsByCorrectionId = new HashMap<>();
-    int reasonField = AddedField.BATCH.getIndex(page) - 1;
     boolean[] matches = file.compareRejects(page);
     for (int row = 0; row < page.getRowCount(); row++) {
-      StreamKey stream =
-          new StreamKey(
-              page.getLong(0, row), page.getLong(AddedField.STREAM_ID.getIndex(page), row));
+      StreamKey stream = getRejectedStream(page, row);
       long sequence = page.getLong(AddedField.SEQUENCE.getIndex(page), row);
-      if (CorrectionIds.isReusedId(page.getString(reasonField, row))) {
-        if (matches[row]) {
-          rowsByCorrectionId.put(
-              new IdRange(stream.siteId(), page.getLong(1, row), page.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1), row);
-        }
-      } else if (statedIds.containsId(stream, sequence)) {
+      if (CorrectionIds.isReusedId(getReason(page, row))) {
+        continue;
+      }
+      if (!matches[row] && file.getAssignedIds().containsId(stream, sequence)) {
+        throw new MalformedDataException(
+            "the registered row with sequence=%d was rejected with other values than the file has; give the file's own --source-name (nothing was reversed)"
+                .formatted(sequence));
+      }
+      if (statedIds.containsId(stream, sequence)) {
         (matches[row] ? matchingIds : differingIds).addIds(stream, sequence, 1);
         if (matches[row]
             && page.getString(AddedField.RESOLUTION.getIndex(page), row).equals("open")) {
@@ -59,16 +68,58 @@ final class FileRejects {
         }
       }
     }
-    for (IdRange id : acceptedIds.listAcceptedIds(List.copyOf(rowsByCorrectionId.keySet()))) {
-      int row = Objects.requireNonNull(rowsByCorrectionId.get(id));
-      conflictCorrectionIds.addIds(new StreamKey(id.siteId(), id.streamId()), id.firstSequence(), 1);
-      if (page.getString(reasonField, row).equals(JobSchemas.CONFLICT_REASON)) {
-        conflictIds.addIds(
-            new StreamKey(id.siteId(), page.getLong(AddedField.STREAM_ID.getIndex(page), row)),
-            page.getLong(AddedField.SEQUENCE.getIndex(page), row),
-            1);
+    for (int row : addBilledConflicts(page, file.getIds(), acceptedIds)) {
+      if (matches[row]) {
+        conflictCorrectionIds.addIds(
+            StreamKey.fromRow(page, row), page.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1);
+        if (getReason(page, row).equals(JobSchemas.CONFLICT_REASON)) {
+          conflictIds.addIds(
+              getRejectedStream(page, row), page.getLong(AddedField.SEQUENCE.getIndex(page), row), 1);
+        }
       }
     }
+  }
+
+  /**
+   * Remembers the rejects for a reused id that were sent with {@code --bill-anyway}, in the sites
+   * of {@code fileIds}, and returns their rows.
+   */
+  List<Integer> addBilledConflicts(Columns page, RecordIdSet fileIds, IdStore acceptedIds) {
+    Set<Long> siteIds =
+        fileIds.listStreams().stream().map(StreamKey::siteId).collect(Collectors.toSet());
+    Map<IdRange, Integer> rowsByCorrectionId = new HashMap<>();
+    for (int row = 0; row < page.getRowCount(); row++) {
+      StreamKey stream = StreamKey.fromRow(page, row);
+      if (siteIds.contains(stream.siteId()) && CorrectionIds.isReusedId(getReason(page, row))) {
+        long sequence = page.getLong(RecordIdSet.SEQUENCE_FIELD, row);
+        rowsByCorrectionId.put(new IdRange(stream.siteId(), stream.streamId(), sequence, 1), row);
+      }
+    }
+    List<Integer> rows = new ArrayList<>();
+    for (IdRange id : acceptedIds.listAcceptedIds(List.copyOf(rowsByCorrectionId.keySet()))) {
+      int row = Objects.requireNonNull(rowsByCorrectionId.get(id));
+      rows.add(row);
+      billedConflicts.add(
+          new BilledConflict(
+              getRejectedStream(page, row), page.getLong(AddedField.SEQUENCE.getIndex(page), row), id));
+    }
+    return rows;
+  }
+
+  /**
+   * Returns the accepted corrections of the conflicts under {@code ids}. Unlike a stated id, an
+   * assigned one or that of a correction can only be reused by a record of the same file.
+   */
+  RecordIdSet listConflictCorrections(RecordIdSet ids) {
+    RecordIdSet corrections = new RecordIdSet();
+    for (BilledConflict conflict : billedConflicts) {
+      if (ids.containsId(conflict.stream(), conflict.sequence())
+          && !statedIds.containsId(conflict.stream(), conflict.sequence())) {
+        IdRange id = conflict.correctionId();
+        corrections.addIds(new StreamKey(id.siteId(), id.streamId()), id.firstSequence(), 1);
+      }
+    }
+    return corrections;
   }
 
   /** Returns {@code fileIds}, with the ids under which {@code --bill-anyway} has billed rows. */
@@ -108,5 +159,13 @@ final class FileRejects {
               .formatted(runs.countIntervals(), MAX_CLOSED_RUN_COUNT));
     }
     return runs;
+  }
+
+  private static StreamKey getRejectedStream(Columns page, int row) {
+    return new StreamKey(page.getLong(0, row), page.getLong(AddedField.STREAM_ID.getIndex(page), row));
+  }
+
+  private static String getReason(Columns page, int row) {
+    return page.getString(AddedField.BATCH.getIndex(page) - 1, row);
   }
 }

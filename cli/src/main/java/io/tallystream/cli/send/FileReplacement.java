@@ -1,5 +1,6 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.cli.audit.StoredRejects;
 import io.tallystream.protocol.AlarmCommands;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.MalformedDataException;
@@ -102,7 +103,7 @@ final class FileReplacement {
    * registration} and reverses the earlier files. Returns false, with nothing changed, if another
    * sender came first.
    */
-  boolean commitAndReverse(Registration registration, ChunkSpool spool) throws IOException {
+  boolean commitAndReverse(Registration registration, ChunkSpool spool) throws IOException, InterruptedException {
     SourceUpdate.Builder update =
         registration.update().orElse(SourceUpdate.getDefaultInstance()).toBuilder();
     if (getNewName().equals(request.sourceName())) {
@@ -126,7 +127,15 @@ final class FileReplacement {
             : Math.min(
                 number, FileKeys.parseUnfinished(unfinishedValue).getFirstUnreversedNumber());
     List<FileEntry> replacedEntries = entries.subList(0, number);
-    FileIds ids = collectIds(replacedEntries);
+    RecordIdSet replacedIds = listAssignedIds(replacedEntries);
+    FileRejects rejects = new FileRejects(new RecordIdSet());
+    new StoredRejects(target.config(), target.timeout())
+        .visitPages(
+            replacedIds,
+            batch,
+            page -> rejects.addBilledConflicts(page, replacedIds, target.acceptedIds()));
+    FileIds ids =
+        new FileIds(target.registry(), target.acceptedIds(), replacedIds, replacedIds, rejects);
     BilledIds before = target.reverser().findRecords(ids, batch);
     checkReversible(before, collectIds(entries.subList(firstUnreversedNumber, number)));
     if (isNew) {
@@ -284,8 +293,14 @@ final class FileReplacement {
     }
   }
 
-  /** Includes the ids of the rows that a concurrent sender may append. */
   private FileIds collectIds(List<FileEntry> replacedEntries) {
+    RecordIdSet ids = listAssignedIds(replacedEntries);
+    return new FileIds(
+        target.registry(), target.acceptedIds(), ids, ids, new FileRejects(new RecordIdSet()));
+  }
+
+  /** Includes the ids of the rows that a concurrent sender may append. */
+  private static RecordIdSet listAssignedIds(List<FileEntry> replacedEntries) {
     RecordIdSet ids = new RecordIdSet();
     for (FileEntry entry : replacedEntries) {
       if (entry.getFirstSequence() > 0) {
@@ -298,8 +313,7 @@ final class FileReplacement {
           0,
           CorrectionIds.CONSECUTIVE_SEQUENCE_COUNT);
     }
-    return new FileIds(
-        target.registry(), target.acceptedIds(), ids, ids, new FileRejects(new RecordIdSet()));
+    return ids;
   }
 
   private MalformedDataException createRepetitionRefusal(FileEntry latest, String change) {
