@@ -7,7 +7,7 @@ from harness import IS_CONTROL, report_result, run_isolated, wait_until
 
 
 def run_case(work_directory):
-    client, cluster = JavaClient(work_directory), start_small_cluster(work_directory, configuration="max_site_openings_per_hour = 1000\n")
+    client, cluster = JavaClient(work_directory), start_small_cluster(work_directory, configuration="settings { max_site_openings_per_hour = 1000 }\n")
     client.connect_client(list_site_addresses(cluster, "worker-0"), spool_directory=f"{work_directory}/spool")
     client.require_success("send_with_gaps", site_id=1, frame_count=500 if IS_CONTROL else 30000)
     client.require_success("send_with_ids", site_id=2)
