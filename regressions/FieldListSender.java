@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Sends records of EvolvingJob through a spool, prints a line for each whose future has
- * completed, and last their count. The arguments are HOST PORT SPOOL_DIRECTORY RECORD_COUNT APPENDED_FIELD...
+ * Sends records of EvolvingJob through a spool, prints a line for each whose future has completed,
+ * and last their count. The arguments are HOST PORT SPOOL_DIRECTORY RECORD_COUNT APPENDED_FIELD...
  */
 public final class FieldListSender {
   public static void main(String[] arguments) throws Exception {

@@ -1,10 +1,10 @@
 package io.tallystream.cli;
 
-import io.tallystream.protocol.AlarmCommands;
 import com.google.protobuf.ByteString;
 import io.tallystream.cli.send.ReplacementNames;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.formats.TextTable;
+import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.protocol.sources.SourceStore;

@@ -1,9 +1,9 @@
 package io.tallystream.cli;
 
-import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.cluster.admin.credentials.SecureClusterSetup;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
+import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.protocol.config.NodeSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -56,7 +56,9 @@ final class HostOptions {
     List<String> distinctHosts =
         config.spec().nodes().stream().map(NodeSpec::host).distinct().toList();
     if (distinctHosts.size() == 1) {
-      out.printf("Start with:    tally cluster start --directory %s%n", AlarmCommands.quoteArgument(directory.toString()));
+      out.printf(
+          "Start with:    tally cluster start --directory %s%n",
+          AlarmCommands.quoteArgument(directory.toString()));
       return;
     }
     out.printf(

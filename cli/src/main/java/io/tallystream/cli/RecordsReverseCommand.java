@@ -82,7 +82,8 @@ final class RecordsReverseCommand implements Callable<Integer> {
 
   private RecordReverser.Result reverseRecords(ArchivedJob archive, ClusterConfig config)
       throws IOException, InterruptedException {
-    RecordReverser reverser = new RecordReverser(archive, config, options.getTimeout(), options.createSourceStore());
+    RecordReverser reverser =
+        new RecordReverser(archive, config, options.getTimeout(), options.createSourceStore());
     long lastBatch = reverser.waitForEarlierInput();
     if (file != null) {
       SourceStore registry = options.createSourceStore();

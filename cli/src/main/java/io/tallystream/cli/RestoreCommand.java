@@ -1,6 +1,5 @@
 package io.tallystream.cli;
 
-import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.archive.restore.ArchiveRestorer;
 import io.tallystream.archive.store.ObjectStores;
 import io.tallystream.cli.common.DirectoryOption;
@@ -10,6 +9,7 @@ import io.tallystream.cluster.config.ClusterTemplate;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.recovery.ClusterRestorer;
 import io.tallystream.cluster.recovery.RestoreStaging;
+import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;

@@ -1,8 +1,5 @@
 package io.tallystream.cli;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cli.audit.AuditCommand;
 import io.tallystream.cli.audit.LedgerCommand;
@@ -13,6 +10,7 @@ import io.tallystream.cli.send.SendCommand;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.process.JvmDefaults;
+import io.tallystream.protocol.AlarmCommands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -21,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;

@@ -170,7 +170,8 @@ final class SpoolCodec {
                     file.endOffset(),
                     file.completeOffset(),
                     input.readVarLong(),
-                    readList(input, input::readVarLong), List.of()));
+                    readList(input, input::readVarLong),
+                    List.of()));
       }
       boolean hasEvictedIds = input.getRemaining() > 0;
       EvictedIds.Stored evictedIds =
@@ -191,7 +192,8 @@ final class SpoolCodec {
           configuredReceivers,
           clusterId,
           acknowledgingClusterId,
-          evictedIds, minCursorVersion);
+          evictedIds,
+          minCursorVersion);
     } catch (MalformedDataException truncated) {
       return null;
     }
@@ -214,7 +216,10 @@ final class SpoolCodec {
         input,
         () ->
             new IdRange(
-                input.readVarLong(), input.readVarLong(), input.readVarLong(), input.readVarLong()));
+                input.readVarLong(),
+                input.readVarLong(),
+                input.readVarLong(),
+                input.readVarLong()));
   }
 
   private static SyncedFile readFile(ByteReader input, int version) {
@@ -222,7 +227,8 @@ final class SpoolCodec {
     long fileId = input.readVarLong();
     long endOffset = input.readVarLong();
     long completeOffset = version < 3 ? 0 : input.readVarLong();
-    return new SyncedFile(prefix, fileId, endOffset, completeOffset, completeOffset, List.of(), List.of());
+    return new SyncedFile(
+        prefix, fileId, endOffset, completeOffset, completeOffset, List.of(), List.of());
   }
 
   private static int readVersion(ByteReader input) throws IOException {

@@ -203,7 +203,8 @@ final class SpoolLog implements Closeable {
                     file.endOffset,
                     file.getCompleteOffset(),
                     file.retainedOffset,
-                    List.copyOf(file.refusedSiteIds), file.refusedIds.listRanges()))
+                    List.copyOf(file.refusedSiteIds),
+                    file.refusedIds.listRanges()))
         .toList();
   }
 

@@ -238,9 +238,7 @@ final class SpoolRetention {
   }
 
   private static List<Frame> listRetainedFrames(LogFile file, LocatedEntry located) {
-    return located.entry().frames().stream()
-        .filter(frame -> !mayBeRefused(file, frame))
-        .toList();
+    return located.entry().frames().stream().filter(frame -> !mayBeRefused(file, frame)).toList();
   }
 
   private static boolean mayBeRefused(LogFile file, Frame frame) {

@@ -1,8 +1,8 @@
 package io.tallystream.client;
 
-import io.tallystream.protocol.site.IdRange;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.SpoolEntry.Cursor;
+import io.tallystream.protocol.site.IdRange;
 import io.tallystream.runtime.Endpoint;
 import java.util.List;
 
@@ -58,9 +58,11 @@ record SpoolState(
       long endOffset,
       long completeOffset,
       long retainedOffset,
-      List<Long> refusedSiteIds, List<IdRange> refusedIds) {
+      List<Long> refusedSiteIds,
+      List<IdRange> refusedIds) {
     SyncedFile withRefusedIds(List<IdRange> ranges) {
-      return new SyncedFile(prefix, fileId, endOffset, completeOffset, retainedOffset, refusedSiteIds, ranges);
+      return new SyncedFile(
+          prefix, fileId, endOffset, completeOffset, retainedOffset, refusedSiteIds, ranges);
     }
   }
 }

@@ -1,7 +1,5 @@
 package io.tallystream.client;
 
-import java.util.concurrent.TimeUnit;
-import io.tallystream.protocol.site.SiteMessage.SiteLimited;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +13,7 @@ import io.tallystream.protocol.site.SiteMessage.DataFrame;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
 import io.tallystream.protocol.site.SiteMessage.RefusalCode;
 import io.tallystream.protocol.site.SiteMessage.RetryLater;
+import io.tallystream.protocol.site.SiteMessage.SiteLimited;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.process.ProcessEnvironment;
 import java.io.IOException;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,17 +1,17 @@
 package io.tallystream.engine;
 
-import java.util.Objects;
 import io.tallystream.api.data.Columns;
-import io.tallystream.api.data.FieldType;
-import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.api.data.Field;
+import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Aggregate;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.engine.operator.RowBatch;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**

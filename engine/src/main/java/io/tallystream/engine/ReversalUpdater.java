@@ -1,7 +1,7 @@
 package io.tallystream.engine;
 
-import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.engine.operator.ColumnsRow;
@@ -93,7 +93,10 @@ final class ReversalUpdater {
     return new DecodedReversals(context.getHeader(), records, ids, outputs, partitions);
   }
 
-  /** Matches columns by name. A field that {@code reversal} lacks stays 0 or empty. A separate output replaces the id field of its name. */
+  /**
+   * Matches columns by name. A field that {@code reversal} lacks stays 0 or empty. A separate
+   * output replaces the id field of its name.
+   */
   private void appendOriginals(Reversal reversal, Columns target, Columns ids) {
     Columns source = ReversalCommands.decodeRecords(reversal);
     BilledLayout separateLayout = billedLayout.separateIds();

@@ -172,8 +172,9 @@ public final class StoredColumns {
       boolean isReplaced =
           copyField < 0
               ? isOutput(field) && !readsIds()
-              : !readerLayout.hasSeparateIds() && IntStream.range(0, rows.getRowCount())
-                  .anyMatch(row -> rows.getLong(field, row) != rows.getLong(copyField, row));
+              : !readerLayout.hasSeparateIds()
+                  && IntStream.range(0, rows.getRowCount())
+                      .anyMatch(row -> rows.getLong(field, row) != rows.getLong(copyField, row));
       if (isReplaced) {
         throw new MalformedDataException(
             "the job's output field %s replaces that part of the record id, and the Parquet file or the first job version has no column for both, so its records cannot be listed or reversed"

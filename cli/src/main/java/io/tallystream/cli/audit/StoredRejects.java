@@ -11,7 +11,10 @@ import java.util.function.Consumer;
 
 /** Reads the open rejects, and the corrected and dismissed ones that the ledger still stores. */
 public record StoredRejects(ClusterConfig config, Duration timeout) {
-  /** Passes on pages of the export as of {@code batch} or later, which cover {@code ids}. Each row has the id of its correction. */
+  /**
+   * Passes on pages of the export as of {@code batch} or later, which cover {@code ids}. Each row
+   * has the id of its correction.
+   */
   public void visitPages(RecordIdSet ids, long batch, Consumer<Columns> consumer)
       throws IOException, InterruptedException {
     List<Long> siteIds = ids.listStreams().stream().map(StreamKey::siteId).distinct().toList();

@@ -1,8 +1,8 @@
 package io.tallystream.cli.common;
 
-import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.cluster.admin.local.LaunchOptions;
 import io.tallystream.cluster.admin.local.LocalCluster;
+import io.tallystream.protocol.AlarmCommands;
 import java.nio.file.Path;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;

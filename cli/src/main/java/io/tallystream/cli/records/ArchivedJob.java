@@ -1,6 +1,5 @@
 package io.tallystream.cli.records;
 
-import io.tallystream.engine.StoredColumns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.archive.records.RecordFinder;
@@ -16,6 +15,7 @@ import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.recovery.ClusterRestorer;
 import io.tallystream.engine.BilledLayout;
 import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.StoredColumns;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.archive.ArchiveReader;
 import io.tallystream.protocol.proto.ArchiveClaim;

@@ -1,6 +1,5 @@
 package io.tallystream.cli.records;
 
-import io.tallystream.protocol.sources.SourceStore;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
@@ -18,6 +17,7 @@ import io.tallystream.engine.ReversalRules;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.ReversalCommands;
+import io.tallystream.protocol.sources.SourceStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -97,7 +97,8 @@ public final class RecordReverser {
   private long versionNumber;
 
   /** Throws {@link MalformedDataException} unless the job's current version allows reversals. */
-  public RecordReverser(ArchivedJob archive, ClusterConfig config, Duration timeout, SourceStore registry) {
+  public RecordReverser(
+      ArchivedJob archive, ClusterConfig config, Duration timeout, SourceStore registry) {
     this.registry = registry;
     this.archive = archive;
     this.config = config;
@@ -230,7 +231,10 @@ public final class RecordReverser {
       try {
         client.submitCommand(
             ReversalCommands.createCommand(
-                UUID.randomUUID().toString(), archive.createLayout().dropEqualOutputs(chunk), versionNumber, unreversedBatch));
+                UUID.randomUUID().toString(),
+                archive.createLayout().dropEqualOutputs(chunk),
+                versionNumber,
+                unreversedBatch));
         chunk.clear();
       } catch (ClusterException failure) {
         // The leader refuses a command for an earlier version, as after a concurrent period close.

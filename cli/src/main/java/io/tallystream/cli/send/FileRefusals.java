@@ -1,7 +1,7 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.protocol.proto.FileEntryOrBuilder;
 import io.tallystream.protocol.sources.FileKeys;
 
@@ -32,7 +32,9 @@ final class FileRefusals {
   static MalformedDataException createReplacedCopy(FileEntryOrBuilder original, String successor) {
     return new MalformedDataException(
         "it starts with all rows of the file with --source-name=%s, which was replaced; to bill it instead of the current one, give --replace with --source-name=%s, or give --billed-rows=0 if those rows are new usage"
-            .formatted(AlarmCommands.quoteArgument(original.getSourceName()), AlarmCommands.quoteArgument(successor)));
+            .formatted(
+                AlarmCommands.quoteArgument(original.getSourceName()),
+                AlarmCommands.quoteArgument(successor)));
   }
 
   static MalformedDataException createEditedCopy(long sentRowCount) {

@@ -1,20 +1,20 @@
 package io.tallystream.cli.send;
 
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Objects;
-import io.tallystream.protocol.site.IdRange;
-import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.ledger.audit.RejectExport.AddedField;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.site.IdRange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The stored rejects under the ids that a file's rows state. Another record may have used such an
@@ -74,7 +74,9 @@ final class FileRejects {
             StreamKey.fromRow(page, row), page.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1);
         if (getReason(page, row).equals(JobSchemas.CONFLICT_REASON)) {
           conflictIds.addIds(
-              getRejectedStream(page, row), page.getLong(AddedField.SEQUENCE.getIndex(page), row), 1);
+              getRejectedStream(page, row),
+              page.getLong(AddedField.SEQUENCE.getIndex(page), row),
+              1);
         }
       }
     }
@@ -101,7 +103,9 @@ final class FileRejects {
       rows.add(row);
       billedConflicts.add(
           new BilledConflict(
-              getRejectedStream(page, row), page.getLong(AddedField.SEQUENCE.getIndex(page), row), id));
+              getRejectedStream(page, row),
+              page.getLong(AddedField.SEQUENCE.getIndex(page), row),
+              id));
     }
     return rows;
   }
@@ -162,7 +166,8 @@ final class FileRejects {
   }
 
   private static StreamKey getRejectedStream(Columns page, int row) {
-    return new StreamKey(page.getLong(0, row), page.getLong(AddedField.STREAM_ID.getIndex(page), row));
+    return new StreamKey(
+        page.getLong(0, row), page.getLong(AddedField.STREAM_ID.getIndex(page), row));
   }
 
   private static String getReason(Columns page, int row) {

@@ -1,10 +1,9 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.cli.audit.StoredRejects;
-import io.tallystream.protocol.AlarmCommands;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cli.audit.OpenRejects;
+import io.tallystream.cli.audit.StoredRejects;
 import io.tallystream.cli.records.ArchivedJob;
 import io.tallystream.cli.records.BilledIds;
 import io.tallystream.cli.records.RecordReverser;
@@ -13,6 +12,7 @@ import io.tallystream.cli.send.FileRegistrar.Registration;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.cluster.config.ClusterConfig;
+import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.StreamKey;
@@ -103,7 +103,8 @@ final class FileReplacement {
    * registration} and reverses the earlier files. Returns false, with nothing changed, if another
    * sender came first.
    */
-  boolean commitAndReverse(Registration registration, ChunkSpool spool) throws IOException, InterruptedException {
+  boolean commitAndReverse(Registration registration, ChunkSpool spool)
+      throws IOException, InterruptedException {
     SourceUpdate.Builder update =
         registration.update().orElse(SourceUpdate.getDefaultInstance()).toBuilder();
     if (getNewName().equals(request.sourceName())) {
@@ -255,7 +256,8 @@ final class FileReplacement {
     if (reversedCount > 0 && billedCount > 0) {
       throw createRefusal(
           "the file is registered as --source-name=%s, with %d records billed and %d reversed; to bill all of them, first run 'tally records reverse --file' with that name"
-              .formatted(AlarmCommands.quoteArgument(latest.getSourceName()), billedCount, reversedCount));
+              .formatted(
+                  AlarmCommands.quoteArgument(latest.getSourceName()), billedCount, reversedCount));
     }
     // Otherwise the rows need new ids: those of a reject stay used, and unused ones may be closed.
     return reversedCount == 0
@@ -322,7 +324,9 @@ final class FileReplacement {
         "this file has already replaced the earlier one, but %s; give --source-name=%s without --replace to send only its missing rows, or --source-name=%s with --replace to bill exactly this file again"
             .formatted(
                 change,
-AlarmCommands.quoteArgument(latestName), AlarmCommands.quoteArgument(latestName.equals(request.sourceName()) ? getNextName() : latestName)));
+                AlarmCommands.quoteArgument(latestName),
+                AlarmCommands.quoteArgument(
+                    latestName.equals(request.sourceName()) ? getNextName() : latestName)));
   }
 
   private static MalformedDataException createRefusal(String reason) {

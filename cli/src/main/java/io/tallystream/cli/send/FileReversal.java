@@ -29,7 +29,12 @@ public record FileReversal(
           "a record with one of the file's ids was rejected with other values than the file has, and then corrected; see 'tally ledger rejects --include-closed' (nothing was reversed)");
     }
     FileIds ids =
-        new FileIds(registry, acceptedIds, rejects.replaceConflictIds(file.getIds()), file.getAssignedIds(), rejects) {
+        new FileIds(
+            registry,
+            acceptedIds,
+            rejects.replaceConflictIds(file.getIds()),
+            file.getAssignedIds(),
+            rejects) {
           @Override
           public void checkOriginals(Columns originals) {
             file.checkValues(selectRows(originals, file.getIds()));

@@ -1,8 +1,8 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.protocol.AlarmCommands;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.protocol.sources.SourceStore;

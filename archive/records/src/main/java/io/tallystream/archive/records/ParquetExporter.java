@@ -1,14 +1,14 @@
 package io.tallystream.archive.records;
 
-import io.tallystream.api.job.Pipeline;
-import io.tallystream.engine.BilledLayout;
-import io.tallystream.engine.StoredColumns;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.job.Pipeline;
 import io.tallystream.archive.parquet.ParquetRowWriter;
 import io.tallystream.engine.BatchItemizer;
+import io.tallystream.engine.BilledLayout;
 import io.tallystream.engine.CompiledJob;
+import io.tallystream.engine.StoredColumns;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.StreamKey;
@@ -167,7 +167,9 @@ public final class ParquetExporter {
         row < records.getRowCount() && records.getLong(fieldCount - 1, row) < 0;
         row++) {
       bufferedIds.addIds(
-          new StreamKey(records.getLong(idColumns[0], row), records.getLong(idColumns[1], row)), records.getLong(idColumns[RecordIdSet.SEQUENCE_FIELD], row), 1);
+          new StreamKey(records.getLong(idColumns[0], row), records.getLong(idColumns[1], row)),
+          records.getLong(idColumns[RecordIdSet.SEQUENCE_FIELD], row),
+          1);
     }
   }
 

@@ -176,7 +176,8 @@ public final class RecordFinder {
     Columns page = new Columns(rows.getSchema(), 0);
     for (int row = 0; row < rows.getRowCount(); row++) {
       if (ids.containsId(
-          new StreamKey(rows.getLong(idColumns[0], row), rows.getLong(idColumns[1], row)), rows.getLong(idColumns[RecordIdSet.SEQUENCE_FIELD], row))) {
+          new StreamKey(rows.getLong(idColumns[0], row), rows.getLong(idColumns[1], row)),
+          rows.getLong(idColumns[RecordIdSet.SEQUENCE_FIELD], row))) {
         page.appendRow(rows, row);
       }
       if (page.getRowCount() == PAGE_ROW_COUNT

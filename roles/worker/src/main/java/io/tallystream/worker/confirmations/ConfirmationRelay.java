@@ -1,8 +1,5 @@
 package io.tallystream.worker.confirmations;
 
-import java.util.Set;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import io.tallystream.protocol.proto.ConfirmationRequest;
 import io.tallystream.protocol.proto.ConfirmationStatus;
 import io.tallystream.protocol.proto.QueriedRange;
@@ -13,9 +10,12 @@ import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.PublicationAnswer;
 import io.tallystream.protocol.site.SiteMessage.PublicationQuery;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** Combines publication queries into one request at a time, which reports and polls carry. */

@@ -78,7 +78,8 @@ public record WorkerContext(
         new AdmissionState(),
         new InputReporter(environment.getRandom().nextLong(), timeline),
         new InputLatency(environment.getMetrics()),
-        new ConfirmationRelay(environment.getRandom()::nextLong, environment.getEventLoop()::getMonotonicMillis),
+        new ConfirmationRelay(
+            environment.getRandom()::nextLong, environment.getEventLoop()::getMonotonicMillis),
         new InputSchemaTracker(environment.getDisk()),
         (int) hostWorkerCount);
   }

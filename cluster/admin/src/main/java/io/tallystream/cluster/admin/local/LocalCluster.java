@@ -1,6 +1,5 @@
 package io.tallystream.cluster.admin.local;
 
-import io.tallystream.protocol.AlarmCommands;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.tallystream.cluster.admin.ClusterException;
@@ -14,6 +13,7 @@ import io.tallystream.cluster.job.JobFiles;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.job.analysis.DeterminismScanner;
 import io.tallystream.cluster.node.NodeMain;
+import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
@@ -138,7 +138,10 @@ public final class LocalCluster {
     if (!hasCluster(directory)) {
       throw new ConfigurationException(
           "%s holds no cluster (no %s); create one with: tally cluster start --directory %s"
-              .formatted(directory, ClusterConfig.FILE_NAME, AlarmCommands.quoteArgument(directory.toString())));
+              .formatted(
+                  directory,
+                  ClusterConfig.FILE_NAME,
+                  AlarmCommands.quoteArgument(directory.toString())));
     }
     return new LocalCluster(directory.toAbsolutePath().normalize(), launchOptions);
   }
