@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.tallystream.archive.restore.ArchiveRestorer;
 import io.tallystream.protocol.archive.ArchiveLayout;
+import io.tallystream.protocol.archive.ArchiveMoves;
 import io.tallystream.protocol.archive.ArchiveReader;
 import io.tallystream.protocol.archive.ArchiveVerifier;
+import io.tallystream.protocol.archive.BackupCatalog;
 import io.tallystream.protocol.archive.ManifestChain;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.ArchiveClaim;
 import io.tallystream.protocol.proto.ArchiveManifest;
+import io.tallystream.protocol.proto.ArchiveMove;
 import io.tallystream.protocol.proto.ArchivedFile;
 import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.runtime.store.ObjectKey;
@@ -111,6 +115,36 @@ class ArchiveIdentityTest extends ScenarioTestBase {
 
     ArchiveManifest last = reader.readChain(0, reader.findLastIndex(), manifest -> {});
     assertThat(last.getClaim().getNextUrl()).isEqualTo("/next");
+  }
+
+  @SeededTest
+  void marksAFormerStoreThatLacksItsLastManifest(long seed) throws IOException {
+    ObjectStore former = createArchive(seed);
+    ObjectKey lastKey = ArchiveLayout.getManifestKey(new ArchiveReader(former).findLastIndex());
+    former.deleteObject(lastKey);
+    simulator.countOccurrence("archive_fault");
+    moveArchive();
+
+    assertThat(new ArchiveMoves(former).listMoves())
+        .extracting(ArchiveMove::getNextUrl)
+        .containsExactly("/next");
+  }
+
+  @SeededTest
+  void writesNoBackupThatNeedsAMissingManifest(long seed) throws IOException {
+    ObjectStore store = createArchive(seed);
+    List<ObjectKey> backupKeys = new BackupCatalog(store).listDescriptorKeys();
+    store.deleteObject(ArchiveLayout.getManifestKey(new ArchiveReader(store).findLastIndex()));
+    simulator.countOccurrence("archive_fault");
+
+    cluster
+        .findLeader()
+        .orElseThrow()
+        .node()
+        .callCoordinator(role -> role.findBackups().map(backups -> backups.requestBackup(1)));
+    simulator.runFor(Timeouts.SETTLE_MILLIS);
+
+    assertThat(new BackupCatalog(store).listDescriptorKeys()).isEqualTo(backupKeys);
   }
 
   private ObjectStore createArchive(long seed) throws IOException {

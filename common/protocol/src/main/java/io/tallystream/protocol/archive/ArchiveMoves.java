@@ -13,22 +13,33 @@ import java.util.List;
 /** The markers of a store that its cluster has left. Every method blocks. */
 public record ArchiveMoves(ObjectStore store) {
   /**
-   * Throws {@link InvalidArchiveException} if the store no longer has the chain of {@code move}.
+   * Throws {@link InvalidArchiveException} if the store has neither the chain of {@code move} nor
+   * an earlier state of it.
    */
-  public void createMarker(ArchiveMove move) throws IOException {
-    new ArchiveReader(store).checkPosition(move.getPosition());
+  public void createMarker(ArchiveMove move, String clusterId) throws IOException {
+    ArchiveReader reader = new ArchiveReader(store);
+    ArchiveManifest last = reader.readManifest(reader.findLastIndex());
+    // If the cluster has reused the store, its chain has no batch from before the move.
+    if (!last.getClusterId().equals(clusterId)
+        || !last.hasArchivedBatch()
+        || last.getBatch() >= move.getPosition().getBatch()) {
+      reader.checkPosition(move.getPosition());
+    }
     ArchiveObjects.createMessage(store, getKey(ArchiveLayout.MOVES, move), move);
   }
 
   /**
    * Ends the timeline of {@code move} with a claim, unless one follows it already. The claim fences
-   * a cluster that is rolled back to before the move. Call it after {@link #createMarker}.
+   * a cluster that is rolled back to before the move. Throws {@link InvalidArchiveException} if the
+   * store lacks the move's position.
    *
    * @param historyNumber that of the cluster's latest fork resolution, which the claim must exceed
    */
   public void createClaim(ArchiveMove move, int historyNumber, long timeMillis) throws IOException {
-    ArchiveManifest first = new ArchiveReader(store).readManifest(0);
+    ArchiveReader reader = new ArchiveReader(store);
     ArchivePosition end = move.getPosition();
+    reader.checkPosition(end);
+    ArchiveManifest first = reader.readManifest(0);
     // A restore derives a branch id from claimantId, so it must differ from that of other claims.
     long claimantId = end.getHash().asReadOnlyByteBuffer().getLong();
     ArchiveClaim claim =

@@ -168,6 +168,23 @@ public record ArchiveReader(ObjectStore store) {
     }
   }
 
+  /**
+   * Checks that the store lists every manifest from {@code firstIndex} to {@code end}, and that it
+   * has {@code end}.
+   */
+  public void checkManifestsExist(long firstIndex, ArchivePosition end) throws IOException {
+    checkPosition(end);
+    List<Long> groupIndexes = List.of();
+    for (long index = firstIndex; index < end.getIndex(); index++) {
+      if (index == firstIndex || index % ArchiveLayout.GROUP_SIZE == 0) {
+        groupIndexes = listNumbers(ArchiveLayout.getManifestGroupKey(index));
+      }
+      if (!groupIndexes.contains(index)) {
+        throw createFailure(index, "is missing");
+      }
+    }
+  }
+
   /** Checks that the store holds no archive of another cluster. */
   public void checkOwner(String clusterId) throws IOException {
     String owner = findManifest(0).map(ArchiveManifest::getClusterId).orElse(clusterId);

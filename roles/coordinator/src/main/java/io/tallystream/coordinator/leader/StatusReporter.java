@@ -36,10 +36,12 @@ record StatusReporter(
     LeaderContext context, ClusterState state, ForkDetector forks, TimePlanner timePlanner) {
   LeaderStatus getStatus() {
     Metadata metadata = context.metadata;
-    // A fenced leader confirms no shard, so it never learns that its last intent became visible.
+    // A fenced leader confirms no shard, so only the archive shows the outcome of its last intent.
     long publishedBatch =
         metadata.getArchive().isFenced()
-            ? metadata.getIntentBatch()
+            ? Math.max(
+                state.publication.getPublishedBatch(),
+                metadata.getArchive().getPosition().getBatch())
             : state.publication.getPublishedBatch();
     long checkpointBatch = metadata.getReleasedBatch();
     long checkpointAgeMillis =

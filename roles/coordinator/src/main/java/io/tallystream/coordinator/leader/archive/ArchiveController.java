@@ -305,7 +305,11 @@ public final class ArchiveController {
         nextBatch > publishedBatch && publishedBatch < context.metadata().getPlannedBatch();
     if (!writer.getFenceReason().isEmpty()) {
       // A deposed leader also finds manifests that its log lacks, but cannot commit this entry.
-      logChange(ArchiveChange.newBuilder().setFenceReason(writer.getFenceReason()));
+      // The position comes first, because a fenced leader no longer reads the store.
+      logChange(
+          hasUnloggedPosition()
+              ? ArchiveChange.newBuilder().setPosition(writer.getPosition())
+              : ArchiveChange.newBuilder().setFenceReason(writer.getFenceReason()));
     } else if (hasUnloggedPosition()
         && !expectsIntent
         && context.getMonotonicMillis() >= nextPositionMillis) {

@@ -113,15 +113,18 @@ final class BackupWriter {
   private void writeDescriptor() {
     BackupDescriptor content = descriptor.build();
     long requiredBatch = BackupCatalog.getRequiredBatch(content);
-    if (requiredBatch >= firstArchivedBatch
-        && requiredBatch > context.getArchive().getPosition().getBatch()) {
+    ArchivePosition end = context.getArchive().getPosition();
+    if (requiredBatch >= firstArchivedBatch && requiredBatch > end.getBatch()) {
       repeatStep("the archive does not have batch %d yet".formatted(requiredBatch));
       return;
     }
     context.submitTask(
         url,
         store -> {
-          ArchiveManifest first = new ArchiveReader(store).readManifest(firstManifestIndex);
+          // A valid backup deletes earlier ones, which may be the last that this store can restore.
+          ArchiveReader reader = new ArchiveReader(store);
+          reader.checkManifestsExist(firstManifestIndex, end);
+          ArchiveManifest first = reader.readManifest(firstManifestIndex);
           BackupDescriptor complete =
               content.toBuilder().setFirstManifest(ManifestChain.getPosition(first)).build();
           new BackupCatalog(store).createDescriptor(id, complete);

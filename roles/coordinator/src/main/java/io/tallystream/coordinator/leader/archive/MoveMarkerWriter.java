@@ -33,16 +33,18 @@ final class MoveMarkerWriter {
 
   private void writeMarker(ArchiveMove move) {
     int historyNumber = context.metadata().getTimeline().getResolution().getHistoryNumber();
+    String clusterId = context.state().cluster.clusterId();
     long timeMillis = context.getPlanTimeMillis();
     context.submitTask(
         move.getFormerUrl(),
         store -> {
           try {
             ArchiveMoves moves = new ArchiveMoves(store);
-            moves.createMarker(move);
+            moves.createMarker(move, clusterId);
             moves.createClaim(move, historyNumber, timeMillis);
           } catch (InvalidArchiveException reused) {
-            // The store was emptied, or holds another archive now.
+            // The store was emptied, holds another archive, or lacks the end that a claim would
+            // follow.
           }
           return move;
         },
