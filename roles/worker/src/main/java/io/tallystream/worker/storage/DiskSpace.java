@@ -43,9 +43,6 @@ final class DiskSpace {
 
   private long reserveBytes;
 
-  /** Space for one more checkpoint of every partition copy on this host. */
-  private long checkpointReserveBytes;
-
   private boolean measuring;
 
   DiskSpace(WorkerContext context, BlobStore blockLog, CheckpointStore checkpoints)
@@ -141,7 +138,7 @@ final class DiskSpace {
         switch (limit) {
           case DISK_LEVEL_NO_CHECKPOINTS -> reserveBytes / 8;
           case DISK_LEVEL_NO_REPAIR -> reserveBytes / 2;
-          default -> checkpointReserveBytes + reserveBytes * 3 / 4;
+          default -> getCheckpointReserveBytes() + reserveBytes * 3 / 4;
         };
     long blockLimit =
         switch (limit) {
@@ -154,7 +151,7 @@ final class DiskSpace {
 
   /** Returns whether to free recycled and pinned bytes, which starts before input is refused. */
   boolean isNearReserve() {
-    return getFreeBytes() <= checkpointReserveBytes + 2 * reserveBytes;
+    return getFreeBytes() <= getCheckpointReserveBytes() + 2 * reserveBytes;
   }
 
   /**
@@ -162,7 +159,7 @@ final class DiskSpace {
    * the space that nothing else needs. Near the reserve, it gives up the whole shortfall.
    */
   long getSpareBytes() {
-    long freeBytes = getFreeBytes() - checkpointReserveBytes - 2 * reserveBytes;
+    long freeBytes = getFreeBytes() - getCheckpointReserveBytes() - 2 * reserveBytes;
     long shareBytes = Math.min(freeBytes, freeBytes / context.hostWorkerCount());
     return Math.max(0, shareBytes + blockLog.getReleasedBytes()) / 4 * 3;
   }
@@ -178,10 +175,29 @@ final class DiskSpace {
                 100 * blockLog.getLiveCount() / maxBlockCount);
   }
 
+  /** Once the growth is positive, a block takes its size twice: in the log and in the reserve. */
   private long getInputHeadroomBytes(long reclaimableBytes) {
+    long freeBytes = getFreeBytes() + reclaimableBytes - getImageBytes() - reserveBytes;
     return Math.min(
         maxLogBytes - blockLog.getLiveBytes(),
-        getFreeBytes() + reclaimableBytes - checkpointReserveBytes - reserveBytes);
+        Math.min(freeBytes, (freeBytes - estimateGrowthBytes()) / 2));
+  }
+
+  /** Returns the space for one more checkpoint of every partition copy on this host. */
+  private long getCheckpointReserveBytes() {
+    return getImageBytes() + Math.max(0, estimateGrowthBytes());
+  }
+
+  private long getImageBytes() {
+    return checkpoints.getFullImageBytes() * context.hostWorkerCount();
+  }
+
+  /**
+   * Returns what the unreleased blocks may add to the next checkpoints, less the part of {@link
+   * #reserveBytes} that replicas leave free. No block is freed until all of them are stored.
+   */
+  private long estimateGrowthBytes() {
+    return blockLog.getLiveBytes() * context.hostWorkerCount() - reserveBytes * 3 / 4;
   }
 
   private long getFreeBytes() {
@@ -202,7 +218,6 @@ final class DiskSpace {
         usableBytes
             + (blockLog.getLiveBytes() + blockLog.getReleasedBytes()) * context.hostWorkerCount();
     reserveBytes = Math.min(maxReserveBytes, Math.max(MIN_RESERVE_BYTES, capacityBytes / 4));
-    checkpointReserveBytes = checkpoints.getFullImageBytes() * context.hostWorkerCount();
     logBytesGauge.set(blockLog.getLiveBytes());
     checkpointBytesGauge.set(checkpoints.getStore().getLiveBytes());
     usageGauge.set(getUsagePercent());

@@ -1,5 +1,7 @@
 package io.tallystream.worker.storage;
 
+import io.tallystream.protocol.proto.CheckpointRef;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -184,6 +186,37 @@ class BlockStorageTest {
       cluster.simulator.runFor(3_000);
       assertThat(cluster.getWorker(0).getInventory().getLogUsagePercent()).isZero();
     }
+  }
+
+  @Test
+  void storesACheckpointAsLargeAsTheLogThatFilledTheDisk() {
+    TestWorkers cluster =
+        new TestWorkers(
+            1,
+            "a",
+            Map.of(
+                StorageSettings.DISK_RESERVE_BYTES, 50_000, StorageSettings.LOG_FILE_BYTES, 8_192));
+    TestWorker worker = cluster.getWorker(0);
+    worker.host.getDisk().setCapacityBytes(500_000);
+    cluster.simulator.runFor(1_000);
+    TestSite site = cluster.connectSite(0);
+    while (site.waitForAnswer(site.sendNextFrame(200), 1_000) instanceof Acknowledgement) {
+      cluster.simulator.runFor(1);
+    }
+    assertThat(site.answers).last().isInstanceOf(RetryLater.class);
+    int logBytes = (int) worker.getMetric("block_log_bytes");
+    assertThat(logBytes).isGreaterThan(150_000);
+    CheckpointRef checkpoint = CheckpointRef.newBuilder().setBatch(1).build();
+    List<ByteSlice> chunks = Collections.nCopies(logBytes / 4_000, ByteSlice.wrap(new byte[4_000]));
+
+    worker.callStorage(
+        storage -> {
+          storage.storeCheckpoint(new CheckpointImage(checkpoint, 0, chunks), List.of("worker-0"));
+          return checkpoint;
+        });
+    cluster.simulator.runFor(3_000);
+
+    assertThat(worker.getInventory().getCheckpointsList()).containsExactly(checkpoint);
   }
 
   @Test
