@@ -223,6 +223,24 @@ class LeaderBatchesTest {
   }
 
   @Test
+  void keepsTheInputLimitWhileOneReduceTaskDelaysTheOldestBatch() {
+    FakeCluster cluster =
+        new FakeCluster(3, 1, 3, Map.of(CoordinatorSettings.MIN_ADMISSION_RATE, 10));
+    cluster.publishBatches(3);
+    FakeWorker slowWorker = cluster.getWorker(0);
+    slowWorker.stalled = true;
+    slowWorker.reportChange =
+        report -> report.setAttempts(0, report.getAttempts(0).toBuilder().setAwaitingInput(false));
+    cluster.planBatch(10_000);
+    cluster.waitUntil("an input limit", () -> slowWorker.lastPoll.getInputRateLimit() > 0);
+
+    for (int second = 0; second < 30; second++) {
+      cluster.simulator.runFor(1_000);
+      assertThat(slowWorker.lastPoll.getInputRateLimit()).as("second=%d", second).isPositive();
+    }
+  }
+
+  @Test
   void raisesAlarmIfSendersWaitForALimitThatKeepsTheBacklogShort() {
     FakeCluster cluster = new FakeCluster(3, 1, 3, Map.of());
     cluster.publishBatches(3);

@@ -1,7 +1,5 @@
 package io.tallystream.worker.storage;
 
-import io.tallystream.protocol.proto.CheckpointRef;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +9,7 @@ import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BlockCopyCommand;
 import io.tallystream.protocol.proto.BlockInterval;
+import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.CopyQuery;
 import io.tallystream.protocol.proto.DiskLevel;
 import io.tallystream.protocol.proto.Envelope;
@@ -27,6 +26,7 @@ import io.tallystream.worker.TestWorkers;
 import io.tallystream.worker.context.StorageSettings;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -10,6 +10,7 @@ import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.AttemptProgress;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.BitSet;
@@ -291,14 +292,15 @@ public final class AdmissionController {
   private boolean detectBlock(long nowMillis) {
     long previousSum = appliedBatchSum;
     appliedBatchSum = state.publication.getPublishedBatch();
-    boolean mapping = false;
+    boolean computing = false;
     for (WorkerView worker : state.workers.getWorkers()) {
-      mapping |= worker.isLive() && worker.getReport().getPendingMapCount() > 0;
+      computing |= worker.isLive() && worker.getReport().getPendingMapCount() > 0;
       for (Attempt attempt : worker.attempts.values()) {
         appliedBatchSum += attempt.getAppliedBatch();
+        computing |= worker.isLive() && isReducingOldestBatch(attempt.getProgress());
       }
     }
-    if (mapping
+    if (computing
         || appliedBatchSum != previousSum
         || state.publication.getPublishedBatch() == metadata.getPlannedBatch()) {
       lastActivityMillis = nowMillis;
@@ -310,6 +312,12 @@ public final class AdmissionController {
         || (context.alarms.findJobAlarm().isPresent()
             && state.publication.hasJobFailure(state.publication.getPublishedBatch() + 1))
         || nowMillis - lastActivityMillis > BLOCKED_MILLIS;
+  }
+
+  private boolean isReducingOldestBatch(AttemptProgress progress) {
+    return !progress.getLoading()
+        && !progress.getAwaitingInput()
+        && progress.getAppliedBatch() == state.publication.getPublishedBatch();
   }
 
   /**
