@@ -1,4 +1,5 @@
 package io.tallystream.worker;
+import java.util.function.Consumer;
 
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobSandbox;
@@ -70,8 +71,8 @@ public final class Worker {
         storage, receiver, new TextIngest(context, receiver, job.getInputSchema()), polls);
   }
 
-  public Optional<SchemaVersion> findCurrentSchema() {
-    return polls.findCurrentSchema();
+  public void findCurrentSchema(Consumer<Optional<SchemaVersion>> onResult) {
+    polls.findCurrentSchema(onResult);
   }
 
   public SchemaVersion getSchemaVersion() {

@@ -10,7 +10,7 @@ import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.schema.SchemaVersions;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 
 /**
  * Serves the current encoded {@link SchemaVersion} to senders, on the leader and on every worker.
@@ -31,23 +31,23 @@ public final class SchemaRoute {
         LeaderHandlers.runOnLeader(
             context.environment().getEventLoop(),
             coordinator,
-            createHandler(context, coordinator::findSchemaVersion));
+            createHandler(context, onResult -> onResult.accept(coordinator.findSchemaVersion())));
     context.routes().addRoute("GET", PATH, Access.SCHEMA, handler);
   }
 
   public static void addWorkerRoute(
-      NodeContext context, Supplier<Optional<SchemaVersion>> version) {
+      NodeContext context, Consumer<Consumer<Optional<SchemaVersion>>> findVersion) {
     HttpHandler handler =
         HttpHandler.runOnLoop(
-            context.environment().getEventLoop(), createHandler(context, version));
+            context.environment().getEventLoop(), createHandler(context, findVersion));
     context.routes().addRoute("GET", PATH, Access.SCHEMA, handler);
   }
 
   private static HttpHandler createHandler(
-      NodeContext context, Supplier<Optional<SchemaVersion>> version) {
+      NodeContext context, Consumer<Consumer<Optional<SchemaVersion>>> findVersion) {
     SchemaVersion initial =
         SchemaVersions.describeSchemas(0, JobLoader.loadJob(context.config().job()).getSchemas());
-    return (request, responder) -> responder.sendResponse(createResponse(version.get(), initial));
+    return (request, responder) -> findVersion.accept(version -> responder.sendResponse(createResponse(version, initial)));
   }
 
   private static HttpResponse createResponse(

@@ -1,4 +1,5 @@
 package io.tallystream.protocol.membership;
+import java.util.stream.Stream;
 
 import io.tallystream.protocol.config.ClusterDefinition;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -49,6 +50,7 @@ public final class MembershipTracker {
   private final Map<String, String> definition;
   private final List<String> coordinatorNames;
   private final long nonce;
+  private final MembershipProbe probe;
   private final Set<String> respondedCoordinators = new HashSet<>();
   private final Set<String> respondedWorkers = new HashSet<>();
   private final List<Runnable> listeners = new ArrayList<>();
@@ -81,6 +83,13 @@ public final class MembershipTracker {
     definition = ClusterDefinition.fromSpec(cluster).values();
     coordinatorNames = cluster.getNodes(Role.COORDINATOR).stream().map(NodeSpec::name).toList();
     nonce = environment.getRandom().nextLong();
+    probe =
+        new MembershipProbe(
+            environment.getEventLoop(),
+            coordinatorNames,
+            this::listProbedPeers,
+            (name, probeNonce) -> messenger.sendMessage(name, createRequest(probeNonce)),
+            nonce);
     nextPeerIndex = cluster.getNodes(Role.WORKER).indexOf(ownNode) + 1;
     Membership stored = MembershipFile.readMembership(environment.getDisk());
     if (Members.isLogged(stored)) {
@@ -126,6 +135,14 @@ public final class MembershipTracker {
 
   public boolean isConfirmed() {
     return confirmed;
+  }
+
+  /**
+   * Asks other nodes for the membership. {@code onResult} receives whether the known one is now at
+   * least as new as the one that held at this call.
+   */
+  public void refreshMembership(Consumer<Boolean> onResult) {
+    probe.addCheck(onResult);
   }
 
   /** Adds a listener for a new membership and for the confirmation. */
@@ -322,16 +339,29 @@ public final class MembershipTracker {
             .isPresent();
   }
 
-  private void sendRequests() {
+  /** Release 0.4 accepts no response from a ledger node. */
+  private List<String> listProbedPeers() {
+    return Stream.concat(
+            Members.listActiveWorkers(cluster, membership).stream().map(NodeSpec::name),
+            environment.getFeatureLevel().getActiveLevel() >= 5 ? messenger.listLedgerNames().stream() : Stream.empty())
+        .filter(name -> !name.equals(ownNode.name()))
+        .toList();
+  }
+
+  private Envelope.Builder createRequest(long requestNonce) {
     MembershipRequest.Builder request =
         MembershipRequest.newBuilder()
-            .setNonce(nonce)
+            .setNonce(requestNonce)
             .setVersion(membership.getVersion())
             .setStoredVersion(storedVersion)
             .setNode(Members.toMember(ownNode, WorkerMember.State.ACTIVE))
             .putAllDefinition(definition)
             .addAllHeldBlocks(heldBlocks.get());
-    Envelope.Builder envelope = Envelope.newBuilder().setMembershipRequest(request);
+    return Envelope.newBuilder().setMembershipRequest(request);
+  }
+
+  private void sendRequests() {
+    Envelope.Builder envelope = createRequest(nonce);
     coordinatorNames.forEach(name -> messenger.sendMessage(name, envelope));
     if (ownNode.role() == Role.LEDGER && hasChangedLedgerNodes()) {
       Envelope.Builder list =
@@ -384,12 +414,17 @@ public final class MembershipTracker {
         Members.isLogged(membership)
             && response.hasMembership()
             && !response.getMembership().getDefinitionMap().equals(definition);
-    if (response.getNonce() != nonce
+    boolean answersProbe = probe.isCurrentNonce(response.getNonce());
+    if ((response.getNonce() != nonce && !answersProbe)
         || foreign
         || (!fromCoordinator && ownNode.role() != Role.WORKER)) {
       return;
     }
     applyMembership(response.getMembership());
+    if (answersProbe) {
+      probe.recordResponse(sender);
+      return;
+    }
     (fromCoordinator ? respondedCoordinators : respondedWorkers).add(sender);
     if (!confirmed
         && (respondedCoordinators.size() > coordinatorNames.size() / 2 || hasRespondedDomains())) {

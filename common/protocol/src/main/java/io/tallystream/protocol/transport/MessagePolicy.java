@@ -39,11 +39,10 @@ final class MessagePolicy {
       case TIMELINE_REPORT -> sender != Role.LEDGER;
       case CLOCK, METRICS_REQUEST, REPORT_REQUEST, REPORT_RESPONSE -> sender == Role.COORDINATOR;
       case METRICS_RESPONSE -> sender == Role.LEDGER;
-      case TIMELINE_VERIFICATION, MEMBERSHIP_REQUEST, NODE_ALARM -> true;
+      case TIMELINE_VERIFICATION, MEMBERSHIP_REQUEST, MEMBERSHIP_RESPONSE, NODE_ALARM -> true;
       case LINK_PROBE, REQUEST_PROBE -> true;
       case BUSY_NOTICE -> sender != Role.WORKER;
       case SILENT_COORDINATOR -> sender != Role.COORDINATOR;
-      case MEMBERSHIP_RESPONSE -> sender != Role.LEDGER;
       // A revocation list is signed, and a newer version's unknown message has no handler.
       case REVOCATIONS, BODY_NOT_SET -> true;
     };

@@ -1,4 +1,5 @@
 package io.tallystream.worker.context;
+import java.util.function.Consumer;
 
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
@@ -131,5 +132,19 @@ public record WorkerContext(
 
   public void sendMessage(String nodeName, Priority priority, StorageMessage.Builder message) {
     messenger.sendMessage(nodeName, priority, Envelope.newBuilder().setStorage(message).build());
+  }
+
+  /**
+   * Passes whether this worker has the job's current schema. A schema change awaits only the
+   * members, so this first rules out a removal that the worker has not learned of.
+   */
+  public void confirmSchema(Consumer<Boolean> onResult) {
+    if (!schemas.isCurrent()) {
+      onResult.accept(false);
+      return;
+    }
+    membership
+        .getTracker()
+        .refreshMembership(answered -> onResult.accept(answered && !membership.isDraining() && schemas.isCurrent()));
   }
 }

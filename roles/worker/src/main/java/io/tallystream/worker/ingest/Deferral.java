@@ -35,7 +35,7 @@ record Deferral(int delayMillis, boolean switchReceiver, boolean limitsOneSite, 
       new Deferral(
           250,
           true,
-          "the input has an unknown field or an invalid value, and no leader has confirmed that this worker's schema is the current one");
+          "the input has an unknown field or an invalid value, and no leader has confirmed that this worker's schema is the current one, or too few nodes answer");
   static final Deferral TIMED_OUT =
       new Deferral(250, true, "replication timed out; the records may or may not be stored");
 

@@ -32,7 +32,7 @@ public final class TextIngest {
   private static final int MAX_RUN_RECORDS = 4_096;
   private static final int REQUEST_OVERHEAD_BYTES = 1_024;
 
-  private record ParsedRequest(List<ValidFrame> frames, long skippedRejectCount) {}
+  private record ParsedRequest(List<ValidFrame> frames, long skippedRejectCount, boolean hasUnknownField) {}
 
   private final WorkerContext context;
   private final Receiver receiver;
@@ -75,7 +75,7 @@ public final class TextIngest {
     parsers.submitTask(
         chargedBytes,
         () -> parseFrames(format, text, request.schemaVersion, request.schemaCurrent),
-        request::submitFrames,
+        request::checkFields,
         request::handleParseFailure);
   }
 
@@ -96,7 +96,7 @@ public final class TextIngest {
         if (chunkCount > 1 && haveCommonId(frames)) {
           checkRepeatedIds(openReader(format, text, schema));
         }
-        return new ParsedRequest(frames, reader.getSkippedRejectCount());
+        return new ParsedRequest(frames, reader.getSkippedRejectCount(), reader.hasUnknownField());
       }
       for (RecordReader.Run run : chunk.runs()) {
         body.clear();
@@ -163,7 +163,23 @@ public final class TextIngest {
       this.callback = callback;
     }
 
-    void submitFrames(ParsedRequest parsed) {
+    /** An unknown field is left out only once the job is known to lack it. */
+    void checkFields(ParsedRequest parsed) {
+      if (!parsed.hasUnknownField()) {
+        submitFrames(parsed);
+        return;
+      }
+      context.confirmSchema(
+          current -> {
+            if (current && context.schemas().getVersion().equals(schemaVersion)) {
+              submitFrames(parsed);
+            } else {
+              deferRequest(Deferral.SCHEMA_UNCONFIRMED);
+            }
+          });
+    }
+
+    private void submitFrames(ParsedRequest parsed) {
       List<ValidFrame> frames = parsed.frames();
       skippedRejectCount = parsed.skippedRejectCount();
       for (ValidFrame frame : frames) {

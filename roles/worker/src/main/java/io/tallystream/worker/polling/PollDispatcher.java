@@ -1,4 +1,5 @@
 package io.tallystream.worker.polling;
+import java.util.function.Consumer;
 
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobSandbox;
@@ -86,11 +87,9 @@ public final class PollDispatcher {
     return worker.schemas().getVersion();
   }
 
-  /** Returns nothing while the job may have a later schema than this worker. */
-  public Optional<SchemaVersion> findCurrentSchema() {
-    return worker.schemas().isCurrent()
-        ? Optional.of(worker.schemas().getVersion())
-        : Optional.empty();
+  /** Passes nothing while the job may have a later schema than this worker. */
+  public void findCurrentSchema(Consumer<Optional<SchemaVersion>> onResult) {
+    worker.confirmSchema(current -> onResult.accept(current ? Optional.of(getSchemaVersion()) : Optional.empty()));
   }
 
   /** Returns the current executor. The resolution of a fork replaces it. */
