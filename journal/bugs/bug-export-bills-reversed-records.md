@@ -4,4 +4,9 @@
 - **Cause.** The export read corrections and dismissals, but no reversals.
 - **Fix.** The reversed and closed ids of the latest log go to `excluded-records.csv`, and are left out of `abandoned-ids.csv`. `abandoned-reversals.csv` lists the earlier records whose reversal must be repeated.
 - **Tests.** `BlockExporterTest` and `regressions/export_records_bills_reversed_records.py`.
-- **Cost.** One more file. Without any metadata log, the reversals are unknown. A reversal that was planned but not applied also excludes its record.
+- **Cost.** One more file. A reversal that was planned but not applied also excludes its record.
+
+## Without a log
+
+If no log survived, the export still offered the reversed records. At level 5, each worker now stores the last batch with a reversal in its `history` file, and the export refuses if no log has that reversal, unless `--ignore-reversals` is given.
+`regressions/export_without_log_bills_reversed_records.py` exported without the fix. The file is written twice a second, so it can miss a reversal of the last moment. Storing the ids themselves would need unbounded state on every worker.

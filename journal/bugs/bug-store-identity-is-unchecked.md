@@ -25,4 +25,11 @@ An independent, model-run test of the fixes found both.
 `ArchiveIdentityTest` and three scripts in `regressions/` cover them: `restore_accepts_store_left_after_fence.py`, `rolled_back_cluster_continues_in_left_store.py` and `restore_ignores_move.py`.
 
 A cluster that has not moved makes no further request. Release 0.4 takes the new claim for a restore's. If a fenced cluster moves while the restored one keeps the store, the next restore
-from that store needs `--ignore-move`, since the store cannot show which cluster the operator kept. A former store that has not answered since the move still fences nothing.
+from that store needs `--ignore-move`, since the store cannot show which cluster the operator kept.
+
+## Open: a former store that has not answered since the move
+
+`known-bugs/restore_accepts_unreachable_former_store.py` moves the archive during an outage of its store, and loses the cluster before that store returns. The restore accepts it, with 100 of 200 records.
+
+The store then has the same objects as if the cluster had been lost at the start of the outage, and a restore has no other input. A cluster that is rolled back to before the move likewise has the same directories and store
+as one that stopped there. So neither can refuse without refusing the ordinary case. Only the move could refuse, but moving away from a store that never returns is its main use, and billing would stay without an archive.

@@ -1,4 +1,5 @@
 package io.tallystream.cli;
+import picocli.CommandLine.Option;
 
 import io.tallystream.cli.common.DirectoryOption;
 import io.tallystream.cli.common.ExitCode;
@@ -23,10 +24,22 @@ final class ClusterDismissLossCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NUMBER", description = "The number of the possible loss in the alarm.")
   private int number;
 
+  @Option(
+      names = "--schema-only",
+      description =
+          "Keep the alarm, and only state that the restored job has every input field, so that unknown fields are ignored again.")
+  private boolean schemaOnly;
+
   @Override
   public Integer call() {
-    new DiskClient(directoryOption.openRunningCluster().getConfig()).dismissLoss(number);
-    command.commandLine().getErr().println("Possible loss " + number + " is dismissed.");
+    DiskClient client = new DiskClient(directoryOption.openRunningCluster().getConfig());
+    if (schemaOnly) {
+      client.confirmSchema(number);
+      command.commandLine().getErr().println("Unknown fields are ignored again.");
+    } else {
+      client.dismissLoss(number);
+      command.commandLine().getErr().println("Possible loss " + number + " is dismissed.");
+    }
     return ExitCode.SUCCESS;
   }
 }

@@ -24,6 +24,11 @@ final class ExportOptions {
       description = "Continue although some nodes' data directories are not on this machine.")
   private boolean skipMissing;
 
+  @Option(
+      names = "--ignore-reversals",
+      description = "Continue although no metadata log has the reversals. Reversed records are then exported too.")
+  private boolean ignoresReversals;
+
   void exportRecords(ClusterConfig config, RecordExporter exporter, PrintWriter progress)
       throws IOException {
     List<String> missingNodes = exporter.listMissingNodes();
@@ -31,6 +36,9 @@ final class ExportOptions {
       throw new ClusterException(
           "%s lacks the data directories of %s; copy them there, or pass --skip-missing"
               .formatted(config.dataRoot(), missingNodes));
+    }
+    if (!ignoresReversals) {
+      exporter.checkReversalsKnown();
     }
     RecordExporter.Summary summary = exporter.exportRecords(outputDirectory);
     progress.printf(

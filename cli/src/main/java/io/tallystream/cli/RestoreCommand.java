@@ -1,4 +1,5 @@
 package io.tallystream.cli;
+import io.tallystream.protocol.config.ClusterSpec;
 
 import io.tallystream.archive.restore.ArchiveRestorer;
 import io.tallystream.archive.store.ObjectStores;
@@ -138,6 +139,11 @@ final class RestoreCommand implements Callable<Integer> {
       }
       if (savedCredentials == null && config.credentialsDirectory() != null) {
         out.println("The authority is new, so every sender and reader needs a new credential.");
+      }
+      if (config.spec().getSetting(ClusterSpec.RESTORED) == 1) {
+        out.printf(
+            "Input with an unknown field is refused until you have repeated any lost job upgrade and run: tally cluster dismiss-loss %d --schema-only --directory %s%n",
+            summary.lossNumber(), directoryOption.directory);
       }
       out.printf(
           "Once the senders have resent what was not archived, run: tally cluster dismiss-loss %d --directory %s%n",

@@ -1,4 +1,5 @@
 package io.tallystream.cli.common;
+import io.tallystream.protocol.schema.SchemaVersions;
 
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.ClientOptions;
@@ -101,6 +102,9 @@ public final class SenderOptions {
       throw new ClusterException(
           "the file has an unknown field, and within %d ms no node confirmed over HTTP that the job lacks it (nothing was sent)"
               .formatted(timeout.toMillis()));
+    }
+    if (schemas.mayLackFields()) {
+      throw new ClusterException(SchemaVersions.LOST_UPGRADE_REASON + " (nothing was sent)");
     }
     if (!answers.get(0).equals(readInputSchema(config))) {
       throw new ClusterException(

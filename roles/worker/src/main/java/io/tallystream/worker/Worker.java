@@ -75,6 +75,11 @@ public final class Worker {
     polls.findCurrentSchema(onResult);
   }
 
+  /** Returns whether a restore may have omitted an upgrade that appended an input field. */
+  public boolean mayLackFields() {
+    return polls.mayLackFields();
+  }
+
   public SchemaVersion getSchemaVersion() {
     return polls.getSchemaVersion();
   }

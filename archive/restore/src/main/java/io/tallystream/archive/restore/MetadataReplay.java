@@ -178,10 +178,11 @@ final class MetadataReplay {
     appendEntry(
         branchId,
         MetadataEntry.newBuilder().setArchiveChange(ArchiveChange.newBuilder().setStart(start)));
-    appendEntry(
-        branchId,
-        MetadataEntry.newBuilder()
-            .setWorkerDisks(WorkerDisks.newBuilder().setPossibleLoss(createLoss(claim))));
+    WorkerDisks.Builder change = WorkerDisks.newBuilder().setPossibleLoss(createLoss(claim));
+    if (metadata.getFormatVersion() >= 5) {
+      change.setRestoreLossNumber(change.getPossibleLoss().getNumber());
+    }
+    appendEntry(branchId, MetadataEntry.newBuilder().setWorkerDisks(change));
   }
 
   /** Keeps windows open for the acknowledged records that were not archived. */

@@ -85,6 +85,7 @@ public final class RecordExporter {
   private final Optional<Long> afterBatch;
   private final Metadata metadata;
   private final long coordinatorBatch;
+  private final long loggedReversalBatch;
   private final AbandonedBatches abandoned;
 
   /** Includes the closed ids of reversed files, whose remaining rows must not be billed either. */
@@ -101,6 +102,7 @@ public final class RecordExporter {
     Metadata latestLog = readLatestLog(config, coordinatorLog);
     reversedIds.addAll(latestLog.getReversedIds().getIds());
     reversedIds.addAll(latestLog.getSourceRegistry().getClosedIds());
+    loggedReversalBatch = latestLog.getReversedIds().getLastReversalBatch();
     coordinatorBatch = coordinatorLog.getIntentBatch();
     // Restored coordinators still have the plans that the latest log has released.
     metadata =
@@ -172,6 +174,18 @@ public final class RecordExporter {
                   + " If you will return the other nodes to the same backup, pass --after-batch %1$d."
                   + " If you keep the ledger's totals, pass the batch of those totals, or start the cluster and run tally cluster resolve-fork, which needs no export")
               .formatted(coordinatorBatch, metadata.getIntentBatch()));
+    }
+  }
+
+  /** Throws if a worker saw a reversal that no log has, whose records would be exported. */
+  public void checkReversalsKnown() throws IOException {
+    long reversalBatch = readAbandonedUpdates().stream().mapToLong(TimelineUpdate::getLastReversalBatch).max().orElse(0);
+    if (reversalBatch > loggedReversalBatch) {
+      throw new ClusterException(
+          ("batch %d reversed records, but no metadata log has it, so the export would bill them again."
+                  + " Put back a current data directory of a coordinator or a ledger node."
+                  + " Or pass --ignore-reversals, and repeat every reversal that the cluster which receives the export lacks")
+              .formatted(reversalBatch));
     }
   }
 

@@ -112,7 +112,7 @@ final class RoleAssembly {
                 job,
                 context.config().job(),
                 spec.getSetting(ExecutionSettings.FUNCTION_TIMEOUT_MILLIS)));
-    SchemaRoute.addWorkerRoute(context, worker::findCurrentSchema);
+    SchemaRoute.addWorkerRoute(context, worker::findCurrentSchema, worker::mayLackFields);
     worker.addRoutes(context.routes());
     return worker::findInputRefusalReason;
   }

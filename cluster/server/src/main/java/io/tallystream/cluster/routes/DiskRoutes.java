@@ -35,6 +35,12 @@ public final class DiskRoutes {
                 .dismissLoss(
                     Math.toIntExact(id),
                     result -> responder.sendResponse(createDismissalResponse(result))));
+    addRoute(
+        context,
+        "/v1/confirmed-schemas/{id}",
+        9,
+        (id, responder) ->
+            coordinator.getMembers().confirmSchema(Math.toIntExact(id), result -> responder.sendResponse(createDismissalResponse(result))));
   }
 
   private static void addRoute(

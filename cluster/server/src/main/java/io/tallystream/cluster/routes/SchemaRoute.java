@@ -1,4 +1,5 @@
 package io.tallystream.cluster.routes;
+import java.util.function.BooleanSupplier;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.cluster.context.NodeContext;
@@ -24,6 +25,9 @@ public final class SchemaRoute {
    */
   public static final String INITIAL_COUNT_HEADER = "Tally-Initial-Input-Field-Count";
 
+  /** Is true while a restore may have omitted an upgrade that appended an input field. */
+  public static final String MAY_LACK_FIELDS_HEADER = "Tally-May-Lack-Fields";
+
   private SchemaRoute() {}
 
   public static void addLeaderRoute(NodeContext context, Coordinator coordinator) {
@@ -31,23 +35,23 @@ public final class SchemaRoute {
         LeaderHandlers.runOnLeader(
             context.environment().getEventLoop(),
             coordinator,
-            createHandler(context, onResult -> onResult.accept(coordinator.findSchemaVersion())));
+            createHandler(context, onResult -> onResult.accept(coordinator.findSchemaVersion()), () -> coordinator.getMetadata().getWorkerDisks().mayLackFields()));
     context.routes().addRoute("GET", PATH, Access.SCHEMA, handler);
   }
 
   public static void addWorkerRoute(
-      NodeContext context, Consumer<Consumer<Optional<SchemaVersion>>> findVersion) {
+      NodeContext context, Consumer<Consumer<Optional<SchemaVersion>>> findVersion, BooleanSupplier mayLackFields) {
     HttpHandler handler =
         HttpHandler.runOnLoop(
-            context.environment().getEventLoop(), createHandler(context, findVersion));
+            context.environment().getEventLoop(), createHandler(context, findVersion, mayLackFields));
     context.routes().addRoute("GET", PATH, Access.SCHEMA, handler);
   }
 
   private static HttpHandler createHandler(
-      NodeContext context, Consumer<Consumer<Optional<SchemaVersion>>> findVersion) {
+      NodeContext context, Consumer<Consumer<Optional<SchemaVersion>>> findVersion, BooleanSupplier mayLackFields) {
     SchemaVersion initial =
         SchemaVersions.describeSchemas(0, JobLoader.loadJob(context.config().job()).getSchemas());
-    return (request, responder) -> findVersion.accept(version -> responder.sendResponse(createResponse(version, initial)));
+    return (request, responder) -> findVersion.accept(version -> responder.sendResponse(createResponse(version, initial).withHeader(MAY_LACK_FIELDS_HEADER, Boolean.toString(mayLackFields.getAsBoolean()))));
   }
 
   private static HttpResponse createResponse(

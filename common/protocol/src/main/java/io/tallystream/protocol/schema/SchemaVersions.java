@@ -12,6 +12,10 @@ import java.util.List;
 
 /** Converts between {@link JobSchemas} and {@link SchemaVersion}. */
 public final class SchemaVersions {
+  /** Why input with an unknown field is not accepted after a restore. */
+  public static final String LOST_UPGRADE_REASON =
+      "the input has an unknown field, which an upgrade that the restore omitted may have appended; repeat that 'tally job upgrade', or run 'tally cluster dismiss-loss NUMBER --schema-only' if the job has all fields";
+
   private SchemaVersions() {}
 
   /** Completes {@code upgrade}, which follows {@code currentVersion}, with its schema version. */

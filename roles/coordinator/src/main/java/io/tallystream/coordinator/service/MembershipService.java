@@ -68,6 +68,11 @@ public final class MembershipService {
         context.findLeader().map(leader -> leader.getDiskLosses().dismissLoss(number)), onResult);
   }
 
+  /** States that the job has all input fields after the possible loss {@code number}. */
+  public void confirmSchema(int number, Consumer<MembershipResult> onResult) {
+    confirmResult(context.findLeader().map(leader -> leader.getDiskLosses().confirmSchema(number)), onResult);
+  }
+
   private void changeMembership(
       Function<MembershipManager, MembershipResult> change, Consumer<MembershipResult> onResult) {
     confirmResult(findController().map(change), onResult);

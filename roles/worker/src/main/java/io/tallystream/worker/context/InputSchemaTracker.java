@@ -10,6 +10,7 @@ public final class InputSchemaTracker {
   private final SchemaTracker stored;
   private long polledNumber;
   private boolean confirmed;
+  private boolean mayLackFields;
 
   InputSchemaTracker(Disk disk) {
     stored = new SchemaTracker(disk);
@@ -37,7 +38,13 @@ public final class InputSchemaTracker {
     return confirmed && !isOutdated();
   }
 
+  /** Returns whether a restore may have omitted an upgrade that appended an input field. */
+  public boolean mayLackFields() {
+    return mayLackFields;
+  }
+
   public void handlePoll(WorkerPoll poll, long incarnation) {
+    mayLackFields = poll.getSchemaMayLackFields();
     stored.adoptVersion(poll.getSchemas());
     polledNumber = poll.getSchemas().getNumber();
     confirmed =

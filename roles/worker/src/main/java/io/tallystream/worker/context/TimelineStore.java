@@ -237,6 +237,7 @@ public final class TimelineStore {
               .setMark(next)
               .setArchiveFenced(isArchiveFenced())
               .setReleasedBatch(update.getReleasedBatch())
+              .setLastReversalBatch(update.getLastReversalBatch())
               .setPublishedMark(
                   update.getPublishedMark().getBatch() > current.getPublishedMark().getBatch()
                       ? update.getPublishedMark()

@@ -169,6 +169,10 @@ public final class TextIngest {
         submitFrames(parsed);
         return;
       }
+      if (context.schemas().mayLackFields()) {
+        deferRequest(Deferral.SCHEMA_MAY_LACK_FIELDS);
+        return;
+      }
       context.confirmSchema(
           current -> {
             if (current && context.schemas().getVersion().equals(schemaVersion)) {

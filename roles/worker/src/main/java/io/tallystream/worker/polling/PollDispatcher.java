@@ -83,6 +83,10 @@ public final class PollDispatcher {
     return dispatcher;
   }
 
+  public boolean mayLackFields() {
+    return worker.schemas().mayLackFields();
+  }
+
   public SchemaVersion getSchemaVersion() {
     return worker.schemas().getVersion();
   }

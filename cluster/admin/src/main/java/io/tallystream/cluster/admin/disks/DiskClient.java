@@ -39,7 +39,16 @@ public final class DiskClient {
   }
 
   public void dismissLoss(int number) {
-    if (!repeatRequest("/v1/dismissed-losses/" + number, DISMISSAL_TIMEOUT)) {
+    requestDismissal("/v1/dismissed-losses/" + number);
+  }
+
+  /** States that the job has all input fields after the possible loss {@code number}. */
+  public void confirmSchema(int number) {
+    requestDismissal("/v1/confirmed-schemas/" + number);
+  }
+
+  private void requestDismissal(String path) {
+    if (!repeatRequest(path, DISMISSAL_TIMEOUT)) {
       throw new ClusterException(
           "no leader confirmed the dismissal within %d s; repeat the command"
               .formatted(DISMISSAL_TIMEOUT.toSeconds()));

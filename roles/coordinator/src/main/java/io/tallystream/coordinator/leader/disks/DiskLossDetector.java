@@ -105,6 +105,20 @@ public final class DiskLossDetector {
     return MembershipResult.PENDING;
   }
 
+  /** Lets input have unknown fields again after a restore. The request is repeated until it is done. */
+  public MembershipResult confirmSchema(int number) {
+    int latestNumber = logged.getLatestLoss().getNumber();
+    if (number != latestNumber) {
+      return MembershipResult.refuse(
+          "number=%d is not the latest possible loss, which is %d".formatted(number, latestNumber));
+    }
+    if (!logged.mayLackFields()) {
+      return MembershipResult.DONE;
+    }
+    appendChange(WorkerDisks.newBuilder().setConfirmedSchemaLossNumber(number));
+    return MembershipResult.PENDING;
+  }
+
   private boolean isDamageBeyondFaultModel() {
     return WorkerRegistry.countDomains(streamDamagedWorkers().toList())
         >= state.cluster.getDurableDomainCount();

@@ -16,6 +16,8 @@ public final class WorkerDiskState {
   private final Map<String, Long> versionsByWorker = new TreeMap<>();
   private PossibleLoss latestLoss = PossibleLoss.getDefaultInstance();
   private int dismissedLossNumber;
+  private int restoreLossNumber;
+  private int confirmedSchemaLossNumber;
 
   /** Returns the logged directory version of {@code workerName}, or 0. */
   public long getVersion(String workerName) {
@@ -35,6 +37,11 @@ public final class WorkerDiskState {
     return latestLoss.getNumber() > dismissedLossNumber;
   }
 
+  /** Returns whether a restore may have omitted an upgrade that appended an input field. */
+  public boolean mayLackFields() {
+    return restoreLossNumber > Math.max(dismissedLossNumber, confirmedSchemaLossNumber);
+  }
+
   public void applyChange(WorkerDisks change, Membership membership) {
     for (DirectoryVersion worker : change.getVersionsList()) {
       versionsByWorker.merge(worker.getWorkerName(), worker.getVersion(), Math::max);
@@ -44,6 +51,8 @@ public final class WorkerDiskState {
       latestLoss = change.getPossibleLoss();
     }
     dismissedLossNumber = Math.max(dismissedLossNumber, change.getDismissedLossNumber());
+    restoreLossNumber = Math.max(restoreLossNumber, change.getRestoreLossNumber());
+    confirmedSchemaLossNumber = Math.max(confirmedSchemaLossNumber, change.getConfirmedSchemaLossNumber());
   }
 
   /** A removed worker may be added again on an empty data directory, which loses nothing. */
@@ -58,6 +67,8 @@ public final class WorkerDiskState {
         WorkerDisks.newBuilder()
             .addAllVersions(listVersions(versionsByWorker))
             .setPossibleLoss(latestLoss)
+            .setRestoreLossNumber(restoreLossNumber)
+            .setConfirmedSchemaLossNumber(confirmedSchemaLossNumber)
             .setDismissedLossNumber(dismissedLossNumber));
   }
 

@@ -59,6 +59,11 @@ public final class ReversedIds {
     return ids;
   }
 
+  /** Returns the last batch of plan version 5 or later that has a reversal, or 0. */
+  public long getLastReversalBatch() {
+    return lastReversalBatch;
+  }
+
   public void writeSnapshot(MetadataSnapshot.Builder snapshot) {
     if (encodedIds == null) {
       encodedIds = ids.encodeRuns();
