@@ -11,7 +11,9 @@ domain that is down still shows only when that domain returns; waiting for it wo
 
 `ForkTest.answersNoReadWhileAllWorkersStayDown` and `answersNoReadWhileOnlyOneRestoredWorkerRuns` fail without the fix.
 
-## Two cases that cannot be fixed
+## Two cases that cannot be fixed for snapshots of volumes
+
+A restore file by file [is detected](bug-restored-directories-pass-for-restart.md).
 
 In each pair below, the running nodes have the same disks and receive the same messages, so they must act alike.
 

@@ -20,8 +20,8 @@ The two `WithoutLeader` scenarios of `ForkTest` check that restored workers stil
 
 ## A recent snapshot
 
-On real processes, all workers were restored from a snapshot that preceded ten acknowledged, unplanned records. The cluster started without them and without an alarm (`known-bugs/recent_snapshot_passes_for_power_loss.py`).
-No fix is possible while workers alone acknowledge: only their disks had those records, so every disk equals that after a power loss at the time of the snapshot. The allowance of two writes without a leader was not tried.
+On real processes, all workers were restored from a snapshot that preceded ten acknowledged, unplanned records. The cluster started without them and without an alarm (`known-bugs/volume_snapshot_passes_for_power_loss.py`).
+A restore file by file [is now detected](bug-restored-directories-pass-for-restart.md). For a snapshot of the volumes, no fix is possible while workers alone acknowledge: only their disks had those records, so every disk equals that after a power loss at the time of the snapshot. The allowance of two writes without a leader was not tried.
 
 ## Three finds of a second test
 

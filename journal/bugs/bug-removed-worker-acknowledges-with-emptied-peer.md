@@ -15,4 +15,11 @@ with two, a restart beside a running peer cannot be told from a rollback beside 
 
 **Cost.** While no majority of the coordinators runs, a restarted worker needs running workers of two domains instead of one.
 
-**Limit.** A coordinator that loses its disk together with the worker can learn the old membership from one that was cut off, and the two are a majority of three.
+## With an emptied coordinator
+
+A coordinator that lost its disk together with the worker learned the old membership from one that was cut off, and the two were a majority of three. That was suspected from reading, and
+`MembershipTest.removedWorkerAcknowledgesNothingWithEmptiedPeerAndCoordinator` then acknowledged about 3,600 records in all four seeds.
+
+A coordinator that starts without a membership now neither repeats nor stores one until it has it from the log, or from a majority that excludes itself.
+
+**Limit.** A coordinator that is rolled back instead has the same disk as one that only restarted, and still answers. The records that the removed worker then acknowledges have one copy on a member.

@@ -16,3 +16,11 @@ Totals went backward, batch numbers were reused, and `resolve-fork` refused. `cl
 **Tests.** `ForkTest.answersNoReadFromStaleSideThatEmptiedCoordinatorsJoin`, `...ThatRolledBackCoordinatorsJoin` and `refusesResumeBesideEmptiedCoordinator`.
 
 **Cost.** After a restart of most coordinators, billing waits while a ledger node and workers of two domains are down. Release 0.4 ignores the two new fields of a Raft message, and counts as recovered.
+
+## A side with one worker domain
+
+Reading suggested that a worker and a ledger node suffice to publish, while a leader on recovered logs accepted the workers of all domains but one. `ForkTest.answersNoReadFromStaleSideWithAllWorkerDomainsButOne`
+failed in all four seeds, with two plans for one batch, a lower visible batch, or two primaries in one epoch.
+
+Such a leader now also waits if a worker and a ledger node of different domains are silent, which costs availability with those two down after a restart of most coordinators.
+If they share a domain, that is the loss of one domain, so it continues unless the coordinators' [directories are copies](bug-restored-directories-pass-for-restart.md).

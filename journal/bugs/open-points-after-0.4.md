@@ -14,8 +14,6 @@ Independent, model-run tests read each group of fixes and ran it on real process
 
 ## Suspicions from reading
 
-- A coordinator that is emptied together with a worker can learn an old membership from a cut-off coordinator, and the two then confirm it.
-- After a rollback of the coordinators, a cut-off side with one worker domain and its own ledger node may be missed by the leader's comparison.
 - A former PostgreSQL primary answers again for 5 s when its stepped clock re-enters the lease.
 - `deliver` ignores partitions that a recreated topic no longer has, and misses a loss if other writers refill the partition before its next check.
 

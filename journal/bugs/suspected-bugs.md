@@ -131,7 +131,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | other leads | A wrapped `StackOverflowError` | fixed earlier | By reading [bug 71](bug-071-poison-record-never-rejected.md) and its case in `ProcessSandboxTest` |
 | clients lead | `findCursor` from a logging thread ends the cursor's block | fixed | A unit test with a real spool [showed it](bug-repeated-send-and-passed-cursor.md) |
 | README, bug 37 | A former ledger node serves old totals | fixed | Reproduced with [coordinators on old disks](bug-037-replaced-ledger-node-returns.md#coordinators-on-old-disks). No stale read when it returns to its replacement, nor to two restarted, leaderless coordinators (one run each); a rebooted former machine not tried |
-| README, bug 44 | A restore of all but one stopped domain serves old totals | open | reproduced: known-bugs/restore_beside_stopped_domain.py; proof in [bug 44](bug-044-reads-after-restore.md) |
+| README, bug 44 | A restore of all but one stopped domain serves old totals | open | reproduced: known-bugs/volume_snapshot_beside_stopped_domain.py; proof in [bug 44](bug-044-reads-after-restore.md) |
 | README, bug-011, bug-012 | `send --assign-ids` misses edited files | partly fixed | Concatenation is refused, and so is an insertion into a file of cb435ba5 whose originals are retained ([bug 11](bug-011-assigned-ids-moved-rows.md)). Without originals nothing is left to compare with ([bug 12](bug-012-billed-twice-around-upgrade.md)): known-bugs/assigned_ids_of_earlier_release.py. An unplanned file with one copy lost and the other unreachable: not tried. |
 | README, bug-013 | A large unordered file gets late rows | partly fixed | 1,717,628 of 3 million late; now 0 of 1 million and of 4 million. A file whose windows cannot fit is refused. Open if they cannot be estimated, or other state leaves too little free: known-bugs/unordered_file_exceeds_hold.py. [bug 13](bug-013-send-makes-rows-late.md) |
 | README, bug-028 | A narrower finalizeWhen reopens a key | partly fixed, open | Fixed within 128 KiB of tombstones per partition. Beyond them [two attempts failed](bug-final-key-ranges-reject-open-keys.md): known-bugs/reopened_key_restarts.py. Keys that left before 0.3.0 left no trace on the workers, and [restart](bug-keys-removed-by-earlier-releases.md) in a unit test |

@@ -50,6 +50,16 @@ public interface Disk {
     return true;
   }
 
+  /** Returns whether {@link #getChangeTimeNanos} is supported. It does not block. */
+  default boolean hasChangeTimes() {
+    return false;
+  }
+
+  /** Returns when the file's inode last changed. No copy of the file preserves that time. */
+  default long getChangeTimeNanos(String name) throws IOException {
+    throw new IOException("name=%s has no change time on this disk".formatted(name));
+  }
+
   /** Returns the bytes that the file system can still allocate. */
   long getUsableBytes() throws IOException;
 

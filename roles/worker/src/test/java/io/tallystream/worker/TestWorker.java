@@ -77,6 +77,7 @@ public final class TestWorker {
           MembershipTracker tracker = context.membership().getTracker();
           tracker.applyMembership(Members.createInitial(cluster, Membership.getDefaultInstance()));
           tracker.confirmMembership();
+          tracker.start();
           Receiver receiver = new Receiver(context, service.getBlockLog(), () -> expandsRecords);
           SiteServer.start(
               context, receiver, new SiteRedirector(context, () -> degraded), TestRecords.SCHEMA);

@@ -439,6 +439,11 @@ class ForkTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void answersNoReadFromStaleSideWithAllWorkerDomainsButOne(long seed) {
+    assertNoStaleSideContinues(seed, /* emptied= */ false, List.of(0, 2, 3), () -> simulator.runFor(40_000), "worker-1, ledger-1");
+  }
+
+  @SeededTest
   void refusesResumeBesideEmptiedCoordinator(long seed) {
     startCluster(seed);
     List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);
@@ -458,6 +463,10 @@ class ForkTest extends ScenarioTestBase {
   }
 
   private void assertNoStaleSideContinues(long seed, boolean emptied) {
+    assertNoStaleSideContinues(seed, emptied, List.of(0, 2), () -> run.waitForBatches(20), "worker-1, worker-3, ledger-1");
+  }
+
+  private void assertNoStaleSideContinues(long seed, boolean emptied, List<Integer> staleWorkerIndexes, Runnable runOtherSide, String awaitedNames) {
     shape.setShardCount(2).setWorkerCount(4);
     startCluster(seed);
     run.waitUntil("full replication", cluster::isFullyReplicated);
@@ -467,9 +476,10 @@ class ForkTest extends ScenarioTestBase {
     Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(damaged);
     List<SimulatedNode> staleSide =
         new ArrayList<>(
-            List.of(follower, cluster.listNodes(Role.LEDGER).get(0), getWorker(0), getWorker(2)));
+            List.of(follower, cluster.listNodes(Role.LEDGER).get(0)));
+    staleWorkerIndexes.forEach(index -> staleSide.add(getWorker(index)));
     ActiveFault firstPartition = separateFromOtherNodes(staleSide);
-    run.waitForBatches(20);
+    runOtherSide.run();
     ActiveFault outage = faults.killNodes(damaged);
     staleSide.addAll(damaged);
     ActiveFault secondPartition = separateFromOtherNodes(staleSide);
@@ -484,7 +494,7 @@ class ForkTest extends ScenarioTestBase {
     }
     outage.endFault();
 
-    assertThat(waitForAlarm("Started nodes refuse")).contains("worker-1, worker-3, ledger-1");
+    assertThat(waitForAlarm("Started nodes refuse")).contains(awaitedNames);
     assertThat(getCount("ledger_read_status_200")).isEqualTo(readCount);
     secondPartition.endFault();
     waitForAlarm(ALARM);

@@ -85,6 +85,42 @@ class MembershipTest extends ScenarioTestBase {
     assertNoInputBesideRemovedWorker(seed, /* emptied= */ false);
   }
 
+  /** The emptied coordinator and the one that was cut off are a majority of three. */
+  @SeededTest
+  void removedWorkerAcknowledgesNothingWithEmptiedPeerAndCoordinator(long seed) {
+    shape.setWorkerCount(5);
+    startCluster(seed);
+    List<SimulatedNode> followers = new ArrayList<>(cluster.listNodes(Role.COORDINATOR));
+    followers.remove(getLeader());
+    SimulatedNode unaware = getWorker(2);
+    List<SimulatedNode> emptied = List.of(getWorker(3), followers.get(1));
+    List<SimulatedNode> staleSide = new ArrayList<>(List.of(unaware, followers.get(0)));
+    ActiveFault firstIsolation = separateFromOtherNodes(staleSide);
+    List<SimulatedNode> removed = new ArrayList<>();
+    faults.getResizer().removeLostWorker(unaware, () -> removed.add(unaware));
+    run.waitUntil("the removal", () -> !removed.isEmpty());
+
+    staleSide.addAll(emptied);
+    separateSitesFrom(
+        cluster.listNodes(Role.WORKER).stream().filter(node -> !staleSide.contains(node)).toList());
+    ActiveFault outage = faults.killNodes(emptied);
+    separateFromOtherNodes(staleSide);
+    firstIsolation.endFault();
+    simulator.runFor(2_000);
+    int acknowledgedCount = getAcknowledgedCount();
+    for (SimulatedNode node : emptied) {
+      recordDamage(node);
+      node.getHost().getDisk().wipeDisk();
+    }
+    outage.endFault();
+    simulator.runFor(15_000);
+    // A restart must not make the emptied coordinator trust what it has learned.
+    faults.killNodes(emptied).endFault();
+    simulator.runFor(15_000);
+
+    assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+  }
+
   private void assertNoInputBesideRemovedWorker(long seed, boolean emptied) {
     shape.setWorkerCount(5);
     startCluster(seed);

@@ -70,6 +70,13 @@ public final class MembershipTracker {
   private boolean refreshSkipped;
 
   /**
+   * Whether the membership is from this node's disk, the log or a confirmation. An emptied
+   * coordinator neither repeats nor stores what one peer has told it, since that peer may have been
+   * cut off, and the two would count as a majority.
+   */
+  private boolean authoritative;
+
+  /**
    * Reads the stored membership.
    *
    * @throws NodeRefusedException if it has another definition than {@code cluster}
@@ -174,6 +181,20 @@ public final class MembershipTracker {
 
   /** Adopts {@code committed} if it is newer than the known membership. */
   public void applyMembership(Membership committed) {
+    adoptMembership(committed);
+    if (Members.isLogged(committed) && committed.getVersion() >= membership.getVersion()) {
+      markAuthoritative();
+    }
+  }
+
+  private void markAuthoritative() {
+    if (!authoritative) {
+      authoritative = true;
+      storeMembership();
+    }
+  }
+
+  private void adoptMembership(Membership committed) {
     if (!Members.isLogged(committed) || committed.equals(lastCommitted)) {
       return;
     }
@@ -204,6 +225,7 @@ public final class MembershipTracker {
   public void confirmMembership() {
     if (!confirmed && Members.isLogged(membership)) {
       confirmed = true;
+      markAuthoritative();
       notifyListeners();
     }
   }
@@ -294,7 +316,7 @@ public final class MembershipTracker {
   }
 
   private void storeMembership() {
-    if (writing || storedVersion == membership.getVersion()) {
+    if (writing || storedVersion == membership.getVersion() || (ownNode.role() == Role.COORDINATOR && !authoritative)) {
       return;
     }
     writing = true;
@@ -394,7 +416,7 @@ public final class MembershipTracker {
       followMove(Members.toNode(request.getNode(), Role.COORDINATOR));
     }
     requestListener.accept(request);
-    if (ownNode.role() == Role.COORDINATOR ? !Members.isLogged(membership) : !confirmed) {
+    if (ownNode.role() == Role.COORDINATOR ? !authoritative : !confirmed) {
       return;
     }
     MembershipResponse.Builder response =
@@ -420,7 +442,7 @@ public final class MembershipTracker {
         || (!fromCoordinator && ownNode.role() != Role.WORKER)) {
       return;
     }
-    applyMembership(response.getMembership());
+    adoptMembership(response.getMembership());
     if (answersProbe) {
       probe.recordResponse(sender);
       return;

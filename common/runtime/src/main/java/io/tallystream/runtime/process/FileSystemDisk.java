@@ -1,4 +1,6 @@
 package io.tallystream.runtime.process;
+import java.util.concurrent.TimeUnit;
+import java.nio.file.attribute.FileTime;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -191,6 +193,17 @@ public final class FileSystemDisk implements Disk, Closeable {
   @Override
   public void syncDirectory() throws IOException {
     OwnerOnlyFiles.syncPath(directory);
+  }
+
+  @Override
+  public boolean hasChangeTimes() {
+    return directory.getFileSystem().supportedFileAttributeViews().contains("unix");
+  }
+
+  @Override
+  public long getChangeTimeNanos(String name) throws IOException {
+    FileTime time = (FileTime) Files.getAttribute(resolveName(name), "unix:ctime");
+    return time.to(TimeUnit.NANOSECONDS);
   }
 
   @Override

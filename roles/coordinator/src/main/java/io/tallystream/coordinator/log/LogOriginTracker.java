@@ -43,8 +43,11 @@ final class LogOriginTracker {
     if (isMajority(origins.stream().filter(RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED::equals))) {
       return RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED;
     }
-    return isMajority(origins.stream().filter(LogOriginTracker::isIntact))
-        ? RaftLogOrigin.RAFT_LOG_ORIGIN_RECOVERED
+    if (isMajority(origins.stream().filter(origin -> isIntact(origin) && origin != RaftLogOrigin.RAFT_LOG_ORIGIN_COPIED))) {
+      return RaftLogOrigin.RAFT_LOG_ORIGIN_RECOVERED;
+    }
+    return origins.contains(RaftLogOrigin.RAFT_LOG_ORIGIN_COPIED)
+        ? RaftLogOrigin.RAFT_LOG_ORIGIN_COPIED
         : RaftLogOrigin.RAFT_LOG_ORIGIN_LOST;
   }
 

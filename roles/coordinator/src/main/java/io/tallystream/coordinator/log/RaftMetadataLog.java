@@ -1,4 +1,5 @@
 package io.tallystream.coordinator.log;
+import io.tallystream.protocol.membership.CopyDetector;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
@@ -59,6 +60,7 @@ public final class RaftMetadataLog implements MetadataLog {
   private final RestartGate gate;
   private final PeerMonitor peerMonitor;
   private final LogOriginTracker origins;
+  private final CopyDetector copies;
   private final RepeatFilter repeats = new RepeatFilter();
   private final Set<String> peersAwaitingBarrier = new HashSet<>();
 
@@ -106,6 +108,7 @@ public final class RaftMetadataLog implements MetadataLog {
     gate = new RestartGate(group, environment.getRandom());
     peerMonitor = new PeerMonitor(group);
     origins = new LogOriginTracker(group);
+    copies = new CopyDetector(environment);
   }
 
   @Override
@@ -191,7 +194,7 @@ public final class RaftMetadataLog implements MetadataLog {
   public void markVerified() {
     if (getDriver().getLeadingEpoch() > 0) {
       verifiedTerm = getDriver().getLeadingEpoch();
-      origins.setOwnOrigin(RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED);
+      markOriginVerified();
     }
   }
 
@@ -235,10 +238,8 @@ public final class RaftMetadataLog implements MetadataLog {
     }
     recovered = stored;
     recoveredIntact = !stored.damaged() && stored.getLastEntry().getIndex() > 0;
-    origins.setOwnOrigin(
-        recoveredIntact
-            ? RaftLogOrigin.RAFT_LOG_ORIGIN_RECOVERED
-            : RaftLogOrigin.RAFT_LOG_ORIGIN_LOST);
+    RaftLogOrigin intactOrigin = copies.isCopied() ? RaftLogOrigin.RAFT_LOG_ORIGIN_COPIED : RaftLogOrigin.RAFT_LOG_ORIGIN_RECOVERED;
+    origins.setOwnOrigin(recoveredIntact ? intactOrigin : RaftLogOrigin.RAFT_LOG_ORIGIN_LOST);
     stored
         .readFailure()
         .ifPresent(
@@ -478,6 +479,11 @@ public final class RaftMetadataLog implements MetadataLog {
         && intactPeers.stream().anyMatch(RaftProbeResponse::getContainsMark);
   }
 
+  private void markOriginVerified() {
+    origins.setOwnOrigin(RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED);
+    copies.acceptDirectory();
+  }
+
   private void handlePing(String sender, RaftMessage ping) {
     getDriver().recordLeaderTerm(ping.getTerm());
     if (replica == null || ping.getTerm() < view.term() || isReplicaStalled()) {
@@ -485,7 +491,7 @@ public final class RaftMetadataLog implements MetadataLog {
     }
     replica.recordContact(sender, ping.getTerm());
     if (ping.getLeaderVerified() && gate.isCaughtUp()) {
-      origins.setOwnOrigin(RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED);
+      markOriginVerified();
     }
     pingDeadlineMillis = loop.getMonotonicMillis() + group.getHeartbeatMillis() * 5 / 4;
     RaftPong.Builder pong =

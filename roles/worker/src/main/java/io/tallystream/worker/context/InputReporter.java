@@ -1,4 +1,5 @@
 package io.tallystream.worker.context;
+import io.tallystream.protocol.membership.CopyDetector;
 
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
@@ -11,13 +12,15 @@ import java.util.function.Consumer;
 public final class InputReporter {
   private Consumer<WorkerReport.Builder> refusalReporter = report -> {};
   private final TimelineStore timeline;
+  private final CopyDetector copies;
 
   /** Always odd, because 0 stands for a reconciled inventory in a report. */
   private long inventoryId;
 
   private boolean reconciled;
 
-  InputReporter(long randomId, TimelineStore timeline) {
+  InputReporter(long randomId, TimelineStore timeline, CopyDetector copies) {
+    this.copies = copies;
     this.timeline = timeline;
     inventoryId = randomId | 1;
   }
@@ -41,6 +44,7 @@ public final class InputReporter {
   public void handlePoll(WorkerPoll poll) {
     reconciled |= poll.getReconciledInventoryId() == inventoryId;
     if (reconciled) {
+      copies.acceptDirectory();
       timeline.advanceDirectoryVersion(poll.getExpectedDirectoryVersion());
     }
   }
@@ -49,6 +53,7 @@ public final class InputReporter {
     refusalReporter.accept(report);
     report
         .setUnreconciledInventoryId(reconciled ? 0 : inventoryId)
+        .setDirectoryCopied(copies.isCopied())
         .setDirectoryVersion(timeline.getDirectoryVersion());
   }
 }

@@ -1,4 +1,5 @@
 package io.tallystream.worker.context;
+import io.tallystream.protocol.membership.CopyDetector;
 import java.util.function.Consumer;
 
 import io.tallystream.protocol.config.ClusterSpec;
@@ -77,7 +78,7 @@ public record WorkerContext(
             environment.getEventLoop()::getMonotonicMillis, cluster.batchIntervalMillis()),
         new InputRateLimiter(environment.getEventLoop()::getMonotonicMillis),
         new AdmissionState(),
-        new InputReporter(environment.getRandom().nextLong(), timeline),
+        new InputReporter(environment.getRandom().nextLong(), timeline, new CopyDetector(environment)),
         new InputLatency(environment.getMetrics()),
         new ConfirmationRelay(
             environment.getRandom()::nextLong, environment.getEventLoop()::getMonotonicMillis),

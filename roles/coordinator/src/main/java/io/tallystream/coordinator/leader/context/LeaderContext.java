@@ -1,4 +1,5 @@
 package io.tallystream.coordinator.leader.context;
+import io.tallystream.protocol.config.NodeSpec;
 
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.coordinator.logcopy.CommittedLog;
@@ -95,6 +96,10 @@ public final class LeaderContext {
 
   public MetadataLog.Status getLogStatus() {
     return log.getStatus();
+  }
+
+  public List<NodeSpec> listLedgerNodes() {
+    return messenger.listLedgerNodes();
   }
 
   /** See {@link MetadataLog#getMajorityOrigin}. */

@@ -61,6 +61,9 @@ public final class WorkerView implements Comparable<WorkerView> {
   /** Whether an operator has given up its data since its last report. */
   boolean inventoryDiscarded;
 
+  /** Whether its directory is a copy, and so were those of most coordinators when it reported. */
+  private boolean copiedWithLog;
+
   long diskWaitMillis;
 
   /** The worker's count in its latest report or heartbeat. */
@@ -129,9 +132,21 @@ public final class WorkerView implements Comparable<WorkerView> {
     return report.getStorage().getUnreadable().getBadSector();
   }
 
-  /** Returns whether its disk is empty, rolled back, damaged or given up, and not yet repaired. */
+  public boolean isCopiedWithLog() {
+    return copiedWithLog;
+  }
+
+  public void setCopiedWithLog(boolean copied) {
+    copiedWithLog = copied;
+  }
+
+  /**
+   * Returns whether its disk is empty, rolled back, damaged or given up, and not yet repaired. A
+   * copy may lack the latest blocks whatever its version, unless the whole cluster was copied.
+   */
   public boolean hasLostData() {
     return inventoryDiscarded
+        || (report.getDirectoryCopied() && !copiedWithLog)
         || (report.getReportNumber() > 0
             && report.getDirectoryVersion() < expectedDirectoryVersion);
   }

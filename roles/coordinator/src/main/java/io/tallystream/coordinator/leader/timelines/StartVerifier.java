@@ -61,6 +61,7 @@ final class StartVerifier {
 
   void recordAgreement(WorkerView worker, WorkerReport report) {
     agreeingWorkers.add(worker.name);
+    worker.setCopiedWithLog(report.getDirectoryCopied() && (worker.isCopiedWithLog() || isLogCopied()));
     hasVerifiedWorker |= report.getTimelineVerified();
   }
 
@@ -79,8 +80,9 @@ final class StartVerifier {
       logCurrent =
           origin == RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED
               || agreeingLedgerNodes.containsAll(context.listLedgerNames())
-              || ((origin == RaftLogOrigin.RAFT_LOG_ORIGIN_RECOVERED || inheritedBatch == 0)
-                  && hasAgreeingDomains());
+              || (hasAgreeingDomains()
+                  && (inheritedBatch == 0
+                      || (origin == RaftLogOrigin.RAFT_LOG_ORIGIN_RECOVERED && !mayHideOtherSide())));
     }
     return logCurrent;
   }
@@ -100,8 +102,25 @@ final class StartVerifier {
     return (hasVerifiedWorker || hasAgreeingDomains()) && isLogCurrent();
   }
 
+  /** After a restore of the log, a domain that is down may be the only one that was left out. */
   private boolean hasAgreeingDomains() {
-    return !agreeingWorkers.isEmpty() && WorkerRegistry.countDomains(listAwaitedWorkers()) <= 1;
+    return !agreeingWorkers.isEmpty()
+        && WorkerRegistry.countDomains(listAwaitedWorkers()) <= (isLogCopied() ? 0 : 1);
+  }
+
+  /**
+   * Returns whether the silent nodes exceed the loss of one domain, and include a worker and a
+   * ledger node. Those two suffice to publish beside coordinators that were rolled back since.
+   */
+  private boolean mayHideOtherSide() {
+    List<WorkerView> workers = listAwaitedWorkers();
+    return !workers.isEmpty()
+        && context.listLedgerNodes().stream()
+            .anyMatch(node -> !agreeingLedgerNodes.contains(node.name()) && !node.domain().equals(workers.get(0).domain));
+  }
+
+  private boolean isLogCopied() {
+    return context.getMajorityOrigin() == RaftLogOrigin.RAFT_LOG_ORIGIN_COPIED;
   }
 
   /**
