@@ -1,5 +1,5 @@
 """During an archive pause, a site's clock is ahead, so its 100 records are rejected. The operator corrects their times, and they are billed.
-After a restore by the steps of docs/backup.md, the site's resend is no longer in the future, and is billed beside the rescued corrections if those are posted over HTTP.
+After a restore by the steps of docs/backup.md, the site's resend is no longer in the future, and is billed beside the rescued corrections if those are posted over HTTP after dismiss-loss.
 
 --control lets the archive catch up before the loss. max_future_time=PT10S only shortens the wait; the default is a day."""
 import csv
@@ -45,8 +45,9 @@ def run_case(work_directory):
     restored.start_cluster()
     time.sleep(max(0, now_millis / 1000 + 25 - time.time()))
     restored.post_records(site_body)
-    restored.post_records(read_file(f"{work_directory}/rescued/records.csv"))
     restored.run_tally("cluster", "dismiss-loss", "1", check=True)
+    corrections = read_file(f"{work_directory}/rescued/records.csv")
+    wait_until(lambda: restored.send_request("worker-0", "/v1/records", corrections)[0] == 200, 10)
     time.sleep(5)
     restored.run_tally("audit", "reconcile")
     record_count = count_billed_records(restored)

@@ -6,7 +6,7 @@ Half of the records are resent before those corrections, and all of them afterwa
 import csv
 import time
 
-from harness import IS_CONTROL, format_records, report_result, require_condition, run_isolated, wait_until
+from harness import IS_CONTROL, format_records, read_file, report_result, require_condition, run_isolated, wait_until
 from operator_support import LocalCluster, count_billed_records
 
 
@@ -47,6 +47,11 @@ def run_case(work_directory):
     restored.start_cluster()
     time.sleep(max(0, now_millis / 1000 + 25 - time.time()))
     restored.post_records(format_records(records[25:75]))
+    if not IS_CONTROL:
+        restored.require_outcomes(51)
+        status, _ = restored.send_request("worker-0", "/v1/records", read_file(f"{work_directory}/rescued/records.csv"), timeout=30)
+        if status != 400:
+            return report_result("status=400 for posted corrections", f"status={status}", False)
     result = restored.run_tally("send", f"{work_directory}/rescued/records.csv")
     restored.post_records(site_body)
     restored.run_tally("cluster", "dismiss-loss", "1", check=True)

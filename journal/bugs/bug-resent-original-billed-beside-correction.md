@@ -8,10 +8,11 @@ An independent, model-run test of the archive rejected and corrected 100 records
 
 - After a restore or a fork, plan version 5 rejects an original as `already_corrected` if its correction is accepted.
 - `tally send` asks the leader for the accepted originals of its corrections, and leaves a correction out if the ledger has no reject of its original. It repeats the check after the publication, and names any original that arrived in between.
+- Until the restore's loss is dismissed, HTTP input refuses corrections and names `tally send`.
 
 **Tests.** `regressions/resend_after_restore_bills_corrected_reject.py` has both orders, and billed 201 without the fix. `PlanBuilderTest` and `CorrectionStreamsTest` cover the ids.
 
 **Cost.** A restored cluster's snapshot lists its correction streams. There, a send of corrections waits for the earlier input, and reads the rejects twice.
 
-**Open.** A correction that is posted over HTTP after its original was resent and billed is not checked (`known-bugs/posted_correction_is_billed_beside_resend.py`). An exact check for every route would need the rejected ids in the metadata log.
+**Open.** A correction from before the restore that is posted over HTTP after `dismiss-loss`, or sent with a client library, is not checked (`known-bugs/posted_correction_is_billed_beside_resend.py`). An exact check for every route would need the rejected ids in the metadata log.
 Dismissals that a restore lost must be repeated, and do not hold for a resend that has become valid.

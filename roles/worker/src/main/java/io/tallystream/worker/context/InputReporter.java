@@ -18,6 +18,7 @@ public final class InputReporter {
   private long inventoryId;
 
   private boolean reconciled;
+  private boolean restoreLossOpen;
 
   InputReporter(long randomId, TimelineStore timeline, CopyDetector copies) {
     this.copies = copies;
@@ -41,7 +42,13 @@ public final class InputReporter {
     timeline.resetDirectoryVersion();
   }
 
+  /** Returns whether the senders are still resending what a restore has lost. */
+  public boolean isRestoreLossOpen() {
+    return restoreLossOpen;
+  }
+
   public void handlePoll(WorkerPoll poll) {
+    restoreLossOpen = poll.getRestoreLossOpen();
     reconciled |= poll.getReconciledInventoryId() == inventoryId;
     if (reconciled) {
       copies.acceptDirectory();

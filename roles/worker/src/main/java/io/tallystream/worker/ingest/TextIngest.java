@@ -1,4 +1,5 @@
 package io.tallystream.worker.ingest;
+import io.tallystream.protocol.CorrectionIds;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
@@ -75,7 +76,7 @@ public final class TextIngest {
     parsers.submitTask(
         chargedBytes,
         () -> parseFrames(format, text, request.schemaVersion, request.schemaCurrent),
-        request::checkFields,
+        request::checkCorrections,
         request::handleParseFailure);
   }
 
@@ -163,8 +164,21 @@ public final class TextIngest {
       this.callback = callback;
     }
 
+    void checkCorrections(ParsedRequest parsed) {
+      if (context.inputReporter().isRestoreLossOpen()
+          && parsed.frames().stream().anyMatch(frame -> CorrectionIds.isCorrectionStream(frame.streamId()))) {
+        // After a deferral, a retry would succeed unchecked once the loss is dismissed.
+        refusalCount.increment();
+        finishRequest(
+            new IngestResult.Malformed(
+                "the request has corrections, whose originals may have been resent and billed since the restore; send them with 'tally send', which checks that"));
+      } else {
+        checkFields(parsed);
+      }
+    }
+
     /** An unknown field is left out only once the job is known to lack it. */
-    void checkFields(ParsedRequest parsed) {
+    private void checkFields(ParsedRequest parsed) {
       if (!parsed.hasUnknownField()) {
         submitFrames(parsed);
         return;

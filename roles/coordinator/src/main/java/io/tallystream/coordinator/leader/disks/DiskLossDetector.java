@@ -1,4 +1,5 @@
 package io.tallystream.coordinator.leader.disks;
+import io.tallystream.protocol.proto.WorkerPoll;
 
 import io.tallystream.coordinator.leader.context.Alarms;
 import io.tallystream.coordinator.leader.state.ClusterState;
@@ -72,6 +73,10 @@ public final class DiskLossDetector {
     } else if (streamChangedWorkers().anyMatch(this::isVersionDue)) {
       appendChange(WorkerDisks.newBuilder());
     }
+  }
+
+  public void addToPoll(WorkerPoll.Builder poll) {
+    poll.setSchemaMayLackFields(logged.mayLackFields()).setRestoreLossOpen(logged.hasOpenRestoreLoss());
   }
 
   /** While this holds, no inventory may be reconciled, since that would erase the evidence. */

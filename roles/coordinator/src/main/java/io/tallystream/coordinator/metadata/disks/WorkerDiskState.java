@@ -37,9 +37,14 @@ public final class WorkerDiskState {
     return latestLoss.getNumber() > dismissedLossNumber;
   }
 
+  /** Returns whether the loss of a restore is not dismissed yet. */
+  public boolean hasOpenRestoreLoss() {
+    return restoreLossNumber > dismissedLossNumber;
+  }
+
   /** Returns whether a restore may have omitted an upgrade that appended an input field. */
   public boolean mayLackFields() {
-    return restoreLossNumber > Math.max(dismissedLossNumber, confirmedSchemaLossNumber);
+    return hasOpenRestoreLoss() && restoreLossNumber > confirmedSchemaLossNumber;
   }
 
   public void applyChange(WorkerDisks change, Membership membership) {
