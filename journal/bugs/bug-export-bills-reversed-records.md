@@ -10,3 +10,8 @@
 
 If no log survived, the export still offered the reversed records. At level 5, each worker now stores the last batch with a reversal in its `history` file, and the export refuses if no log has that reversal, unless `--ignore-reversals` is given.
 `regressions/export_without_log_bills_reversed_records.py` exported without the fix. The file is written twice a second, so it can miss a reversal of the last moment. Storing the ids themselves would need unbounded state on every worker.
+
+## Two errors of the first fix
+
+An independent, model-run test of the operator's tools found both. The billed rows of an abandoned replacement were excluded, because their ids were closed; a closed id is now exported if an audit trail shows it billed, and it is not reversed.
+And `abandoned-reversals.csv` was empty if the export used a restored coordinator's log; it now adds what only the latest log has reversed. `BlockExporterTest` covers the two sets, and was not run without the fix.

@@ -1,5 +1,4 @@
 package io.tallystream.cli;
-import picocli.CommandLine.Option;
 
 import io.tallystream.cli.common.DirectoryOption;
 import io.tallystream.cli.common.ExitCode;
@@ -8,6 +7,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 

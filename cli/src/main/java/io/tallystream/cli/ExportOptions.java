@@ -26,7 +26,8 @@ final class ExportOptions {
 
   @Option(
       names = "--ignore-reversals",
-      description = "Continue although no metadata log has the reversals. Reversed records are then exported too.")
+      description =
+          "Continue although no metadata log has the reversals. Reversed records are then exported too.")
   private boolean ignoresReversals;
 
   void exportRecords(ClusterConfig config, RecordExporter exporter, PrintWriter progress)

@@ -1,5 +1,4 @@
 package io.tallystream.cli;
-import io.tallystream.protocol.config.ClusterSpec;
 
 import io.tallystream.archive.restore.ArchiveRestorer;
 import io.tallystream.archive.store.ObjectStores;
@@ -11,6 +10,7 @@ import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.recovery.ClusterRestorer;
 import io.tallystream.cluster.recovery.RestoreStaging;
 import io.tallystream.protocol.AlarmCommands;
+import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
@@ -143,7 +143,8 @@ final class RestoreCommand implements Callable<Integer> {
       if (config.spec().getSetting(ClusterSpec.RESTORED) == 1) {
         out.printf(
             "Input with an unknown field is refused until you have repeated any lost job upgrade and run: tally cluster dismiss-loss %d --schema-only --directory %s%n",
-            summary.lossNumber(), directoryOption.directory);
+            summary.lossNumber(),
+            AlarmCommands.quoteArgument(directoryOption.directory.toString()));
       }
       out.printf(
           "Once the senders have resent what was not archived, run: tally cluster dismiss-loss %d --directory %s%n",

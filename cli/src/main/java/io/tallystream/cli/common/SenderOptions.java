@@ -1,5 +1,4 @@
 package io.tallystream.cli.common;
-import io.tallystream.protocol.schema.SchemaVersions;
 
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.ClientOptions;
@@ -10,6 +9,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.schema.SchemaVersions;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.Credential;
 import java.io.IOException;

@@ -1,5 +1,4 @@
 package io.tallystream.worker;
-import java.util.function.Consumer;
 
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobSandbox;
@@ -22,6 +21,7 @@ import io.tallystream.worker.storage.WorkerHealth;
 import io.tallystream.worker.storage.WorkerStorage;
 import io.tallystream.worker.timelines.PeerVerification;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** A running worker: storage, the receiver in front of it, and the executor that reads it. */
 public final class Worker {

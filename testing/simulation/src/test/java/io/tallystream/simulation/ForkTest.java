@@ -440,7 +440,12 @@ class ForkTest extends ScenarioTestBase {
 
   @SeededTest
   void answersNoReadFromStaleSideWithAllWorkerDomainsButOne(long seed) {
-    assertNoStaleSideContinues(seed, /* emptied= */ false, List.of(0, 2, 3), () -> simulator.runFor(40_000), "worker-1, ledger-1");
+    assertNoStaleSideContinues(
+        seed,
+        /* emptied= */ false,
+        List.of(0, 2, 3),
+        () -> simulator.runFor(40_000),
+        "worker-1, ledger-1");
   }
 
   @SeededTest
@@ -463,10 +468,16 @@ class ForkTest extends ScenarioTestBase {
   }
 
   private void assertNoStaleSideContinues(long seed, boolean emptied) {
-    assertNoStaleSideContinues(seed, emptied, List.of(0, 2), () -> run.waitForBatches(20), "worker-1, worker-3, ledger-1");
+    assertNoStaleSideContinues(
+        seed, emptied, List.of(0, 2), () -> run.waitForBatches(20), "worker-1, worker-3, ledger-1");
   }
 
-  private void assertNoStaleSideContinues(long seed, boolean emptied, List<Integer> staleWorkerIndexes, Runnable runOtherSide, String awaitedNames) {
+  private void assertNoStaleSideContinues(
+      long seed,
+      boolean emptied,
+      List<Integer> staleWorkerIndexes,
+      Runnable runOtherSide,
+      String awaitedNames) {
     shape.setShardCount(2).setWorkerCount(4);
     startCluster(seed);
     run.waitUntil("full replication", cluster::isFullyReplicated);
@@ -475,8 +486,7 @@ class ForkTest extends ScenarioTestBase {
     SimulatedNode follower = damaged.remove(damaged.get(0).equals(getLeader()) ? 1 : 0);
     Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(damaged);
     List<SimulatedNode> staleSide =
-        new ArrayList<>(
-            List.of(follower, cluster.listNodes(Role.LEDGER).get(0)));
+        new ArrayList<>(List.of(follower, cluster.listNodes(Role.LEDGER).get(0)));
     staleWorkerIndexes.forEach(index -> staleSide.add(getWorker(index)));
     ActiveFault firstPartition = separateFromOtherNodes(staleSide);
     runOtherSide.run();

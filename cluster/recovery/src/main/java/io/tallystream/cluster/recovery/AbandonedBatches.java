@@ -93,6 +93,13 @@ final class AbandonedBatches {
     return ids;
   }
 
+  /** Returns the ids whose records the batches have billed or filtered. */
+  RecordIdSet listUnrejectedIds() {
+    RecordIdSet rejectedIds = new RecordIdSet();
+    rejectedIdsByGroup.values().forEach(rejectedIds::addAll);
+    return ids.subtractIds(rejectedIds);
+  }
+
   long getRejectCount() {
     return rejectCount;
   }

@@ -63,9 +63,20 @@ final class PublishedInput {
 
   /**
    * Returns the ids of the published records that a batch after {@code publishedBatch} reverses.
+   *
+   * @param latestReversedIds those of the latest log, which may have batches that this one lacks
    */
-  RecordIdSet collectAbandonedReversals() {
-    return laterReversedIds.subtractIds(unpublishedIds);
+  RecordIdSet collectAbandonedReversals(RecordIdSet latestReversedIds) {
+    RecordIdSet ids = laterReversedIds.subtractIds(unpublishedIds);
+    latestReversedIds
+        .subtractIds(metadata.getReversedIds().getIds())
+        .visitIds(
+            (stream, sequence) -> {
+              if (containsId(stream, sequence)) {
+                ids.addIds(stream, sequence, 1);
+              }
+            });
+    return ids;
   }
 
   /** Returns whether the outcome of every record of a block is published. */

@@ -88,8 +88,10 @@ public final class RecordExporter {
   private final long loggedReversalBatch;
   private final AbandonedBatches abandoned;
 
-  /** Includes the closed ids of reversed files, whose remaining rows must not be billed either. */
-  private final RecordIdSet reversedIds = new RecordIdSet();
+  private final RecordIdSet reversedIds;
+
+  /** The ids of reversed and replaced files, whose unbilled rows must not be billed later. */
+  private final RecordIdSet closedIds;
 
   /** Those of the configuration file, of the log and of an abandoned history. */
   private final Map<String, WorkerMember> workersByName = new LinkedHashMap<>();
@@ -100,8 +102,8 @@ public final class RecordExporter {
     this.afterBatch = afterBatch;
     Metadata coordinatorLog = readCoordinatorLog(config);
     Metadata latestLog = readLatestLog(config, coordinatorLog);
-    reversedIds.addAll(latestLog.getReversedIds().getIds());
-    reversedIds.addAll(latestLog.getSourceRegistry().getClosedIds());
+    reversedIds = latestLog.getReversedIds().getIds();
+    closedIds = latestLog.getSourceRegistry().getClosedIds();
     loggedReversalBatch = latestLog.getReversedIds().getLastReversalBatch();
     coordinatorBatch = coordinatorLog.getIntentBatch();
     // Restored coordinators still have the plans that the latest log has released.
@@ -179,7 +181,11 @@ public final class RecordExporter {
 
   /** Throws if a worker saw a reversal that no log has, whose records would be exported. */
   public void checkReversalsKnown() throws IOException {
-    long reversalBatch = readAbandonedUpdates().stream().mapToLong(TimelineUpdate::getLastReversalBatch).max().orElse(0);
+    long reversalBatch =
+        readAbandonedUpdates().stream()
+            .mapToLong(TimelineUpdate::getLastReversalBatch)
+            .max()
+            .orElse(0);
     if (reversalBatch > loggedReversalBatch) {
       throw new ClusterException(
           ("batch %d reversed records, but no metadata log has it, so the export would bill them again."
@@ -204,11 +210,14 @@ public final class RecordExporter {
     long auditedBatch = readAuditTrails(outputDirectory, afterBatch.orElse(Long.MAX_VALUE));
     long publishedBatch = afterBatch.orElse(auditedBatch);
     PublishedInput published = new PublishedInput(metadata, publishedBatch);
-    BlockExporter blocks = exportBlocks(published, outputDirectory);
+    // A replacement closes its ids before it reverses them, and may have been abandoned in between.
+    RecordIdSet excludedIds = closedIds.subtractIds(abandoned.listUnrejectedIds());
+    excludedIds.addAll(reversedIds);
+    BlockExporter blocks = exportBlocks(published, excludedIds, outputDirectory);
     abandoned.removeCorrectedIds(blocks::isCorrected);
-    RecordIdSet abandonedIds = abandoned.getIds().subtractIds(reversedIds);
+    RecordIdSet abandonedIds = abandoned.getIds().subtractIds(excludedIds);
     writeIds(outputDirectory.resolve(IDS_FILE), abandonedIds);
-    RecordIdSet reversals = published.collectAbandonedReversals();
+    RecordIdSet reversals = published.collectAbandonedReversals(reversedIds);
     writeIds(outputDirectory.resolve(REVERSALS_FILE), reversals);
     for (String name :
         List.of(RECORDS_FILE, EXCLUDED_FILE, REJECTS_FILE, IDS_FILE, REVERSALS_FILE, ".")) {
@@ -309,10 +318,10 @@ public final class RecordExporter {
     }
   }
 
-  private BlockExporter exportBlocks(PublishedInput published, Path outputDirectory)
-      throws IOException {
+  private BlockExporter exportBlocks(
+      PublishedInput published, RecordIdSet excludedIds, Path outputDirectory) throws IOException {
     BlockExporter exporter =
-        new BlockExporter(schemas, published, abandoned, reversedIds, this::visitBlocks);
+        new BlockExporter(schemas, published, abandoned, excludedIds, this::visitBlocks);
     List<Field> fields = new ArrayList<>(schemas.getRejectSchema().fields());
     fields.remove(fields.size() - 1);
     if (schemas.inputSchema().fields().stream().anyMatch(Field::added)) {

@@ -314,6 +314,24 @@ class BlockExporterTest {
   }
 
   @Test
+  void listsReversalsThatOnlyALaterLogHas() {
+    planBlock(addBlock(1, 0, 10, 11));
+    reversedIds.addIds(new StreamKey(1, 1), 1, 5);
+
+    assertThat(new PublishedInput(metadata, 1).collectAbandonedReversals(reversedIds).listRanges())
+        .containsExactly(new RecordIdSet.Range(new StreamKey(1, 1), 1, 1));
+  }
+
+  @Test
+  void tellsBilledIdsFromRejectedOnes() throws IOException {
+    abandoned.getIds().addIds(new StreamKey(1, 1), 0, 3);
+    rejectBlock(addBlock(1, 2, 10), CorrectionIds.REVERSED_FILE_REASON);
+
+    assertThat(abandoned.listUnrejectedIds().listRanges())
+        .containsExactly(new RecordIdSet.Range(new StreamKey(1, 1), 0, 2));
+  }
+
+  @Test
   void listsOnlyLaterReversalsOfPublishedRecords() {
     planBlock(addBlock(1, 0, 10));
     planBlock(addBlock(1, 1, 11));
@@ -327,9 +345,16 @@ class BlockExporterTest {
                         .setPreviousPlanHash(metadata.getLastHeader().getPlanHash())
                         .addCommands(ReversalCommands.createCommand("reversal", rows, 0)))));
 
-    assertThat(new PublishedInput(metadata, 1).collectAbandonedReversals().listRanges())
+    assertThat(
+            new PublishedInput(metadata, 1)
+                .collectAbandonedReversals(metadata.getReversedIds().getIds())
+                .listRanges())
         .containsExactly(new RecordIdSet.Range(new StreamKey(1, 1), 0, 1));
-    assertThat(new PublishedInput(metadata, 3).collectAbandonedReversals().listRanges()).isEmpty();
+    assertThat(
+            new PublishedInput(metadata, 3)
+                .collectAbandonedReversals(metadata.getReversedIds().getIds())
+                .listRanges())
+        .isEmpty();
   }
 
   @Test

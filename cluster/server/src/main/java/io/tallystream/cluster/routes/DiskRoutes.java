@@ -40,7 +40,11 @@ public final class DiskRoutes {
         "/v1/confirmed-schemas/{id}",
         9,
         (id, responder) ->
-            coordinator.getMembers().confirmSchema(Math.toIntExact(id), result -> responder.sendResponse(createDismissalResponse(result))));
+            coordinator
+                .getMembers()
+                .confirmSchema(
+                    Math.toIntExact(id),
+                    result -> responder.sendResponse(createDismissalResponse(result))));
   }
 
   private static void addRoute(

@@ -1,5 +1,4 @@
 package io.tallystream.cluster.routes;
-import java.util.function.BooleanSupplier;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.cluster.context.NodeContext;
@@ -11,6 +10,7 @@ import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.schema.SchemaVersions;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -35,23 +35,38 @@ public final class SchemaRoute {
         LeaderHandlers.runOnLeader(
             context.environment().getEventLoop(),
             coordinator,
-            createHandler(context, onResult -> onResult.accept(coordinator.findSchemaVersion()), () -> coordinator.getMetadata().getWorkerDisks().mayLackFields()));
+            createHandler(
+                context,
+                onResult -> onResult.accept(coordinator.findSchemaVersion()),
+                () -> coordinator.getMetadata().getWorkerDisks().mayLackFields()));
     context.routes().addRoute("GET", PATH, Access.SCHEMA, handler);
   }
 
   public static void addWorkerRoute(
-      NodeContext context, Consumer<Consumer<Optional<SchemaVersion>>> findVersion, BooleanSupplier mayLackFields) {
+      NodeContext context,
+      Consumer<Consumer<Optional<SchemaVersion>>> findVersion,
+      BooleanSupplier mayLackFields) {
     HttpHandler handler =
         HttpHandler.runOnLoop(
-            context.environment().getEventLoop(), createHandler(context, findVersion, mayLackFields));
+            context.environment().getEventLoop(),
+            createHandler(context, findVersion, mayLackFields));
     context.routes().addRoute("GET", PATH, Access.SCHEMA, handler);
   }
 
   private static HttpHandler createHandler(
-      NodeContext context, Consumer<Consumer<Optional<SchemaVersion>>> findVersion, BooleanSupplier mayLackFields) {
+      NodeContext context,
+      Consumer<Consumer<Optional<SchemaVersion>>> findVersion,
+      BooleanSupplier mayLackFields) {
     SchemaVersion initial =
         SchemaVersions.describeSchemas(0, JobLoader.loadJob(context.config().job()).getSchemas());
-    return (request, responder) -> findVersion.accept(version -> responder.sendResponse(createResponse(version, initial).withHeader(MAY_LACK_FIELDS_HEADER, Boolean.toString(mayLackFields.getAsBoolean()))));
+    return (request, responder) ->
+        findVersion.accept(
+            version ->
+                responder.sendResponse(
+                    createResponse(version, initial)
+                        .withHeader(
+                            MAY_LACK_FIELDS_HEADER,
+                            Boolean.toString(mayLackFields.getAsBoolean()))));
   }
 
   private static HttpResponse createResponse(

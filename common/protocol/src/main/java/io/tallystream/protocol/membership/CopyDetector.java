@@ -1,14 +1,15 @@
 package io.tallystream.protocol.membership;
-import java.util.Optional;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.io.IOException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
+
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.runtime.log.AtomicFiles;
-import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.log.AtomicFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells a data directory that was copied or restored file by file from one that a node has left in
@@ -49,7 +50,9 @@ public final class CopyDetector {
   /** Makes this directory the original. Call it repeatedly once the cluster has accepted it. */
   public void acceptDirectory() {
     copied = false;
-    if (renewed || !hasChangeTimes || environment.getFeatureLevel().getActiveLevel() < FEATURE_LEVEL) {
+    if (renewed
+        || !hasChangeTimes
+        || environment.getFeatureLevel().getActiveLevel() < FEATURE_LEVEL) {
       return;
     }
     renewed = true;
@@ -58,7 +61,9 @@ public final class CopyDetector {
         .submitTask(
             () -> writeProbe(environment.getDisk()),
             time -> {},
-            failure -> LOGGER.warn("A copy of the data directory will not be detected: {}", failure.toString()));
+            failure ->
+                LOGGER.warn(
+                    "A copy of the data directory will not be detected: {}", failure.toString()));
   }
 
   private static boolean isCopy(Disk disk) throws IOException {
@@ -81,6 +86,8 @@ public final class CopyDetector {
   }
 
   private static byte[] encodeTime(Disk disk) throws IOException {
-    return ByteBuffer.allocate(Long.BYTES).putLong(disk.getChangeTimeNanos(PROBE_FILE_NAME)).array();
+    return ByteBuffer.allocate(Long.BYTES)
+        .putLong(disk.getChangeTimeNanos(PROBE_FILE_NAME))
+        .array();
   }
 }

@@ -1,17 +1,18 @@
 package io.tallystream.protocol.membership;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.function.ObjLongConsumer;
-import java.util.function.Consumer;
-import java.util.Set;
-import java.util.List;
-import java.util.HashSet;
-import java.util.ArrayList;
+
 import io.tallystream.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
- * Shows that a worker's membership is current, and was not replaced while the worker was cut off.
- * A round needs answers from a majority of the coordinators, or else from all workers and ledger
+ * Shows that a worker's membership is current, and was not replaced while the worker was cut off. A
+ * round needs answers from a majority of the coordinators, or else from all workers and ledger
  * nodes. Checks share a round only if it starts after them.
  */
 final class MembershipProbe {
@@ -33,7 +34,11 @@ final class MembershipProbe {
    * @param peerNames gets the other nodes that must all answer if the coordinators do not
    */
   MembershipProbe(
-      EventLoop loop, List<String> coordinatorNames, Supplier<List<String>> peerNames, ObjLongConsumer<String> sendRequest, long startNonce) {
+      EventLoop loop,
+      List<String> coordinatorNames,
+      Supplier<List<String>> peerNames,
+      ObjLongConsumer<String> sendRequest,
+      long startNonce) {
     this.loop = loop;
     this.coordinatorNames = coordinatorNames;
     this.peerNames = peerNames;
@@ -54,7 +59,8 @@ final class MembershipProbe {
   /** Call it after the response's membership is applied. */
   void recordResponse(String sender) {
     respondedNames.add(sender);
-    if (2 * coordinatorNames.stream().filter(respondedNames::contains).count() > coordinatorNames.size()
+    if (2 * coordinatorNames.stream().filter(respondedNames::contains).count()
+            > coordinatorNames.size()
         || (!coordinatorNames.contains(sender) && respondedNames.containsAll(peerNames.get()))) {
       finishRound(true);
     }

@@ -1,5 +1,4 @@
 package io.tallystream.protocol.membership;
-import java.util.stream.Stream;
 
 import io.tallystream.protocol.config.ClusterDefinition;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -30,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * One node's knowledge of the logged configuration; see journal/logged-configuration.md.
@@ -316,7 +316,9 @@ public final class MembershipTracker {
   }
 
   private void storeMembership() {
-    if (writing || storedVersion == membership.getVersion() || (ownNode.role() == Role.COORDINATOR && !authoritative)) {
+    if (writing
+        || storedVersion == membership.getVersion()
+        || (ownNode.role() == Role.COORDINATOR && !authoritative)) {
       return;
     }
     writing = true;
@@ -365,7 +367,9 @@ public final class MembershipTracker {
   private List<String> listProbedPeers() {
     return Stream.concat(
             Members.listActiveWorkers(cluster, membership).stream().map(NodeSpec::name),
-            environment.getFeatureLevel().getActiveLevel() >= 5 ? messenger.listLedgerNames().stream() : Stream.empty())
+            environment.getFeatureLevel().getActiveLevel() >= 5
+                ? messenger.listLedgerNames().stream()
+                : Stream.empty())
         .filter(name -> !name.equals(ownNode.name()))
         .toList();
   }

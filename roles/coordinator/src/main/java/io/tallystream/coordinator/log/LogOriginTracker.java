@@ -43,7 +43,10 @@ final class LogOriginTracker {
     if (isMajority(origins.stream().filter(RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED::equals))) {
       return RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED;
     }
-    if (isMajority(origins.stream().filter(origin -> isIntact(origin) && origin != RaftLogOrigin.RAFT_LOG_ORIGIN_COPIED))) {
+    if (isMajority(
+        origins.stream()
+            .filter(
+                origin -> isIntact(origin) && origin != RaftLogOrigin.RAFT_LOG_ORIGIN_COPIED))) {
       return RaftLogOrigin.RAFT_LOG_ORIGIN_RECOVERED;
     }
     return origins.contains(RaftLogOrigin.RAFT_LOG_ORIGIN_COPIED)

@@ -1,10 +1,10 @@
 package io.tallystream.coordinator.log;
-import io.tallystream.protocol.membership.CopyDetector;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.membership.CopyDetector;
 import io.tallystream.protocol.proto.BusyNotice;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.RaftLogOrigin;
@@ -238,7 +238,10 @@ public final class RaftMetadataLog implements MetadataLog {
     }
     recovered = stored;
     recoveredIntact = !stored.damaged() && stored.getLastEntry().getIndex() > 0;
-    RaftLogOrigin intactOrigin = copies.isCopied() ? RaftLogOrigin.RAFT_LOG_ORIGIN_COPIED : RaftLogOrigin.RAFT_LOG_ORIGIN_RECOVERED;
+    RaftLogOrigin intactOrigin =
+        copies.isCopied()
+            ? RaftLogOrigin.RAFT_LOG_ORIGIN_COPIED
+            : RaftLogOrigin.RAFT_LOG_ORIGIN_RECOVERED;
     origins.setOwnOrigin(recoveredIntact ? intactOrigin : RaftLogOrigin.RAFT_LOG_ORIGIN_LOST);
     stored
         .readFailure()

@@ -70,7 +70,8 @@ public final class MembershipService {
 
   /** States that the job has all input fields after the possible loss {@code number}. */
   public void confirmSchema(int number, Consumer<MembershipResult> onResult) {
-    confirmResult(context.findLeader().map(leader -> leader.getDiskLosses().confirmSchema(number)), onResult);
+    confirmResult(
+        context.findLeader().map(leader -> leader.getDiskLosses().confirmSchema(number)), onResult);
   }
 
   private void changeMembership(

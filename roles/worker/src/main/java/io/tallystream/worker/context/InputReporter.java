@@ -1,6 +1,6 @@
 package io.tallystream.worker.context;
-import io.tallystream.protocol.membership.CopyDetector;
 
+import io.tallystream.protocol.membership.CopyDetector;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.function.Consumer;

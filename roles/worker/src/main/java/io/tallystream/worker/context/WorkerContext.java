@@ -1,11 +1,10 @@
 package io.tallystream.worker.context;
-import io.tallystream.protocol.membership.CopyDetector;
-import java.util.function.Consumer;
 
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Setting;
+import io.tallystream.protocol.membership.CopyDetector;
 import io.tallystream.protocol.membership.MembershipTracker;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.StorageMessage;
@@ -18,6 +17,7 @@ import io.tallystream.worker.admission.AdmissionState;
 import io.tallystream.worker.admission.InputRateLimiter;
 import io.tallystream.worker.admission.RefusedSiteSet;
 import io.tallystream.worker.confirmations.ConfirmationRelay;
+import java.util.function.Consumer;
 
 /**
  * What the ingest and storage components of one worker share.
@@ -78,7 +78,8 @@ public record WorkerContext(
             environment.getEventLoop()::getMonotonicMillis, cluster.batchIntervalMillis()),
         new InputRateLimiter(environment.getEventLoop()::getMonotonicMillis),
         new AdmissionState(),
-        new InputReporter(environment.getRandom().nextLong(), timeline, new CopyDetector(environment)),
+        new InputReporter(
+            environment.getRandom().nextLong(), timeline, new CopyDetector(environment)),
         new InputLatency(environment.getMetrics()),
         new ConfirmationRelay(
             environment.getRandom()::nextLong, environment.getEventLoop()::getMonotonicMillis),
@@ -146,6 +147,8 @@ public record WorkerContext(
     }
     membership
         .getTracker()
-        .refreshMembership(answered -> onResult.accept(answered && !membership.isDraining() && schemas.isCurrent()));
+        .refreshMembership(
+            answered ->
+                onResult.accept(answered && !membership.isDraining() && schemas.isCurrent()));
   }
 }

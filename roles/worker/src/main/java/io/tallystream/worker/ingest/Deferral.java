@@ -1,6 +1,6 @@
 package io.tallystream.worker.ingest;
-import io.tallystream.protocol.schema.SchemaVersions;
 
+import io.tallystream.protocol.schema.SchemaVersions;
 import io.tallystream.worker.admission.InputRateLimiter;
 import io.tallystream.worker.context.TimelineStore;
 
@@ -37,7 +37,8 @@ record Deferral(int delayMillis, boolean switchReceiver, boolean limitsOneSite, 
           250,
           true,
           "the input has an unknown field or an invalid value, and no leader has confirmed that this worker's schema is the current one, or too few nodes answer");
-  static final Deferral SCHEMA_MAY_LACK_FIELDS = new Deferral(1_000, false, SchemaVersions.LOST_UPGRADE_REASON);
+  static final Deferral SCHEMA_MAY_LACK_FIELDS =
+      new Deferral(1_000, false, SchemaVersions.LOST_UPGRADE_REASON);
   static final Deferral TIMED_OUT =
       new Deferral(250, true, "replication timed out; the records may or may not be stored");
 

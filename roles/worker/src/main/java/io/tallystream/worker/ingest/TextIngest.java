@@ -1,5 +1,4 @@
 package io.tallystream.worker.ingest;
-import io.tallystream.protocol.CorrectionIds;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
@@ -8,6 +7,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RepeatedIdCheck;
 import io.tallystream.formats.TextFormat;
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.schema.SchemaVersions;
 import io.tallystream.runtime.Metrics.Metric;
@@ -33,7 +33,8 @@ public final class TextIngest {
   private static final int MAX_RUN_RECORDS = 4_096;
   private static final int REQUEST_OVERHEAD_BYTES = 1_024;
 
-  private record ParsedRequest(List<ValidFrame> frames, long skippedRejectCount, boolean hasUnknownField) {}
+  private record ParsedRequest(
+      List<ValidFrame> frames, long skippedRejectCount, boolean hasUnknownField) {}
 
   private final WorkerContext context;
   private final Receiver receiver;
@@ -166,7 +167,8 @@ public final class TextIngest {
 
     void checkCorrections(ParsedRequest parsed) {
       if (context.inputReporter().isRestoreLossOpen()
-          && parsed.frames().stream().anyMatch(frame -> CorrectionIds.isCorrectionStream(frame.streamId()))) {
+          && parsed.frames().stream()
+              .anyMatch(frame -> CorrectionIds.isCorrectionStream(frame.streamId()))) {
         // After a deferral, a retry would succeed unchecked once the loss is dismissed.
         refusalCount.increment();
         finishRequest(

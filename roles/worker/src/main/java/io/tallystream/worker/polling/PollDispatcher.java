@@ -1,5 +1,4 @@
 package io.tallystream.worker.polling;
-import java.util.function.Consumer;
 
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobSandbox;
@@ -20,6 +19,7 @@ import io.tallystream.worker.storage.WorkerStorage;
 import io.tallystream.worker.timelines.TimelineHandler;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Follows the leader of the highest epoch. It passes each poll to the features of the worker, in a
@@ -93,7 +93,8 @@ public final class PollDispatcher {
 
   /** Passes nothing while the job may have a later schema than this worker. */
   public void findCurrentSchema(Consumer<Optional<SchemaVersion>> onResult) {
-    worker.confirmSchema(current -> onResult.accept(current ? Optional.of(getSchemaVersion()) : Optional.empty()));
+    worker.confirmSchema(
+        current -> onResult.accept(current ? Optional.of(getSchemaVersion()) : Optional.empty()));
   }
 
   /** Returns the current executor. The resolution of a fork replaces it. */

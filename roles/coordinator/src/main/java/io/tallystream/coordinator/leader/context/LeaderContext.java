@@ -1,10 +1,10 @@
 package io.tallystream.coordinator.leader.context;
-import io.tallystream.protocol.config.NodeSpec;
 
 import io.tallystream.coordinator.log.MetadataLog;
 import io.tallystream.coordinator.logcopy.CommittedLog;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Setting;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.membership.MembershipTracker;

@@ -1,5 +1,4 @@
 package io.tallystream.coordinator.leader.disks;
-import io.tallystream.protocol.proto.WorkerPoll;
 
 import io.tallystream.coordinator.leader.context.Alarms;
 import io.tallystream.coordinator.leader.state.ClusterState;
@@ -14,6 +13,7 @@ import io.tallystream.protocol.proto.DirectoryVersion;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.PossibleLoss;
 import io.tallystream.protocol.proto.WorkerDisks;
+import io.tallystream.protocol.proto.WorkerPoll;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
@@ -76,7 +76,8 @@ public final class DiskLossDetector {
   }
 
   public void addToPoll(WorkerPoll.Builder poll) {
-    poll.setSchemaMayLackFields(logged.mayLackFields()).setRestoreLossOpen(logged.hasOpenRestoreLoss());
+    poll.setSchemaMayLackFields(logged.mayLackFields())
+        .setRestoreLossOpen(logged.hasOpenRestoreLoss());
   }
 
   /** While this holds, no inventory may be reconciled, since that would erase the evidence. */
@@ -110,7 +111,9 @@ public final class DiskLossDetector {
     return MembershipResult.PENDING;
   }
 
-  /** Lets input have unknown fields again after a restore. The request is repeated until it is done. */
+  /**
+   * Lets input have unknown fields again after a restore. The request is repeated until it is done.
+   */
   public MembershipResult confirmSchema(int number) {
     int latestNumber = logged.getLatestLoss().getNumber();
     if (number != latestNumber) {

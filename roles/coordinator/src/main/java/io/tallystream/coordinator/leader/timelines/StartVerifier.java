@@ -61,7 +61,8 @@ final class StartVerifier {
 
   void recordAgreement(WorkerView worker, WorkerReport report) {
     agreeingWorkers.add(worker.name);
-    worker.setCopiedWithLog(report.getDirectoryCopied() && (worker.isCopiedWithLog() || isLogCopied()));
+    worker.setCopiedWithLog(
+        report.getDirectoryCopied() && (worker.isCopiedWithLog() || isLogCopied()));
     hasVerifiedWorker |= report.getTimelineVerified();
   }
 
@@ -82,7 +83,8 @@ final class StartVerifier {
               || agreeingLedgerNodes.containsAll(context.listLedgerNames())
               || (hasAgreeingDomains()
                   && (inheritedBatch == 0
-                      || (origin == RaftLogOrigin.RAFT_LOG_ORIGIN_RECOVERED && !mayHideOtherSide())));
+                      || (origin == RaftLogOrigin.RAFT_LOG_ORIGIN_RECOVERED
+                          && !mayHideOtherSide())));
     }
     return logCurrent;
   }
@@ -116,7 +118,10 @@ final class StartVerifier {
     List<WorkerView> workers = listAwaitedWorkers();
     return !workers.isEmpty()
         && context.listLedgerNodes().stream()
-            .anyMatch(node -> !agreeingLedgerNodes.contains(node.name()) && !node.domain().equals(workers.get(0).domain));
+            .anyMatch(
+                node ->
+                    !agreeingLedgerNodes.contains(node.name())
+                        && !node.domain().equals(workers.get(0).domain));
   }
 
   private boolean isLogCopied() {

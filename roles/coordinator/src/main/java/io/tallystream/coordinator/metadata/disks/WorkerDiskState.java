@@ -57,7 +57,8 @@ public final class WorkerDiskState {
     }
     dismissedLossNumber = Math.max(dismissedLossNumber, change.getDismissedLossNumber());
     restoreLossNumber = Math.max(restoreLossNumber, change.getRestoreLossNumber());
-    confirmedSchemaLossNumber = Math.max(confirmedSchemaLossNumber, change.getConfirmedSchemaLossNumber());
+    confirmedSchemaLossNumber =
+        Math.max(confirmedSchemaLossNumber, change.getConfirmedSchemaLossNumber());
   }
 
   /** A removed worker may be added again on an empty data directory, which loses nothing. */
