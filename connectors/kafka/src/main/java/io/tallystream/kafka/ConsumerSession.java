@@ -289,6 +289,7 @@ final class ConsumerSession implements AutoCloseable {
           skipExcludedOffsets(partition);
           // A paused consumer keeps its partitions while the cluster is unavailable.
           if (deferral.isFull()
+              || pendingOffsets.isFull()
               || epochs.isWaiting(partition)
               || state.getCursor().getOffset() >= state.getEndOffset()) {
             consumer.pause(List.of(partition));

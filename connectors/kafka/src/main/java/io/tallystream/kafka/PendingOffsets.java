@@ -40,9 +40,6 @@ final class PendingOffsets {
 
     void mergeLater(Send later) {
       positions.putAll(later.positions);
-      if (!ids.isFull()) {
-        ids.addRanges(later.ids.listRanges());
-      }
       messageCount += later.messageCount;
       earlierBatch = Math.max(earlierBatch, later.earlierBatch);
     }
@@ -103,6 +100,11 @@ final class PendingOffsets {
     return streamSends().anyMatch(send -> !send.positions.isEmpty());
   }
 
+  /** Returns whether the consumer must fetch nothing until the cluster has confirmed more ids. */
+  boolean isFull() {
+    return acknowledged.ids.isFull();
+  }
+
   /** Throws {@link java.util.concurrent.CompletionException} if a send has failed. */
   void collectAcknowledged() {
     Send previous = acknowledged;
@@ -112,6 +114,8 @@ final class PendingOffsets {
         // Merging bounds the queue behind a send that stays unacknowledged.
         send.outcome.join();
         previous.mergeLater(send);
+        // These ids are confirmed at once, even if their positions wait for an earlier send.
+        acknowledged.ids.addRanges(send.ids.listRanges());
         iterator.remove();
       } else {
         previous = send;
@@ -132,7 +136,8 @@ final class PendingOffsets {
       committable = Map.copyOf(awaiting.positions);
       awaiting.positions.clear();
     }
-    if (awaiting.positions.isEmpty()) {
+    // Later positions depend on the queried ids, also if no awaiting position does.
+    if (awaiting.positions.isEmpty() && missingIds.isDone() && !hasLostRecords()) {
       awaiting = acknowledged;
       missingIds =
           awaiting.ids.isEmpty()

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -27,10 +28,15 @@ class OffsetCommitterTest {
   private final PartitionCursor cursor = new PartitionCursor(new Uuid(12, 5), 0);
   private CompletableFuture<List<IdRange>> missingIds =
       CompletableFuture.completedFuture(List.of());
+  private CompletableFuture<?> acknowledgement = CompletableFuture.completedFuture(null);
+  private final List<IdRange> queriedIds = new ArrayList<>();
   private final PendingOffsets pending =
       new PendingOffsets(
-          frames -> CompletableFuture.completedFuture(null),
-          ranges -> missingIds,
+          frames -> acknowledgement,
+          ranges -> {
+            queriedIds.addAll(ranges);
+            return missingIds;
+          },
           new SourceMetrics().acknowledgedMessages);
 
   @Test
@@ -102,6 +108,47 @@ class OffsetCommitterTest {
 
     assertThat(takeCommittable(8, 500)).isEmpty();
     assertThat(pending.hasLostRecords()).isTrue();
+  }
+
+  @Test
+  void confirmsEveryIdBeyondTheRangeLimit() throws InterruptedException {
+    sendSparseIds(1, 1 << 17);
+    sendSparseIds(2, 1);
+    pending.collectAcknowledged();
+    assertThat(pending.isFull()).isTrue();
+
+    takeCommittable(7, 500);
+
+    assertThat(queriedIds.size()).isEqualTo((1 << 17) + 1);
+    assertThat(pending.isFull()).isFalse();
+  }
+
+  @Test
+  void confirmsIdsBehindAnUnacknowledgedSendAndCommitsNoPosition() throws InterruptedException {
+    acknowledgement = new CompletableFuture<>();
+    sendSparseIds(1, 1);
+    acknowledgement = CompletableFuture.completedFuture(null);
+    sendSparseIds(2, 1);
+    missingIds = new CompletableFuture<>();
+
+    assertThat(takeCommittable(7, 500)).isEmpty();
+    assertThat(takeCommittable(8, 500)).isEmpty();
+
+    assertThat(queriedIds).containsExactly(new IdRange(2, 1, 0, 1));
+    missingIds.complete(List.copyOf(queriedIds));
+    assertThat(takeCommittable(9, 500)).isEmpty();
+    assertThat(pending.hasLostRecords()).isTrue();
+  }
+
+  private void sendSparseIds(long siteId, int rangeCount)
+      throws InterruptedException {
+    pending.sendFrames(
+        IntStream.range(0, rangeCount)
+            .mapToObj(index -> Frame.createEmptyRange(siteId, 1, 2L * index, 1))
+            .toList(),
+        Map.of(PARTITION, cursor),
+        rangeCount,
+        0);
   }
 
   private void acknowledgeWithoutHistory() throws InterruptedException {
