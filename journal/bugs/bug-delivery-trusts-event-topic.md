@@ -22,4 +22,16 @@ Another independent, model-run test upgraded a delivery from release 0.4, and re
 
 **Fix.** Such a partition must not end before the stored end offset (`Mark.getMinEndOffset`). `PartitionMarksTest` shows it.
 
-**Cost.** The loss of only another writer's messages there also stops the delivery. A loss stays undetected if other writers refill the partition to that offset before the next check.
+**Cost.** The loss of only another writer's messages there also stops the delivery.
+
+## Refilled and missing partitions
+
+Suspected by an independent, model-run reading of the fix, and reproduced by the tests below, which failed without the fix. The delivery continued after each loss.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| A recreated topic has fewer partitions. | The checks visited the topic's partitions instead of the marks. | A missing partition counts as empty. | `PartitionMarksTest` |
+| Other writers refill a partition while the delivery runs. | A commit compared only offsets, and then replaced the mark. | `MarkReader` reads each event whose mark a commit replaces, and all marked events once a minute. | `DeliverIT` |
+| They refill it after a reset or an upgrade. | The mark named no event. | The first commit searches each partition backward for its last event. | `DeliverIT`, for a reset |
+
+**Cost.** Each transaction with events makes one more offset request and fetch to each broker. A reset reads all of a partition that has no event of the output.

@@ -15,7 +15,6 @@ Independent, model-run tests read each group of fixes and ran it on real process
 ## Suspicions from reading
 
 - A former PostgreSQL primary answers again for 5 s when its stepped clock re-enters the lease.
-- `deliver` ignores partitions that a recreated topic no longer has, and misses a loss if other writers refill the partition before its next check.
 
 ## Formats at level 4
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -21,6 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,11 +61,15 @@ class DeliverIT {
     kafka.close();
   }
 
-  @Test
-  void deliversEachEventOnceThroughKillsAndBrokerOutage() throws Exception {
+  @BeforeEach
+  void startCluster() throws Exception {
     kafka = new KafkaFixture(directory);
     kafka.cluster.createCluster(
         "--job-jar", PoisonRecordIT.buildJar(directory, "AlertJob", SOURCE), "--job", "AlertJob");
+  }
+
+  @Test
+  void deliversEachEventOnceThroughKillsAndBrokerOutage() throws Exception {
     assertThat(Tally.runProcess(createCommand("--until-caught-up")).errors())
         .contains("topic=alerts does not exist");
     kafka.broker.createTopic("alerts", 1, Map.of());
@@ -100,6 +106,64 @@ class DeliverIT {
     checkLostEvents();
   }
 
+  @Test
+  void detectsLostEventsAfterAnotherWriterHasRefilledThePartition() throws Exception {
+    kafka.broker.createTopic("alerts", 1, Map.of());
+    sendRecords();
+    Tally.runProcess(createCommand("--until-caught-up")).requireSuccess();
+    Process delivery = startDelivery();
+    sendRecords();
+    waitUpToTimeout().until(() -> readMessages().size() == sentCount);
+
+    replaceEventsWithForeignMessages();
+    sendRecords();
+
+    waitUpToTimeout().until(() -> !delivery.isAlive());
+    assertThat(directory.resolve("deliver-0.log")).content().contains("has lost events");
+  }
+
+  @Test
+  void detectsTheLossOfEventsThatPrecedeAReset() throws Exception {
+    kafka.broker.createTopic("alerts", 1, Map.of());
+    sendRecords();
+    Tally.runProcess(createCommand("--until-caught-up")).requireSuccess();
+    long lastBatch = Json.parseJson(readMessages().get(sentCount - 1)).get("event_batch").asLong();
+    writeForeignMessages(5_000);
+    Tally.runProcess(createCommand("--reset-after-batch=" + lastBatch)).requireSuccess();
+    Tally.runProcess(createCommand("--until-caught-up")).requireSuccess();
+
+    replaceEventsWithForeignMessages();
+
+    assertThat(Tally.runProcess(createCommand("--until-caught-up")).errors())
+        .contains("has lost events");
+  }
+
+  private void replaceEventsWithForeignMessages() throws Exception {
+    long endOffset = kafka.broker.readEndOffset(PARTITION);
+    kafka.broker.admin.deleteTopics(List.of("alerts")).all().get();
+    waitUpToTimeout().untilAsserted(() -> kafka.broker.createTopic("alerts", 1, Map.of()));
+    writeForeignMessages(endOffset);
+  }
+
+  private void writeForeignMessages(long messageCount) throws Exception {
+    try (KafkaProducer<String, String> producer = createProducer()) {
+      List<Future<?>> results = new ArrayList<>();
+      for (long index = 0; index < messageCount; index++) {
+        results.add(producer.send(new ProducerRecord<>("alerts", "foreign", "{}")));
+      }
+      for (Future<?> result : results) {
+        result.get();
+      }
+    }
+  }
+
+  private KafkaProducer<String, String> createProducer() {
+    return new KafkaProducer<>(
+        Map.of("bootstrap.servers", kafka.broker.address),
+        new StringSerializer(),
+        new StringSerializer());
+  }
+
   private void checkLostEvents() throws Exception {
     sendRecords();
     Tally.runProcess(createCommand("--until-caught-up")).requireSuccess();
@@ -114,11 +178,7 @@ class DeliverIT {
 
   /** The event of a transaction is committed, and its cursor is absent from the cursor topic. */
   private void checkLostCursor(long lastBatch) throws Exception {
-    try (KafkaProducer<String, String> producer =
-        new KafkaProducer<>(
-            Map.of("bootstrap.servers", kafka.broker.address),
-            new StringSerializer(),
-            new StringSerializer())) {
+    try (KafkaProducer<String, String> producer = createProducer()) {
       producer
           .send(new ProducerRecord<>("alerts", (lastBatch + 1_000) + "/0/alerts/0", "{}"))
           .get();

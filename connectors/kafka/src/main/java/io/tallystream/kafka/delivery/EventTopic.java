@@ -60,11 +60,13 @@ import org.slf4j.LoggerFactory;
  * because Kafka deletes the offsets of an idle consumer group. After a failure, close this object.
  */
 final class EventTopic implements AutoCloseable {
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+  static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 
   /** Bounds the messages of other writers that a start reads. */
   private static final Duration END_OFFSETS_INTERVAL = Duration.ofMinutes(1);
+
+  private static final long INITIAL_SCAN_OFFSET_COUNT = 1024;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(EventTopic.class);
   private static final Pattern KEY_PATTERN =
@@ -76,6 +78,7 @@ final class EventTopic implements AutoCloseable {
   private final KafkaProducer<String, String> producer;
 
   private final Admin admin;
+  private final MarkReader markReader;
 
   /** The message of the cursor that {@link #recoverCursor} has returned. */
   private @Nullable ConsumerRecord<String, String> cursorMessage;
@@ -84,11 +87,16 @@ final class EventTopic implements AutoCloseable {
   private @Nullable String foreignId;
 
   private PartitionMarks marks = new PartitionMarks();
+
+  /** False after a reset, and without a cursor or with one of release 0.4. */
+  private boolean hasMarks;
+
   private long endOffsetsDueNanos = System.nanoTime();
 
   EventTopic(EventDelivery.Destination destination, Runnable onCommit) {
     this.destination = destination;
     this.onCommit = onCommit;
+    markReader = new MarkReader(destination.topic(), this::createConsumer);
     cursorPartition = new TopicPartition(destination.getCursorTopic(), 0);
     Map<String, Object> properties = new HashMap<>(destination.properties());
     properties.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, destination.transactionalId());
@@ -122,6 +130,7 @@ final class EventTopic implements AutoCloseable {
     producer.initTransactions();
     cursorMessage = readCursorMessage();
     marks = findStoredMarks().orElseGet(PartitionMarks::new);
+    hasMarks = findStoredMarks().isPresent();
     return Optional.ofNullable(cursorMessage).map(ConsumerRecord::value);
   }
 
@@ -131,22 +140,18 @@ final class EventTopic implements AutoCloseable {
 
   /** Describes an event before the cursor of {@link #recoverCursor} that Kafka has lost, if any. */
   Optional<String> findLostEvent() throws ExecutionException, InterruptedException {
-    try (KafkaConsumer<String, String> consumer = createConsumer()) {
-      for (Map.Entry<Integer, Long> end : readEndOffsets().entrySet()) {
-        PartitionMarks.Mark mark = marks.getMark(end.getKey());
-        TopicPartition partition = new TopicPartition(destination.topic(), end.getKey());
-        if (end.getValue() < mark.getMinEndOffset()
-            || (mark.lastOffset() >= 0 && !hasLastEvent(consumer, partition, mark))) {
-          return Optional.of(
-              "%spartition=%s offset=%s"
+    return marks
+        .findTruncatedPartition(readEndOffsets())
+        .or(() -> markReader.findReplacedPartition(marks.getEventMarks()))
+        .map(
+            partition -> {
+              PartitionMarks.Mark mark = marks.getMark(partition);
+              return "%spartition=%s offset=%s"
                   .formatted(
                       mark.lastOffset() < 0 ? "" : "key=" + mark.lastKey() + " at ",
-                      end.getKey(),
-                      mark.getMinEndOffset() - 1));
-        }
-      }
-    }
-    return Optional.empty();
+                      partition,
+                      mark.getMinEndOffset() - 1);
+            });
   }
 
   /**
@@ -195,8 +200,14 @@ final class EventTopic implements AutoCloseable {
     ByteArrayOutputStream line = new ByteArrayOutputStream();
     RowWriter writer = TextFormat.JSON_LINES.openWriter(line, events.getSchema());
     int partitionCount = producer.partitionsFor(destination.topic()).size();
+    if (!hasMarks) {
+      markLastEvents();
+      hasMarks = true;
+    }
+    Map<Integer, PartitionMarks.Mark> earlierMarks = marks.getEventMarks();
     if (System.nanoTime() - endOffsetsDueNanos >= 0) {
       requireNoLoss(marks.updateEndOffsets(readEndOffsets()));
+      requireNoLoss(markReader.findReplacedPartition(earlierMarks).isEmpty());
       endOffsetsDueNanos = System.nanoTime() + END_OFFSETS_INTERVAL.toNanos();
     }
     List<String> keys = new ArrayList<>();
@@ -232,6 +243,11 @@ final class EventTopic implements AutoCloseable {
         requireNoLoss(marks.addEvent(result.partition(), result.offset(), keys.get(index)));
       }
     }
+    // The new cursor no longer names these events. Other writers may have refilled their offsets.
+    earlierMarks
+        .entrySet()
+        .removeIf(mark -> mark.getValue().lastOffset() == marks.getMark(mark.getKey()).lastOffset());
+    requireNoLoss(markReader.findReplacedPartition(earlierMarks).isEmpty());
     ProducerRecord<String, String> message =
         new ProducerRecord<>(cursorPartition.topic(), 0, destination.transactionalId(), cursor);
     message
@@ -249,6 +265,7 @@ final class EventTopic implements AutoCloseable {
   /** Commits {@code cursor}, and accepts whatever the event topic holds or lacks before it. */
   void resetCursor(String cursor) throws IOException, ExecutionException, InterruptedException {
     marks = new PartitionMarks();
+    hasMarks = false;
     commitCursor(cursor);
   }
 
@@ -256,13 +273,14 @@ final class EventTopic implements AutoCloseable {
   public void close() {
     producer.close(Duration.ZERO);
     admin.close(Duration.ZERO);
+    markReader.close();
   }
 
   /** The next attempt reads the topic, and names the event. */
   private void requireNoLoss(boolean isIntact) {
     if (!isIntact) {
       throw new KafkaException(
-          "topic=%s ends before a delivered event".formatted(destination.topic()));
+          "topic=%s lacks a delivered event".formatted(destination.topic()));
     }
   }
 
@@ -335,18 +353,32 @@ final class EventTopic implements AutoCloseable {
         .collect(Collectors.toMap(end -> end.getKey().partition(), end -> end.getValue().offset()));
   }
 
-  /** An event that the retention has deleted counts as present. */
-  private static boolean hasLastEvent(
-      KafkaConsumer<String, String> consumer, TopicPartition partition, PartitionMarks.Mark mark) {
-    if (consumer.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L)
-        > mark.lastOffset()) {
-      return true;
+  /** Marks the last event of each partition, because other writers can refill a lost offset. */
+  private void markLastEvents() throws ExecutionException, InterruptedException {
+    try (KafkaConsumer<String, String> consumer = createConsumer()) {
+      for (Map.Entry<Integer, Long> end : readEndOffsets().entrySet()) {
+        TopicPartition partition = new TopicPartition(destination.topic(), end.getKey());
+        consumer.assign(List.of(partition));
+        long logStartOffset = consumer.position(partition);
+        long endOffset = end.getValue();
+        for (long offsetCount = INITIAL_SCAN_OFFSET_COUNT;
+            endOffset > logStartOffset && marks.getMark(end.getKey()).lastOffset() < 0;
+            offsetCount *= 2) {
+          long startOffset = Math.max(logStartOffset, endOffset - offsetCount);
+          consumer.seek(partition, startOffset);
+          visitMessages(
+              consumer,
+              partition,
+              endOffset,
+              message -> {
+                if (parsePosition(message.key()).isPresent()) {
+                  marks.addEvent(message.partition(), message.offset(), message.key());
+                }
+              });
+          endOffset = startOffset;
+        }
+      }
     }
-    List<String> keys = new ArrayList<>();
-    consumer.assign(List.of(partition));
-    consumer.seek(partition, mark.lastOffset());
-    visitMessages(consumer, partition, mark.lastOffset() + 1, message -> keys.add(message.key()));
-    return !keys.isEmpty() && mark.lastKey().equals(keys.get(0));
   }
 
   private Optional<PartitionMarks> findStoredMarks() {
@@ -393,11 +425,16 @@ final class EventTopic implements AutoCloseable {
   }
 
   private KafkaConsumer<String, String> createConsumer() {
+    return createConsumer(Map.of());
+  }
+
+  private KafkaConsumer<String, String> createConsumer(Map<String, Object> overrides) {
     Map<String, Object> properties = new HashMap<>(destination.properties());
     properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
     properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
     properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
     properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+    properties.putAll(overrides);
     return new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
   }
 

@@ -2,6 +2,7 @@ package io.tallystream.kafka.delivery;
 
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,8 +27,7 @@ final class PartitionMarks {
     static final Mark NONE = new Mark(0, -1, "");
 
     /**
-     * Returns the lowest end offset of a partition that has lost no event. After a reset or a
-     * cursor of release 0.4, the last event is unknown, and may directly precede {@code endOffset}.
+     * Returns the lowest end offset of a partition that has lost no event. An unknown last event may directly precede {@code endOffset}.
      */
     long getMinEndOffset() {
       return lastOffset < 0 ? endOffset : lastOffset + 1;
@@ -72,10 +72,25 @@ final class PartitionMarks {
     return true;
   }
 
+  /** Returns the marks that name an event, by partition. */
+  Map<Integer, Mark> getEventMarks() {
+    Map<Integer, Mark> eventMarks = new TreeMap<>(marksByPartition);
+    eventMarks.values().removeIf(mark -> mark.lastOffset() < 0);
+    return eventMarks;
+  }
+
+  /** A partition that {@code endOffsets} lacks, as in a recreated topic, counts as empty. */
+  Optional<Integer> findTruncatedPartition(Map<Integer, Long> endOffsets) {
+    return marksByPartition.keySet().stream()
+        .filter(
+            partition ->
+                endOffsets.getOrDefault(partition, 0L) < getMark(partition).getMinEndOffset())
+        .findFirst();
+  }
+
   /** Returns false, and changes nothing, if a partition now ends before its last event. */
   boolean updateEndOffsets(Map<Integer, Long> endOffsets) {
-    if (endOffsets.entrySet().stream()
-        .anyMatch(end -> end.getValue() < getMark(end.getKey()).getMinEndOffset())) {
+    if (findTruncatedPartition(endOffsets).isPresent()) {
       return false;
     }
     endOffsets.forEach(

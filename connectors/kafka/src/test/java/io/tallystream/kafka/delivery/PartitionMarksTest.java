@@ -16,6 +16,13 @@ class PartitionMarksTest {
   }
 
   @Test
+  void detectsAPartitionThatARecreatedTopicLacks() {
+    PartitionMarks marks = PartitionMarks.parseText("0 0 -1 \n1 50 49 key\n2 0 -1 \n");
+    assertThat(marks.updateEndOffsets(Map.of(0, 0L))).isFalse();
+    assertThat(marks.updateEndOffsets(Map.of(0, 0L, 1, 50L))).isTrue();
+  }
+
+  @Test
   void acceptsTruncationOnlyAfterTheLastEvent() {
     PartitionMarks marks = PartitionMarks.parseText("0 101 49 key\n");
     assertThat(marks.updateEndOffsets(Map.of(0, 50L))).isTrue();
