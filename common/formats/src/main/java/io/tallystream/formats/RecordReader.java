@@ -1,7 +1,6 @@
 package io.tallystream.formats;
 
 import io.tallystream.api.data.Columns;
-import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
@@ -157,8 +156,7 @@ public final class RecordReader {
       int rowIndex = rows.getRowCount() - 1;
       boolean isUnfilled =
           names.isRejectExport()
-              && names.getRejectedId().isSourceError()
-              && hasOnlyZeros(rows, rowIndex);
+              && names.getRejectedId().isUnfilled(rows, rowIndex, siteField);
       if (names.isRejectExport() && !isUnfilled) {
         names
             .getRejectedId()
@@ -192,21 +190,6 @@ public final class RecordReader {
     previousRowCount = rows.getRowCount();
     return new Lines(
         rows, lineNumbers, new Schema(inputSchema.fields().subList(0, names.getNamedFieldCount())));
-  }
-
-  /** Returns whether each input field is empty, or has its valid value nearest to zero. */
-  private boolean hasOnlyZeros(Columns rows, int rowIndex) {
-    return IntStream.range(0, siteField)
-        .allMatch(
-            fieldIndex -> {
-              Field field = schema.getField(fieldIndex);
-              return field.type() == FieldType.STRING
-                  ? rows.getUtf8(fieldIndex, rowIndex).length() == 0
-                  : rows.getLong(fieldIndex, rowIndex)
-                      == (field.type() == FieldType.DIGITS
-                          ? Digits.encodeDigits("0")
-                          : Math.max(field.minimum(), Math.min(field.maximum(), 0)));
-            });
   }
 
   private void handleMissingId(Columns rows, int rowIndex) throws IOException {

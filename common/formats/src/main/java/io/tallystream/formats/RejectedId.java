@@ -1,5 +1,6 @@
 package io.tallystream.formats;
 
+import io.tallystream.api.data.Columns;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -10,17 +11,17 @@ import java.util.regex.Pattern;
  */
 final class RejectedId {
   private static final Pattern FIELD_NAME =
-      Pattern.compile("(rejected_stream_id|rejected_sequence|reason)_*", Pattern.CASE_INSENSITIVE);
-
-  private static final String SOURCE_ERROR_PREFIX = "source_error: ";
+      Pattern.compile("(rejected_stream_id|rejected_sequence|reason|accepted_record)_*", Pattern.CASE_INSENSITIVE);
 
   private String streamId = "";
   private String sequence = "";
   private String reason = "";
+  private String acceptedRecord = "";
 
   /** An export appends underscores to a name that the job's input has too. */
   static boolean isFieldName(String name) {
-    return name.regionMatches(true, 0, "re", 0, "re".length())
+    return (name.regionMatches(true, 0, "re", 0, "re".length())
+            || name.regionMatches(true, 0, "accepted", 0, "accepted".length()))
         && FIELD_NAME.matcher(name).matches();
   }
 
@@ -31,6 +32,8 @@ final class RejectedId {
       streamId = value.strip();
     } else if (lowerCaseName.startsWith("reason")) {
       reason = value;
+    } else if (lowerCaseName.startsWith("accepted_record")) {
+      acceptedRecord = value;
     } else {
       sequence = value.strip();
     }
@@ -53,9 +56,10 @@ final class RejectedId {
     }
   }
 
-  /** Returns whether the current row's sender reported an error instead of a record. */
-  boolean isSourceError() {
-    return reason.startsWith(SOURCE_ERROR_PREFIX);
+  /** Returns whether the current row is a source error with only placeholder values. */
+  boolean isUnfilled(Columns rows, int rowIndex, int inputFieldCount) {
+    return PlaceholderValues.isSourceError(reason)
+        && PlaceholderValues.hasOnlyPlaceholders(rows, rowIndex, inputFieldCount, acceptedRecord);
   }
 
   /** Returns whether the current row was rejected under this id, and clears the fields. */
@@ -65,6 +69,7 @@ final class RejectedId {
     streamId = "";
     sequence = "";
     reason = "";
+    acceptedRecord = "";
     return matches;
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.RecordReader.Chunk;
@@ -118,6 +119,30 @@ class RecordReaderTest {
             """);
     assertThat(reader.readChunk(10, 10).runs()).containsExactly(new Run(1, 9, 1, 0, 2));
     assertThat(reader.getSkippedRejectCount()).isEqualTo(1);
+  }
+
+  @Test
+  void leavesOutAnUnfilledSourceErrorOfAnEarlierSchema() throws IOException {
+    Schema upgraded =
+        Schema.of(
+            Field.ofInteger("widened", 0, 100),
+            Field.ofDigits("device").asOptional().withAdded(true),
+            Field.ofInteger("rat_type", 1, 9).asOptional().withAdded(true));
+    String file =
+        """
+        site_id,stream_id,sequence,widened,device,rat_type,reason,rejected_batch,rejected_stream_id,rejected_sequence,accepted_record
+        1,9,0,0,,0,source_error: text,3,5,0,
+        1,9,1,10,,0,source_error: text,3,5,1,placeholders: widened=10
+        1,9,2,1,,0,source_error: text,3,5,2,placeholders: widened=10
+        1,9,3,10,,0,source_error: text,3,5,3,
+        """;
+    Columns stored = new Columns(upgraded, 1);
+    stored.setLong(0, stored.addRows(1), 10);
+    assertThat(PlaceholderValues.formatList(stored, 0, 0, 3)).isEqualTo("placeholders: widened=10");
+    RecordReader reader =
+        new RecordReader(TextFormat.CSV, new ByteArrayInputStream(file.getBytes(UTF_8)), upgraded);
+    assertThat(reader.readChunk(10, 10).runs()).containsExactly(new Run(1, 9, 2, 0, 2));
+    assertThat(reader.getSkippedRejectCount()).isEqualTo(2);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
 import io.tallystream.formats.FormulaEscape;
+import io.tallystream.formats.PlaceholderValues;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.SessionRejects;
@@ -106,8 +107,15 @@ public final class RejectExport {
       exported.setLong(field++, target, id.sequence());
       exported.setLong(field++, target, rejects.entry.getCutTimeMillis());
       exported.setString(field++, target, resolution.label);
-      exported.setString(
-          field, target, CorrectionIds.isReusedId(reason) ? originals.formatRecord(id) : "");
+      if (PlaceholderValues.isSourceError(reason)) {
+        int reasonField = rejectSchema.getFieldCount() - 1;
+        int firstInputField = reasonField - schemas.inputSchema().getFieldCount();
+        exported.setString(
+            field, target, PlaceholderValues.formatList(exported, target, firstInputField, reasonField));
+      } else {
+        exported.setString(
+            field, target, CorrectionIds.isReusedId(reason) ? originals.formatRecord(id) : "");
+      }
     };
   }
 
