@@ -129,10 +129,10 @@ final class FrameEncoder {
     } catch (MalformedDataException invalid) {
       rows.truncateRows(firstRow);
       checkSchema();
-      rejects = new MessageRejects(message, cursor.getSiteId(), isPossibleCopy.test(message));
+      rejects = new MessageRejects(message, isPossibleCopy.test(message));
       addIdentifiedLines(rejects, value, invalid);
       if (!rejects.needsPositionId()) {
-        addRejects(rejects);
+        addRejects(cursor, rejects);
         return Outcome.ADDED;
       }
     }
@@ -150,13 +150,13 @@ final class FrameEncoder {
       rows.setLong(siteField + 2, firstRow, message.offset());
     } else {
       rejects.assignPositionId(cursor.getSiteId(), streamId);
-      addRejects(rejects);
+      addRejects(cursor, rejects);
     }
     return Outcome.ADDED;
   }
 
-  private void addRejects(MessageRejects rejects) {
-    placeholders.addAll(rejects.getFrames());
+  private void addRejects(PartitionCursor cursor, MessageRejects rejects) {
+    placeholders.addAll(rejects.takeFrames(cursor, options.compactionAllowed()));
     undecodableMessages.increment();
   }
 

@@ -13,8 +13,11 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * Collects the rejects of one message, which together hold all of its undecodable text.
  *
  * <p>A position gives only one id. Any further reject without an id of its own gets an overflow id,
- * from the message's position and content. This derivation must never change: a message that is
- * read again would be offered for correction again.
+ * from the message's position and its number of such rejects. This derivation must never change: a
+ * message that is read again would be offered for correction again.
+ *
+ * <p>An overflow stream gives each offset 2^n sequences, for the least n that suffices. Unused ones
+ * are declared empty, because the cluster limits the rate of new streams and gaps.
  */
 final class MessageRejects {
   private static final int MAX_ERROR_LENGTH = 250;
@@ -23,29 +26,25 @@ final class MessageRejects {
   /** Clears the high bits that mark a stream of corrections. */
   private static final int STREAM_ID_SHIFT = 3;
 
+  /** Bounds the empty ids before a message's overflow ids. A longer gap stays open. */
+  private static final int MAX_EMPTY_ID_COUNT = 4096;
+
   private record UnidentifiedRecord(RejectedText text, MalformedDataException error) {}
 
   private final ConsumerRecord<byte[], byte[]> message;
   private final boolean possibleCopy;
   private final int messageChecksum;
-  private final long overflowSiteId;
-  private final long overflowStreamId;
   private final List<Frame> frames = new ArrayList<>();
   private final List<UnidentifiedRecord> unidentifiedRecords = new ArrayList<>();
-  private long nextOverflowSequence;
+  private final List<String> overflowReasons = new ArrayList<>();
 
   /** {@code possibleCopy} says whether the message may have been rejected under another id. */
-  MessageRejects(ConsumerRecord<byte[], byte[]> message, long topicSiteId, boolean possibleCopy) {
+  MessageRejects(ConsumerRecord<byte[], byte[]> message, boolean possibleCopy) {
     this.message = message;
     this.possibleCopy = possibleCopy;
     long contentHash =
         KeyHash.combineHash(MessageFingerprint.computeValueChecksum(message), message.timestamp());
     messageChecksum = Long.hashCode(contentHash);
-    // The topic's own site keeps few streams, because the registry lists all of them.
-    overflowSiteId = topicSiteId ^ 1;
-    overflowStreamId =
-        KeyHash.combineHash(KeyHash.combineHash(contentHash, message.partition()), message.offset())
-            >>> STREAM_ID_SHIFT;
   }
 
   /**
@@ -63,7 +62,7 @@ final class MessageRejects {
     List<String> reasons =
         formatReasons(text, error, text.computeChecksum(), possibleCopy && !isWholeObject);
     frames.add(Frame.createReject(siteId, streamId, sequence, reasons.get(0)));
-    addOverflow(reasons.subList(1, reasons.size()));
+    overflowReasons.addAll(reasons.subList(1, reasons.size()));
   }
 
   void addUnidentified(RejectedText text, MalformedDataException error) {
@@ -86,18 +85,37 @@ final class MessageRejects {
               possibleCopy || record.text().mayHaveId()));
     }
     frames.add(Frame.createReject(siteId, streamId, message.offset(), reasons.get(0)));
-    addOverflow(reasons.subList(1, reasons.size()));
+    overflowReasons.addAll(reasons.subList(1, reasons.size()));
   }
 
-  List<Frame> getFrames() {
-    return frames;
-  }
-
-  private void addOverflow(List<String> reasons) {
-    for (String reason : reasons) {
-      frames.add(
-          Frame.createReject(overflowSiteId, overflowStreamId, nextOverflowSequence++, reason));
+  /**
+   * Assigns the overflow ids, and returns all frames. Call it once.
+   *
+   * @param compacted whether the offsets since the previous message may have held other messages
+   */
+  List<Frame> takeFrames(PartitionCursor cursor, boolean compacted) {
+    if (overflowReasons.isEmpty()) {
+      return frames;
     }
+    int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(overflowReasons.size() - 1);
+    // The topic's own site keeps few streams, because the registry lists all of them.
+    long siteId = cursor.getSiteId() ^ 1;
+    long streamId =
+        KeyHash.combineHash(KeyHash.combineHash(1, cursor.getStreamId(message.leaderEpoch())), bitCount)
+            >>> STREAM_ID_SHIFT;
+    long sequence = message.offset() << bitCount;
+    long unusedCount =
+        cursor.takeOverflowSequences(bitCount, streamId, sequence, overflowReasons.size());
+    if (unusedCount > 0
+        && unusedCount <= MAX_EMPTY_ID_COUNT
+        && (!compacted || unusedCount < 1L << bitCount)) {
+      frames.add(
+          Frame.createEmptyRange(siteId, streamId, sequence - unusedCount, (int) unusedCount));
+    }
+    for (String reason : overflowReasons) {
+      frames.add(Frame.createReject(siteId, streamId, sequence++, reason));
+    }
+    return frames;
   }
 
   /** The later parts of a text are possible copies, because its first part is corrected. */

@@ -1,7 +1,9 @@
 package io.tallystream.kafka;
 
 import io.tallystream.protocol.sources.kafka.OffsetStreams;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -57,6 +59,10 @@ final class PartitionCursor {
   /** See {@link StoredPosition}. */
   private long startOffset;
 
+  private record StreamEnd(long streamId, long nextSequence) {}
+
+  private final Map<Integer, StreamEnd> overflowEndsByBitCount = new HashMap<>();
+
   private long version1EndOffset;
   private int extensionCount;
   private StoredPosition.Requirements requirements = StoredPosition.Requirements.NONE;
@@ -72,6 +78,7 @@ final class PartitionCursor {
     copy.position = position;
     copy.streamId = streamId;
     copy.nextSequence = nextSequence;
+    copy.overflowEndsByBitCount.putAll(overflowEndsByBitCount);
     copy.lastMessage = lastMessage;
     copy.startOffset = startOffset;
     copy.version1EndOffset = version1EndOffset;
@@ -151,6 +158,15 @@ final class PartitionCursor {
     return unusedCount;
   }
 
+  /** Like {@link #takeSequence}, for {@code count} overflow ids of {@link MessageRejects}. */
+  long takeOverflowSequences(int bitCount, long overflowStreamId, long firstSequence, int count) {
+    StreamEnd previous =
+        overflowEndsByBitCount.put(bitCount, new StreamEnd(overflowStreamId, firstSequence + count));
+    return previous != null && previous.streamId() == overflowStreamId
+        ? firstSequence - previous.nextSequence()
+        : 0;
+  }
+
   /** Moves past messages that were all read. An empty fetch has no epoch, and changes nothing. */
   void advanceTo(OffsetAndMetadata nextPosition) {
     if (nextPosition.offset() > position.offset()) {
@@ -177,6 +193,7 @@ final class PartitionCursor {
   void rewindTo(OffsetAndMetadata newPosition) {
     position = newPosition;
     streamId = NO_STREAM;
+    overflowEndsByBitCount.clear();
     startOffset = Math.min(startOffset, newPosition.offset());
     unverified = true;
     rereading = false;

@@ -168,6 +168,33 @@ class FrameEncoderTest {
   }
 
   @Test
+  void givesTheFurtherRejectsOfNearbyMessagesConsecutiveIds() {
+    addMessage(0, 0, (RECORD + "\n").repeat(4));
+    addMessage(0, 1, (RECORD + "\n").repeat(5));
+    addMessage(0, 2, formatLine(0, "1"));
+    addMessage(0, 3, (RECORD + "\n").repeat(4));
+    List<Frame> frames = takeOverflowFrames();
+
+    assertThat(frames.stream().map(Frame::streamId).distinct()).hasSize(1);
+    assertThat(frames.stream().map(frame -> describeFrame(frame).split(" ", 2)[1]))
+        .containsExactly(
+            "0+1 reject", "1+1 reject", "2+1 reject", "3+1 empty", "4+1 reject", "5+1 reject", "6+1 reject", "7+1 reject", "8+4 empty", "12+1 reject", "13+1 reject", "14+1 reject");
+
+    cursor.seekTo(new OffsetAndMetadata(5));
+    addMessage(0, 5, (RECORD + "\n").repeat(4));
+    assertThat(takeOverflowFrames())
+        .as("offset 4 is unread, so its ids are not empty")
+        .extracting(Frame::firstSequence)
+        .containsExactly(20L, 21L, 22L);
+  }
+
+  private List<Frame> takeOverflowFrames() {
+    return encoder.takeFrames().stream()
+        .filter(frame -> describeFrame(frame).startsWith(OVERFLOW_SITE_PREFIX))
+        .toList();
+  }
+
+  @Test
   void keepsAllOfALargeMessageInBoundedReasons() {
     String text = "\u20ac".repeat(100_000);
     addMessage(0, 0, text);
