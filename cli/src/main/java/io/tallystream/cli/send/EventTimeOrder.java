@@ -20,7 +20,8 @@ record EventTimeOrder(long minMillis, long spanMillis, long streamDisorderMillis
 
   private record StreamEnd(long lastSequence, long latestMillis) {}
 
-  static EventTimeOrder scanSpool(ChunkSpool spool, long minValidMillis) throws IOException {
+  static EventTimeOrder scanSpool(ChunkSpool spool, long minValidMillis, long maxValidMillis)
+      throws IOException {
     int timeField = spool.getSchema().findEventTimeIndex();
     Map<StreamKey, StreamEnd> endsByStream = new HashMap<>();
     long minMillis = Long.MAX_VALUE;
@@ -37,7 +38,7 @@ record EventTimeOrder(long minMillis, long spanMillis, long streamDisorderMillis
         long latestMillis = end.latestMillis();
         for (int row = run.firstRow(); row < run.firstRow() + run.rowCount(); row++) {
           long timeMillis = chunk.records().getLong(timeField, row);
-          if (timeMillis >= minValidMillis) {
+          if (timeMillis >= minValidMillis && timeMillis <= maxValidMillis) {
             minMillis = Math.min(minMillis, timeMillis);
             latestMillis = Math.max(latestMillis, timeMillis);
             disorderMillis = Math.max(disorderMillis, latestMillis - timeMillis);

@@ -12,6 +12,7 @@ import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.job.LoadedJob;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.routes.TimeRoutes;
+import io.tallystream.cluster.routes.TimeRoutes.EventTimeBounds;
 import io.tallystream.cluster.routes.TimeRoutes.ReportResponse;
 import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.protocol.StreamKey;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -57,13 +59,22 @@ record HoldPlan(
   /** A run with more text than this may be divided into several frames. */
   private static final int MAX_FRAME_STRING_BYTES = 128 << 10;
 
+  /** Without the leader's time, only a row this far ahead of the site's clock counts as future. */
+  private static final Duration MAX_CLOCK_ERROR = Duration.ofDays(366);
+
   /**
    * Returns the hold that {@code spool} needs, if any. It changes nothing in the cluster.
    *
+   * @param onSiteOrder receives the order that replaces the hold of a site's file
    * @throws MalformedDataException if rows could become late, because no such hold is possible
    */
   static Optional<HoldPlan> planHold(
-      Path path, ChunkSpool spool, RecordPrefixes prefixes, Target target) throws IOException {
+      Path path,
+      ChunkSpool spool,
+      RecordPrefixes prefixes,
+      Target target,
+      Consumer<WindowOrder> onSiteOrder)
+      throws IOException {
     LoadedJob job = target.job();
     if (job.pipeline().window().isEmpty()) {
       return Optional.empty();
@@ -75,8 +86,8 @@ record HoldPlan(
         new NodeHttpClient(target.config(), Principal.Kind.GATEWAY, target.credential());
     EventTimeOrder order =
         isSite
-            ? scanSiteFile(spool, configuredMinMillis, target, httpClient)
-            : scanWholeFile(spool, configuredMinMillis);
+            ? scanSiteFile(spool, configuredMinMillis, latenessMillis, target, httpClient)
+            : scanWholeFile(spool, configuredMinMillis, Long.MAX_VALUE);
     boolean isOneFrame =
         order.runCount() <= 1 && spool.getStringByteCount() <= MAX_FRAME_STRING_BYTES;
     if (isOneFrame) {
@@ -84,6 +95,7 @@ record HoldPlan(
     }
     if (isSite) {
       checkStreamsAreOrdered(order, latenessMillis);
+      onSiteOrder.accept(new WindowOrder(job.pipeline().window().get(), order));
       return Optional.empty();
     }
     ReportResponse limits =
@@ -92,7 +104,7 @@ record HoldPlan(
     long minValidMillis =
         limits.minEventTimeMillis() == null ? configuredMinMillis : limits.minEventTimeMillis();
     if (minValidMillis != configuredMinMillis) {
-      order = scanWholeFile(spool, minValidMillis);
+      order = scanWholeFile(spool, minValidMillis, Long.MAX_VALUE);
     }
     HoldMemoryCheck.checkMemory(
         job.pipeline(), spool, limits, minValidMillis, target.acceptedIdCounter());
@@ -118,27 +130,39 @@ record HoldPlan(
     return new WatermarkHolder(registry, holdId, replacedHoldIds, description);
   }
 
-  /** Asks the leader only if a lowered {@code min_event_time} would make further rows valid. */
+  /** Asks the leader only if its limits on event times could change the result. */
   private static EventTimeOrder scanSiteFile(
-      ChunkSpool spool, long configuredMinMillis, Target target, NodeHttpClient httpClient)
+      ChunkSpool spool,
+      long configuredMinMillis,
+      long latenessMillis,
+      Target target,
+      NodeHttpClient httpClient)
       throws IOException {
-    EventTimeOrder order = scanWholeFile(spool, /* minValidMillis= */ 1);
-    if (order.minMillis() >= configuredMinMillis) {
+    EventTimeOrder order = scanWholeFile(spool, /* minValidMillis= */ 1, Long.MAX_VALUE);
+    if (order.minMillis() >= configuredMinMillis
+        && order.streamDisorderMillis() <= latenessMillis) {
       return order;
     }
-    Optional<Long> currentMinMillis = readMinEventTimeMillis(target, httpClient);
-    order = scanWholeFile(spool, currentMinMillis.orElse(configuredMinMillis));
-    // A file without a row from the configured value on can be billed only if that was lowered.
-    return currentMinMillis.isEmpty() && order.minMillis() == Long.MAX_VALUE
-        ? scanWholeFile(spool, TimeOptions.DEFAULTS.minEventTimeMillis())
-        : order;
+    Optional<EventTimeBounds> bounds = readEventTimeBounds(target, httpClient);
+    Optional<Long> currentMinMillis = bounds.map(EventTimeBounds::minEventTimeMillis);
+    long maxValidMillis =
+        bounds
+            .map(known -> TimeOptions.DEFAULTS.getMaxEventTimeMillis(known.currentTimeMillis()))
+            .orElse(System.currentTimeMillis() + MAX_CLOCK_ERROR.toMillis());
+    order = scanWholeFile(spool, currentMinMillis.orElse(configuredMinMillis), maxValidMillis);
+    if (currentMinMillis.isEmpty() && order.minMillis() == Long.MAX_VALUE) {
+      // Such a file can be billed only if min_event_time was lowered, or if this clock is wrong.
+      return scanWholeFile(spool, TimeOptions.DEFAULTS.minEventTimeMillis(), Long.MAX_VALUE);
+    }
+    return order;
   }
 
   /**
    * Waits while a coordinator answers that it does not lead. Returns nothing if the site reaches no
-   * coordinator that has the route, or before the first batch.
+   * coordinator that has the route.
    */
-  private static Optional<Long> readMinEventTimeMillis(Target target, NodeHttpClient httpClient) {
+  private static Optional<EventTimeBounds> readEventTimeBounds(
+      Target target, NodeHttpClient httpClient) {
     List<Response> responses = new ArrayList<>();
     Polling.waitUntil(
         target.timeout(),
@@ -154,20 +178,20 @@ record HoldPlan(
         .filter(Response::isOk)
         .flatMap(response -> NodeHttpClient.parseBody(response.body()).stream())
         .findFirst()
-        .map(body -> Json.convertJson(body, TimeRoutes.EventTimeBounds.class).minEventTimeMillis());
+        .map(body -> Json.convertJson(body, EventTimeBounds.class));
   }
 
   /** Includes the billed rows, so that a repeated send plans the hold of the interrupted one. */
-  private static EventTimeOrder scanWholeFile(ChunkSpool spool, long minValidMillis)
-      throws IOException {
+  private static EventTimeOrder scanWholeFile(
+      ChunkSpool spool, long minValidMillis, long maxValidMillis) throws IOException {
     ChunkSpool.AssignedIds ids = spool.getAssignedIds();
     spool.startReading(new ChunkSpool.AssignedIds(ids.stream(), /* skippedCount= */ 0));
-    EventTimeOrder order = EventTimeOrder.scanSpool(spool, minValidMillis);
+    EventTimeOrder order = EventTimeOrder.scanSpool(spool, minValidMillis, maxValidMillis);
     spool.startReading(ids);
     return order;
   }
 
-  /** Each stream holds the watermark from its first record on, which suffices if it is ordered. */
+  /** {@link WindowOrder} reorders no rows within a stream. */
   private static void checkStreamsAreOrdered(EventTimeOrder order, long latenessMillis) {
     if (order.streamDisorderMillis() > latenessMillis) {
       throw new MalformedDataException(

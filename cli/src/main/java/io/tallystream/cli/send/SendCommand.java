@@ -347,7 +347,7 @@ public final class SendCommand implements Callable<Integer> {
         }
         spool.startReading(registration.ids());
         // The entry of a refused file would cause the refusal of its sorted version.
-        holdPlan = planHold(path, spool, prefixes, target);
+        holdPlan = planHold(path, spool, prefixes, target, sender);
       } while (!(replacement.isPresent()
           ? replacement.get().commitAndReverse(registration, spool)
           : registration.commitUpdate(registry)));
@@ -441,10 +441,14 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   private static Optional<HoldPlan> planHold(
-      Path path, ChunkSpool spool, RecordPrefixes prefixes, HoldPlan.Target target)
+      Path path,
+      ChunkSpool spool,
+      RecordPrefixes prefixes,
+      HoldPlan.Target target,
+      SpoolSender sender)
       throws IOException {
     try {
-      return HoldPlan.planHold(path, spool, prefixes, target);
+      return HoldPlan.planHold(path, spool, prefixes, target, sender::setWindowOrder);
     } catch (MalformedDataException refusal) {
       throw createRefusal(path, String.valueOf(refusal.getMessage()), refusal);
     }

@@ -41,6 +41,7 @@ final class SpoolSender implements AutoCloseable {
   private final ProgressBar progress;
   private final Deque<PendingRun> pendingRuns = new ArrayDeque<>();
   private long acknowledgedCount;
+  private Optional<WindowOrder> windowOrder = Optional.empty();
 
   /** Fails once no record has been acknowledged for {@code timeout}. */
   SpoolSender(ClientOptions options, ChunkSpool spool, Duration timeout, ProgressBar progress) {
@@ -51,6 +52,11 @@ final class SpoolSender implements AutoCloseable {
     this.spool = spool;
     this.timeout = timeout;
     this.progress = progress;
+  }
+
+  /** Sets the order that protects the rows of a file that has no hold. */
+  void setWindowOrder(WindowOrder order) {
+    windowOrder = Optional.of(order);
   }
 
   /**
@@ -192,7 +198,7 @@ final class SpoolSender implements AutoCloseable {
     while (spool.hasNextChunk()) {
       Chunk chunk = spool.readChunk().selectFields(spool.getNamedSchema());
       int sentRunCount = 0;
-      for (Run run : chunk.runs()) {
+      for (Run run : listRuns(chunk)) {
         for (IdRange lost :
             selectIds.apply(
                 new IdRange(run.siteId(), run.streamId(), run.firstSequence(), run.rowCount()))) {
@@ -221,7 +227,10 @@ final class SpoolSender implements AutoCloseable {
 
   private void sendChunk(Chunk spooled, boolean hasWindows) throws InterruptedException {
     Chunk chunk = spooled.selectFields(spool.getNamedSchema());
-    if (hasWindows) {
+    if (windowOrder.isPresent()) {
+      sendRuns(chunk, listRuns(chunk));
+      awaitAcknowledgements(0);
+    } else if (hasWindows) {
       WatermarkOrder order = WatermarkOrder.splitChunk(chunk);
       // A single run stays one frame, whose rows are planned together.
       for (List<Run> runs :
@@ -235,6 +244,10 @@ final class SpoolSender implements AutoCloseable {
       sendRuns(chunk, chunk.runs());
     }
     awaitAcknowledgements(chunk.runs().size());
+  }
+
+  private List<Run> listRuns(Chunk chunk) {
+    return windowOrder.map(order -> order.interleaveRuns(chunk)).orElse(chunk.runs());
   }
 
   private void sendRuns(Chunk chunk, List<Run> runs) throws InterruptedException {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class EventTimeOrderTest {
   private static final Schema SCHEMA = Schema.of(Field.ofTimestamp("time"));
   private static final long MIN_VALID_MILLIS = 100;
+  private static final long MAX_VALID_MILLIS = 1000;
 
   @Test
   void measuresDisorderWithinEachStreamAndIgnoresInvalidTimes() throws IOException {
@@ -22,6 +23,11 @@ class EventTimeOrderTest {
     assertThat(order.minMillis()).isEqualTo(200);
     assertThat(order.spanMillis()).isEqualTo(700);
     assertThat(order.streamDisorderMillis()).isEqualTo(30);
+  }
+
+  @Test
+  void ignoresATimeBeyondTheFutureLimit() throws IOException {
+    assertThat(scanRows("1,1,0,200", "1,1,1,1001", "1,1,2,210").streamDisorderMillis()).isZero();
   }
 
   @Test
@@ -41,7 +47,7 @@ class EventTimeOrderTest {
       while (spool.getRecordCount() < rows.length) {
         spool.writeChunk(reader.readChunk(2, SpoolWriter.MAX_RUN_LENGTH));
       }
-      return EventTimeOrder.scanSpool(spool, MIN_VALID_MILLIS);
+      return EventTimeOrder.scanSpool(spool, MIN_VALID_MILLIS, MAX_VALID_MILLIS);
     }
   }
 }

@@ -155,8 +155,7 @@ public final class RecordReader {
         && reader.readRow(rows)) {
       int rowIndex = rows.getRowCount() - 1;
       boolean isUnfilled =
-          names.isRejectExport()
-              && names.getRejectedId().isUnfilled(rows, rowIndex, siteField);
+          names.isRejectExport() && names.getRejectedId().isUnfilled(rows, rowIndex, siteField);
       if (names.isRejectExport() && !isUnfilled) {
         names
             .getRejectedId()

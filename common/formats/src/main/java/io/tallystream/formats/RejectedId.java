@@ -11,7 +11,9 @@ import java.util.regex.Pattern;
  */
 final class RejectedId {
   private static final Pattern FIELD_NAME =
-      Pattern.compile("(rejected_stream_id|rejected_sequence|reason|accepted_record)_*", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "(rejected_stream_id|rejected_sequence|reason|accepted_record)_*",
+          Pattern.CASE_INSENSITIVE);
 
   private String streamId = "";
   private String sequence = "";

@@ -101,7 +101,8 @@ final class MessageRejects {
     // The topic's own site keeps few streams, because the registry lists all of them.
     long siteId = cursor.getSiteId() ^ 1;
     long streamId =
-        KeyHash.combineHash(KeyHash.combineHash(1, cursor.getStreamId(message.leaderEpoch())), bitCount)
+        KeyHash.combineHash(
+                KeyHash.combineHash(1, cursor.getStreamId(message.leaderEpoch())), bitCount)
             >>> STREAM_ID_SHIFT;
     long sequence = message.offset() << bitCount;
     long unusedCount =

@@ -161,7 +161,8 @@ final class PartitionCursor {
   /** Like {@link #takeSequence}, for {@code count} overflow ids of {@link MessageRejects}. */
   long takeOverflowSequences(int bitCount, long overflowStreamId, long firstSequence, int count) {
     StreamEnd previous =
-        overflowEndsByBitCount.put(bitCount, new StreamEnd(overflowStreamId, firstSequence + count));
+        overflowEndsByBitCount.put(
+            bitCount, new StreamEnd(overflowStreamId, firstSequence + count));
     return previous != null && previous.streamId() == overflowStreamId
         ? firstSequence - previous.nextSequence()
         : 0;

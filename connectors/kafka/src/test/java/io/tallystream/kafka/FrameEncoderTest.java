@@ -178,7 +178,18 @@ class FrameEncoderTest {
     assertThat(frames.stream().map(Frame::streamId).distinct()).hasSize(1);
     assertThat(frames.stream().map(frame -> describeFrame(frame).split(" ", 2)[1]))
         .containsExactly(
-            "0+1 reject", "1+1 reject", "2+1 reject", "3+1 empty", "4+1 reject", "5+1 reject", "6+1 reject", "7+1 reject", "8+4 empty", "12+1 reject", "13+1 reject", "14+1 reject");
+            "0+1 reject",
+            "1+1 reject",
+            "2+1 reject",
+            "3+1 empty",
+            "4+1 reject",
+            "5+1 reject",
+            "6+1 reject",
+            "7+1 reject",
+            "8+4 empty",
+            "12+1 reject",
+            "13+1 reject",
+            "14+1 reject");
 
     cursor.seekTo(new OffsetAndMetadata(5));
     addMessage(0, 5, (RECORD + "\n").repeat(4));

@@ -140,8 +140,7 @@ class OffsetCommitterTest {
     assertThat(pending.hasLostRecords()).isTrue();
   }
 
-  private void sendSparseIds(long siteId, int rangeCount)
-      throws InterruptedException {
+  private void sendSparseIds(long siteId, int rangeCount) throws InterruptedException {
     pending.sendFrames(
         IntStream.range(0, rangeCount)
             .mapToObj(index -> Frame.createEmptyRange(siteId, 1, 2L * index, 1))

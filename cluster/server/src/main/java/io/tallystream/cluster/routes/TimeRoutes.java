@@ -40,9 +40,12 @@ public final class TimeRoutes {
    *
    * @param minEventTimeMillis the least valid event time; null before the first batch
    * @param maxAcceptedEventTimeMillis no valid record of feature level 5 is later; null without one
+   * @param currentTimeMillis the cluster's time, by which records count as future
    */
   public record EventTimeBounds(
-      @Nullable Long minEventTimeMillis, @Nullable Long maxAcceptedEventTimeMillis) {}
+      @Nullable Long minEventTimeMillis,
+      @Nullable Long maxAcceptedEventTimeMillis,
+      long currentTimeMillis) {}
 
   public static final String TIME_PATH = "/v1/time";
   public static final String LIMITS_PATH = "/v1/time/limits";
@@ -92,7 +95,9 @@ public final class TimeRoutes {
     long maxMillis = coordinator.getMetadata().getMaxAcceptedEventTimeMillis();
     EventTimeBounds bounds =
         new EventTimeBounds(
-            findMinEventTimeMillis(), maxMillis == Long.MIN_VALUE ? null : Long.valueOf(maxMillis));
+            findMinEventTimeMillis(),
+            maxMillis == Long.MIN_VALUE ? null : Long.valueOf(maxMillis),
+            getStatus().computeLatestMillis());
     responder.sendResponse(HttpResponse.createJson(200, Json.formatJson(bounds)));
   }
 

@@ -246,7 +246,8 @@ final class EventTopic implements AutoCloseable {
     // The new cursor no longer names these events. Other writers may have refilled their offsets.
     earlierMarks
         .entrySet()
-        .removeIf(mark -> mark.getValue().lastOffset() == marks.getMark(mark.getKey()).lastOffset());
+        .removeIf(
+            mark -> mark.getValue().lastOffset() == marks.getMark(mark.getKey()).lastOffset());
     requireNoLoss(markReader.findReplacedPartition(earlierMarks).isEmpty());
     ProducerRecord<String, String> message =
         new ProducerRecord<>(cursorPartition.topic(), 0, destination.transactionalId(), cursor);
@@ -279,8 +280,7 @@ final class EventTopic implements AutoCloseable {
   /** The next attempt reads the topic, and names the event. */
   private void requireNoLoss(boolean isIntact) {
     if (!isIntact) {
-      throw new KafkaException(
-          "topic=%s lacks a delivered event".formatted(destination.topic()));
+      throw new KafkaException("topic=%s lacks a delivered event".formatted(destination.topic()));
     }
   }
 

@@ -24,9 +24,12 @@ final class MarkReader implements AutoCloseable {
    */
   private static final Map<String, Object> CONSUMER_PROPERTIES =
       Map.of(
-          ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted",
-          ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10,
-          ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 64 << 10);
+          ConsumerConfig.ISOLATION_LEVEL_CONFIG,
+          "read_uncommitted",
+          ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG,
+          10,
+          ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
+          64 << 10);
 
   private final String topic;
   private final Function<Map<String, Object>, Consumer<String, String>> createConsumer;

@@ -27,7 +27,8 @@ final class PartitionMarks {
     static final Mark NONE = new Mark(0, -1, "");
 
     /**
-     * Returns the lowest end offset of a partition that has lost no event. An unknown last event may directly precede {@code endOffset}.
+     * Returns the lowest end offset of a partition that has lost no event. An unknown last event
+     * may directly precede {@code endOffset}.
      */
     long getMinEndOffset() {
       return lastOffset < 0 ? endOffset : lastOffset + 1;

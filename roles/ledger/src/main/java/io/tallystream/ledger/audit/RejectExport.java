@@ -111,7 +111,9 @@ public final class RejectExport {
         int reasonField = rejectSchema.getFieldCount() - 1;
         int firstInputField = reasonField - schemas.inputSchema().getFieldCount();
         exported.setString(
-            field, target, PlaceholderValues.formatList(exported, target, firstInputField, reasonField));
+            field,
+            target,
+            PlaceholderValues.formatList(exported, target, firstInputField, reasonField));
       } else {
         exported.setString(
             field, target, CorrectionIds.isReusedId(reason) ? originals.formatRecord(id) : "");

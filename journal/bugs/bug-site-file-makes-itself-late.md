@@ -1,0 +1,13 @@
+# A site's ordered file made its own rows late
+
+Found by an independent, model-run test of the clients. With a site's credential, about 28,000 of 60,000 rows became `late` if one stream's first row had a reset clock, or if the link failed for longer than `watermark_idle_timeout`.
+One row dated 2036 had the whole file refused.
+
+**Causes.** `send` sent each stream's first row, and then stream after stream. That relied on every stream holding the watermark, which an invalid time or an idle stream does not. The order check had no upper bound for valid times.
+
+**Fix.** `WindowOrder` interleaves the streams so that no row closes a window of a later one, whichever streams are active. The check ignores rows over a day ahead of the leader's time.
+The site's clock decides only if no coordinator answers, with a margin of a year, because a slow clock would hide disorder.
+
+**Tests.** `WindowOrderTest`, `EventTimeOrderTest`. Both use new interfaces, so only the finder's scripts ran without the fix, and failed.
+
+**Cost.** One frame for each stream and window slide, unless the allowed lateness spans several. An unordered file waits for the leader's answer before it is refused.
