@@ -3,6 +3,7 @@ package io.tallystream.cli.audit;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.EventOutput;
 import io.tallystream.cli.common.ExitCode;
+import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.config.Role;
@@ -146,8 +147,13 @@ final class LedgerExportCommand extends ReadCommand {
 
   private static InvoicePositions fetchPositions(LedgerConnection ledger)
       throws InterruptedException {
-    return new InvoicePositions(
-        Json.convertJson(ledger.readJson(Role.COORDINATOR, "/v1/history"), TimelineStatus.class));
+    TimelineStatus timeline =
+        Json.convertJson(ledger.readJson(Role.COORDINATOR, "/v1/history"), TimelineStatus.class);
+    if (timeline.forked()) {
+      throw new ClusterException(
+          "the history has forked; run 'tally cluster resolve-fork', and repeat the command");
+    }
+    return new InvoicePositions(timeline);
   }
 
   private static String formatCount(RowPrinter printer, long batch) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.config.CoordinatorSettings;
+import io.tallystream.coordinator.leader.sources.SourceController;
 import io.tallystream.coordinator.log.MetadataLogSettings;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.status.MembershipResult;
@@ -15,6 +16,8 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.ForkResolution;
 import io.tallystream.protocol.proto.LogPage;
 import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.SourcePage;
+import io.tallystream.protocol.proto.SourceQuery;
 import io.tallystream.simulation.cluster.ClusterShape;
 import io.tallystream.simulation.cluster.LedgerRead;
 import io.tallystream.simulation.cluster.LedgerReader;
@@ -33,6 +36,7 @@ import io.tallystream.worker.context.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Resolutions that may lose unpublished plans. Most invariants forbid that, so these tests count
@@ -169,6 +173,25 @@ class ForkResolutionTest {
     waitForFork();
     waitForResolution();
     assertBilled(produceRecords());
+  }
+
+  @SeededTest
+  void readsSourceRegistryOnlyAfterTheResolution(long seed) {
+    startUnderLoad(seed);
+    emptyCoordinators();
+    List<SourcePage> pages = new ArrayList<>();
+    // Includes the time between the election and the detection of the fork.
+    for (int elapsedMillis = 0; elapsedMillis < 5_000; elapsedMillis++) {
+      simulator.runFor(1);
+      readSourceRegistry(pages);
+    }
+    waitForFork();
+    assertThat(pages.size()).isZero();
+
+    waitForResolution();
+    produceRecords();
+    readSourceRegistry(pages);
+    assertThat(pages).hasSize(1);
   }
 
   @SeededTest
@@ -421,6 +444,15 @@ class ForkResolutionTest {
                       new Message(message.sender(), message.recipient(), altered.build()));
               return true;
             });
+  }
+
+  private void readSourceRegistry(List<SourcePage> pages) {
+    Consumer<SourceController> read =
+        sources ->
+            sources.readPage(SourceQuery.getDefaultInstance(), page -> page.ifPresent(pages::add));
+    cluster
+        .listNodes(Role.COORDINATOR)
+        .forEach(node -> node.runOnCoordinator(role -> role.findSources().ifPresent(read)));
   }
 
   private Metadata getLeaderMetadata() {

@@ -2,8 +2,10 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.protocol.LedgerViews;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.LedgerView;
 import io.tallystream.simulation.cluster.SimulatedNode;
@@ -120,6 +122,33 @@ class LedgerMembershipTest extends ScenarioTestBase {
   private void addNode(String domain) {
     faults.getResizer().addLedgerNode(domain, () -> {});
     waitForChange();
+  }
+
+  @SeededTest
+  void preparesMoveOfTheLeaderThroughItsFollowers(long seed) {
+    startCluster(seed);
+    NodeSpec leader = getLeader().getSpec();
+    NodeSpec moved =
+        new NodeSpec(
+            leader.name(),
+            leader.role(),
+            leader.domain(),
+            "new-host",
+            leader.nodePort(),
+            leader.httpPort(),
+            0);
+    List<MembershipResult> results = new ArrayList<>();
+    for (int attempt = 0; attempt < 100 && !results.contains(MembershipResult.DONE); attempt++) {
+      for (SimulatedNode node : cluster.listNodes(Role.COORDINATOR)) {
+        if (!node.getSpec().equals(leader)) {
+          node.runOnCoordinator(
+              role -> role.getMembers().prepareCoordinatorMove(moved, results::add));
+        }
+      }
+      simulator.runFor(100);
+    }
+    assertThat(results).contains(MembershipResult.DONE);
+    run.finishRun();
   }
 
   private void removeNode(SimulatedNode node) {

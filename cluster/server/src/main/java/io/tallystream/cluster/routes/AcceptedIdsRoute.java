@@ -115,7 +115,7 @@ public final class AcceptedIdsRoute {
   }
 
   private HttpHandler createHandler(BiFunction<Metadata, HttpRequest, HttpResponse> query) {
-    return LeaderHandlers.runOnLeader(
+    return LeaderHandlers.runUnlessForked(
         context.environment().getEventLoop(),
         coordinator,
         (request, responder) ->

@@ -9,6 +9,22 @@ import io.tallystream.runtime.EventLoop;
 public final class LeaderHandlers {
   private LeaderHandlers() {}
 
+  /** As {@link #runOnLeader}, but answers 503 at a fork, where the log lacks published entries. */
+  static HttpHandler runUnlessForked(EventLoop loop, Coordinator coordinator, HttpHandler handler) {
+    return runOnLeader(
+        loop,
+        coordinator,
+        (request, responder) -> {
+          if (coordinator.getTimelines().isForked()) {
+            responder.sendResponse(
+                HttpResponse.createUnavailable(
+                    "the history has forked; run 'tally cluster resolve-fork'"));
+          } else {
+            handler.handleRequest(request, responder);
+          }
+        });
+  }
+
   /**
    * Returns a handler that runs {@code handler} on {@code loop} once the leadership is confirmed.
    */

@@ -42,7 +42,8 @@ public final class SourceRoutes {
   public static final int MAX_KEY_COUNT = 10_000;
 
   private static final HttpResponse UNAVAILABLE =
-      HttpResponse.createUnavailable("this coordinator does not lead or is busy");
+      HttpResponse.createUnavailable(
+          "this coordinator does not lead, is busy, or has not ruled out a fork");
 
   private interface SourceHandler {
     void handleRequest(SourceController sources, HttpRequest request, HttpResponder responder);

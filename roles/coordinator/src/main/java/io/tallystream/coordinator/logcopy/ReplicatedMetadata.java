@@ -83,6 +83,10 @@ public final class ReplicatedMetadata {
    * not, and the terms and indexes of the log that has it are not comparable with this one's.
    */
   public boolean hasApplied(TimelineMark mark) {
+    if (mark.getEntryCount() == 0) {
+      // The mark of an empty log names branch 0, which a restored Raft log does not list.
+      return true;
+    }
     return adoptions.getFirstBranchId() == 0
         ? new TimelineView(metadata).containsEntry(mark)
         : listRaftBranches().stream()

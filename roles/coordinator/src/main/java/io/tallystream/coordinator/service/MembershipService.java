@@ -3,6 +3,7 @@ package io.tallystream.coordinator.service;
 import io.tallystream.coordinator.leader.Leader;
 import io.tallystream.coordinator.leader.membership.MembershipManager;
 import io.tallystream.coordinator.status.MembershipResult;
+import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.membership.MembershipTracker;
 import java.util.Optional;
@@ -54,6 +55,10 @@ public final class MembershipService {
 
   /** Announces the address of {@code node}, before that coordinator restarts there. */
   public void prepareCoordinatorMove(NodeSpec node, Consumer<MembershipResult> onResult) {
+    // A command whose file has the new address reaches only the followers of that coordinator.
+    if (!context.isLeading() && isLeaderAtOtherHttpAddress(node)) {
+      context.log().startElection();
+    }
     changeMembership(current -> current.moveCoordinator(node, /* prepareOnly= */ true), onResult);
   }
 
@@ -72,6 +77,19 @@ public final class MembershipService {
   public void confirmSchema(int number, Consumer<MembershipResult> onResult) {
     confirmResult(
         context.findLeader().map(leader -> leader.getDiskLosses().confirmSchema(number)), onResult);
+  }
+
+  private boolean isLeaderAtOtherHttpAddress(NodeSpec node) {
+    return context
+        .log()
+        .getStatus()
+        .leader()
+        .filter(node.name()::equals)
+        .map(Members.indexMembers(context.getMetadata().getMembership())::get)
+        .filter(
+            logged ->
+                !logged.getHost().equals(node.host()) || logged.getHttpPort() != node.httpPort())
+        .isPresent();
   }
 
   private void changeMembership(

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.timelines.StoredTimeline;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.ForkEvidence;
 import io.tallystream.protocol.proto.ForkResolution;
+import io.tallystream.protocol.proto.LogAdoptions;
 import io.tallystream.protocol.proto.LogPage;
 import io.tallystream.protocol.proto.LogPosition;
 import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.proto.TimelineMark;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +56,20 @@ class ReplicatedMetadataTest {
     assertThat(restored.hasApplied(adoptedMark)).isFalse();
     assertThat(StoredTimeline.readTimeline(snapshot, List.of()).entryCountsByBranch())
         .containsOnlyKeys(0, RESTORED_BRANCH, RESOLUTION_BRANCH);
+  }
+
+  @Test
+  void restoredLogHasAppliedTheMarkOfAnEmptyLog() {
+    addLargeEntries(1);
+    List<ByteSlice> chunks = new ArrayList<>(original.captureSnapshot().get());
+    MetadataSnapshot first =
+        ByteStrings.parseMessage(MetadataSnapshot.parser(), chunks.get(0)).toBuilder()
+            .setAdoptions(LogAdoptions.newBuilder().setFirstBranchId(ADOPTED_BRANCH))
+            .build();
+    chunks.set(0, ByteSlice.wrap(first.toByteArray()));
+
+    TimelineMark emptyMark = StoredTimeline.readTimeline(List.of(), List.of()).committedMark();
+    assertThat(ReplicatedMetadata.readSnapshot(chunks).hasApplied(emptyMark)).isTrue();
   }
 
   @Test

@@ -12,13 +12,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
  * Serves the source registry on the leader. It withholds a result until the batches that it depends
  * on are published, because a recovery can discard a later batch and still bill the records that a
- * sender has sent in reliance on it. An empty result means that the request must be repeated.
+ * sender has sent in reliance on it. It also passes no result from a log that may be emptied or
+ * restored, which lacks published entries. An empty result means that the request must be repeated.
  */
 public final class SourceController {
   static final int MAX_PENDING_COUNT = 256;
@@ -28,6 +30,7 @@ public final class SourceController {
   private final SourceRegistry registry;
   private final BiConsumer<ControlCommand, Consumer<OptionalLong>> submitCommand;
   private final LongSupplier publishedBatch;
+  private final BooleanSupplier logVerified;
   private final long maxRetainedBytes;
   private final List<PendingResult> pendingResults = new ArrayList<>();
 
@@ -35,15 +38,21 @@ public final class SourceController {
       SourceRegistry registry,
       BiConsumer<ControlCommand, Consumer<OptionalLong>> submitCommand,
       LongSupplier publishedBatch,
+      BooleanSupplier logVerified,
       long maxHeapBytes) {
     maxRetainedBytes = maxHeapBytes / 8;
     this.registry = registry;
     this.submitCommand = submitCommand;
     this.publishedBatch = publishedBatch;
+    this.logVerified = logVerified;
   }
 
   /** Passes the entries that {@code query} selects now, once all of them are published. */
   public void readPage(SourceQuery query, Consumer<Optional<SourcePage>> onResult) {
+    if (!logVerified.getAsBoolean()) {
+      onResult.accept(Optional.empty());
+      return;
+    }
     SourcePage page = registry.readPage(query);
     long batch = page.getEntriesList().stream().mapToLong(SourceEntry::getBatch).max().orElse(0);
     completeAfterPublication(batch, page, onResult);
@@ -71,7 +80,7 @@ public final class SourceController {
           if (batch.isEmpty()) {
             onResult.accept(Optional.empty());
           } else if (batch.getAsLong() == JobCommands.REFUSED_BATCH) {
-            onResult.accept(Optional.of(false));
+            onResult.accept(logVerified.getAsBoolean() ? Optional.of(false) : Optional.empty());
           } else {
             completeAfterPublication(batch.getAsLong(), true, onResult);
           }

@@ -25,7 +25,7 @@ class SourceControllerTest {
   private long plannedBatch;
   private long publishedBatch;
   private final SourceController controller =
-      new SourceController(registry, this::planCommand, () -> publishedBatch, 8_000);
+      new SourceController(registry, this::planCommand, () -> publishedBatch, () -> true, 8_000);
 
   @Test
   void confirmsAnUpdateOnlyOnceItIsPublished() {
