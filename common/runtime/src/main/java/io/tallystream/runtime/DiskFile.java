@@ -29,6 +29,12 @@ public interface DiskFile extends Closeable {
 
   void truncate(long size) throws IOException;
 
+  /**
+   * Allows the disk to close the file's descriptor between calls, and to open it again by its name.
+   * The file must not be renamed afterwards, and an uncached one must not be written.
+   */
+  default void markSealed() throws IOException {}
+
   /** Calls fdatasync. After a failure, the unsynced writes may be lost even if a retry succeeds. */
   void sync() throws IOException;
 }

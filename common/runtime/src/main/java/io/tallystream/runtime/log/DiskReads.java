@@ -1,5 +1,6 @@
 package io.tallystream.runtime.log;
 
+import java.nio.file.FileSystemException;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.DiskFile;
@@ -53,13 +54,13 @@ public final class DiskReads {
     }
   }
 
-  /** Throws {@link UnreadableDataException} unless the file is merely too short or closed. */
+  /** Throws {@link UnreadableDataException} unless the file is merely too short, is closed, or cannot be opened again. */
   static ByteSlice readBytes(DiskFile file, String fileName, long offset, int length)
       throws IOException {
     byte[] bytes = new byte[length];
     try {
       file.readBytes(offset, bytes, 0, length);
-    } catch (EOFException | ClosedChannelException failure) {
+    } catch (EOFException | ClosedChannelException | FileSystemException failure) {
       throw failure;
     } catch (IOException failure) {
       throw new UnreadableDataException(fileName, offset, length, failure);

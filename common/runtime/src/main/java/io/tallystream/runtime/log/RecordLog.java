@@ -304,7 +304,9 @@ public final class RecordLog implements Closeable {
     if (appendOffset > 0) {
       syncEndMarker();
       try {
+        LogFile finished = getActiveFile();
         createFile();
+        finished.handle().markSealed();
       } catch (IOException failure) {
         writeFailure = failure;
         throw failure;
@@ -376,7 +378,7 @@ public final class RecordLog implements Closeable {
         }
         long id = Long.parseLong(matcher.group(2));
         long salt = HexFormat.fromHexDigitsToLong(matcher.group(3));
-        filesById.put(id, new LogFile(name, id, salt, disk.openFile(name)));
+        addSealedFile(new LogFile(name, id, salt, disk.openFile(name)));
       } else if (name.startsWith(options.prefix() + "-recycled-")) {
         recycledFileNames.add(name);
       }
@@ -415,8 +417,7 @@ public final class RecordLog implements Closeable {
     if (options.uncached()) {
       // The page cache would hide damage on the device from a scrub.
       for (LogFile file : List.copyOf(filesById.values())) {
-        filesById.put(
-            file.id(),
+        addSealedFile(
             new LogFile(file.name(), file.id(), file.salt(), disk.openUncached(file.name())));
         file.handle().close();
       }
@@ -425,6 +426,12 @@ public final class RecordLog implements Closeable {
     for (long fileId : emptyFileIds) {
       deleteFile(fileId);
     }
+  }
+
+  /** Appends never go to a recovered file, so it needs no permanent descriptor. */
+  private void addSealedFile(LogFile file) throws IOException {
+    filesById.put(file.id(), file);
+    file.handle().markSealed();
   }
 
   private void createFile() throws IOException {

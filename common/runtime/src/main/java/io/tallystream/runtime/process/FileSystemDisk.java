@@ -1,5 +1,7 @@
 package io.tallystream.runtime.process;
 
+import java.util.function.Function;
+import java.util.HashSet;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -44,11 +46,13 @@ public final class FileSystemDisk implements Disk, Closeable {
    */
   private static final Map<Object, FileChannel> RETAINED_CHANNELS = new HashMap<>();
 
-  /** The name and the inode under which a channel was opened. */
+  /** The name and the inode under which a file was opened. */
   private record OpenFile(String name, Object fileKey) {}
 
   /** Omits the files that this instance has deleted or renamed. */
-  private final Map<FileChannel, OpenFile> openFiles = new ConcurrentHashMap<>();
+  private final Map<ReopenableFile, OpenFile> openFiles = new ConcurrentHashMap<>();
+
+  private final ReopenableFile.DescriptorCache descriptors = new ReopenableFile.DescriptorCache();
 
   private final Path directory;
   private final FileChannel lockFile;
@@ -101,10 +105,9 @@ public final class FileSystemDisk implements Disk, Closeable {
     if (!isLocked()) {
       return Optional.of(directory.resolve(LOCK_FILE_NAME));
     }
-    for (Map.Entry<FileChannel, OpenFile> entry : openFiles.entrySet()) {
+    for (Map.Entry<ReopenableFile, OpenFile> entry : openFiles.entrySet()) {
       Path path = resolveName(entry.getValue().name());
       if (!hasFileKey(path, entry.getValue().fileKey())
-          && entry.getKey().isOpen()
           && openFiles.containsKey(entry.getKey())) {
         return Optional.of(path);
       }
@@ -114,7 +117,7 @@ public final class FileSystemDisk implements Disk, Closeable {
 
   @Override
   public DiskFile openFile(String name) throws IOException {
-    return new FileSystemFile(openChannel(name, CREATE, READ, WRITE));
+    return openTrackedFile(name, FileSystemFile::new, Set.of(READ, WRITE));
   }
 
   @Override
@@ -138,7 +141,7 @@ public final class FileSystemDisk implements Disk, Closeable {
             "directory=%s has blockBytes=%d, and direct I/O needs a divisor of %d"
                 .formatted(directory, blockBytes, DirectFile.PAGE_BYTES));
       }
-      return new DirectFile(openChannel(name, CREATE, READ, WRITE, ExtendedOpenOption.DIRECT));
+      return openTrackedFile(name, DirectFile::new, Set.of(READ, WRITE, ExtendedOpenOption.DIRECT));
     } catch (UnsupportedOperationException failure) {
       throw new IOException("directory=%s has no direct I/O".formatted(directory), failure);
     }
@@ -235,20 +238,35 @@ public final class FileSystemDisk implements Disk, Closeable {
     }
   }
 
-  private FileChannel openChannel(String name, OpenOption... options) throws IOException {
+  /** Opens or creates {@code name} with {@code options}. */
+  private DiskFile openTrackedFile(
+      String name, Function<FileChannel, DiskFile> createFile, Set<OpenOption> options)
+      throws IOException {
+    Path path = resolveName(name);
+    Set<OpenOption> createOptions = new HashSet<>(options);
+    createOptions.add(CREATE);
     FileChannel channel =
         FileChannel.open(
-            resolveName(name),
-            Set.of(options),
+            path,
+            createOptions,
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     try {
-      openFiles.put(channel, new OpenFile(name, readFileKey(resolveName(name))));
+      Object fileKey = readFileKey(path);
+      ReopenableFile.Opener opener =
+          () -> {
+            if (!hasFileKey(path, fileKey)) {
+              throw new NoSuchFileException(path.toString(), null, "deleted or replaced");
+            }
+            return createFile.apply(FileChannel.open(path, options));
+          };
+      ReopenableFile file =
+          new ReopenableFile(createFile.apply(channel), opener, descriptors, openFiles::remove);
+      openFiles.put(file, new OpenFile(name, fileKey));
+      return file;
     } catch (IOException failure) {
       channel.close();
       throw failure;
     }
-    openFiles.keySet().removeIf(other -> !other.isOpen());
-    return channel;
   }
 
   private void stopTracking(String name) {
