@@ -225,6 +225,7 @@ class ArchitectureTest {
             "BatchPlanner",
             "CommandExecutor",
             "Coordinator",
+            "EventSpaceGuard",
             "ForkDetector",
             "ForkResolver",
             "HealthTracker",

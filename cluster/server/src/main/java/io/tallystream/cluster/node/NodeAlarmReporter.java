@@ -1,5 +1,6 @@
 package io.tallystream.cluster.node;
 
+import io.tallystream.coordinator.leader.planning.EventSpaceGuard;
 import io.tallystream.cluster.context.NodeContext;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.protocol.AlarmType;
@@ -33,6 +34,10 @@ final class NodeAlarmReporter {
           "Find the oldest cursor with 'tally deliver --list'. Start that delivery again, or end it with 'tally deliver --remove NAME'.");
 
   private static final long LOW_DISK_BYTES = 1L << 30;
+
+  /** Events may not take these bytes, or the last third of a smaller disk. */
+  private static final long EVENT_RESERVE_BYTES = 4L << 30;
+
   private static final long INTERVAL_MILLIS = 5_000;
 
   private NodeAlarmReporter() {}
@@ -89,6 +94,17 @@ final class NodeAlarmReporter {
                   .formatted(nodeName)));
     }
     return alarms;
+  }
+
+  static List<Alarm> listEventSpaceAlarms(String nodeName, Metrics metrics, long usableBytes, long capacityBytes) {
+    return AuditStore.getHeldStoreCount(metrics).value().get() == 0
+            || usableBytes >= Math.min(EVENT_RESERVE_BYTES, capacityBytes / 3)
+        ? List.of()
+        : List.of(
+            EventSpaceGuard.EVENTS_FILL_DISK.createAlarm(
+                nodeName,
+                "Undelivered events fill the disk of %s, which has %d MiB free, so acknowledged input waits on the workers."
+                    .formatted(nodeName, usableBytes >> 20)));
   }
 
   private static void sendAlarm(NodeContext context, Alarm alarm) {

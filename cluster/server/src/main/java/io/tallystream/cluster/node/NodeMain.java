@@ -208,6 +208,8 @@ public final class NodeMain {
                   node.name(), environment.getDisk().getUsableBytes()));
       NodeAlarmReporter.startChecks(
           context, () -> NodeAlarmReporter.listAuditAlarms(node.name(), environment.getMetrics()));
+      NodeAlarmReporter.startChecks(
+          context, () -> NodeAlarmReporter.listEventSpaceAlarms(node.name(), environment.getMetrics(), environment.getDisk().getUsableBytes(), environment.getDisk().getCapacityBytes()));
     }
 
     if (node.role() == Role.COORDINATOR) {

@@ -158,8 +158,9 @@ public final class BatchPlanner {
       return;
     }
     BatchLimits limits = BatchLimits.computeLimits(state);
+    EventSpaceGuard eventSpace = new EventSpaceGuard(context);
     long maxRecordCount =
-        new PlanMemoryGuard(context, state).checkPlanMemory()
+        new PlanMemoryGuard(context, state).checkPlanMemory() && eventSpace.allowsInput()
             ? Math.min(limits.recordCount(), admission.getMaxBatchRecords())
             : 0;
     long maxByteCount =
@@ -188,6 +189,7 @@ public final class BatchPlanner {
         && allocation.getCommandsCount() == 0
         && allocation.getComparisonResultsCount() == 0
         && !isEvictionDue(allocation.getTimes())
+        && !eventSpace.isBatchDue()
         && !timePlanner.hasWaitingSource()
         && !timePlanner.endsSourceBacklog(allocation)
         && !timePlanner.changesHeldJump(allocation)) {
