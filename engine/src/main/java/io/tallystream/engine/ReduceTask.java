@@ -1,5 +1,6 @@
 package io.tallystream.engine;
 
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
@@ -114,7 +115,8 @@ final class ReduceTask {
     Reduction reduction = new Reduction(state, header);
     changes.startBatch(state, reduction, reduction.getEvictionExpiry());
     updater.startBatch(reduction);
-    boolean hasReversals = reversals.applyReversals(state, reduction);
+    RecordIdSet reversedIds = reversals.applyReversals(state, reduction);
+    boolean hasReversals = !reversedIds.isEmpty();
     reduction.isSingleChunk =
         !hasReversals && supportsSortedRows && fitsSingleChunk(state, shuffleBlocks);
     if (program.stageIndex > 0) {
@@ -167,6 +169,9 @@ final class ReduceTask {
     }
     if (form.hasRows()) {
       output.addAllEvents(updater.getEvents().encodeChunks(state.partition));
+    }
+    if (form.hasRows() && hasReversals && reduction.getPlanRules().isAtLeast(PlanRules.VERSION_5)) {
+      output.setReversedRuns(reversedIds.encodeRuns());
     }
     state.batch = header.getBatch();
     state.outputHash = hash;

@@ -1,5 +1,7 @@
 package io.tallystream.engine;
 
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.StreamKey;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
@@ -43,28 +45,31 @@ final class ReversalUpdater {
     outputSchema = program.layout.outputSchema;
   }
 
-  /** Returns whether any row has changed. */
-  boolean applyReversals(StateTables state, OperatorContext context) {
+  /** Returns the ids of the records that it has subtracted. */
+  RecordIdSet applyReversals(StateTables state, OperatorContext context) {
+    RecordIdSet reversedIds = new RecordIdSet();
     BatchHeader header = context.getHeader();
     if (header.getCommandsList().stream().noneMatch(ReversalCommands::isReversal)
         || ReversalRules.findRefusalReason(pipeline).isPresent()) {
       decoded = null;
-      return false;
+      return reversedIds;
     }
     DecodedReversals reversals =
         decoded != null && decoded.header().equals(header) ? decoded : decodeReversals(context);
     decoded = reversals;
-    boolean changed = false;
     for (int row = 0; row < reversals.partitions().length; row++) {
       if (reversals.partitions()[row] == state.partition
           && subtractRow(state, reversals.outputs(), row, context)) {
-        changed = true;
+        reversedIds.addIds(
+            StreamKey.fromRow(reversals.records(), row),
+            reversals.records().getLong(RecordIdSet.SEQUENCE_FIELD, row),
+            1);
         if (state.billedRecords != null) {
           state.billedRecords.addReversal(reversals.records(), reversals.ids(), row);
         }
       }
     }
-    return changed;
+    return reversedIds;
   }
 
   private DecodedReversals decodeReversals(OperatorContext context) {

@@ -1,5 +1,6 @@
 package io.tallystream.ledger.audit;
 
+import io.tallystream.protocol.RecordIdSet;
 import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
 
 import com.google.protobuf.ByteString;
@@ -74,6 +75,7 @@ final class AuditState {
 
   private final LongSet correctingSites = new LongOpenHashSet();
   private final List<RejectFilter> dismissals = new ArrayList<>();
+  private final RecordIdSet reversedIds = new RecordIdSet();
   private StreamDictionary dictionary;
   private @Nullable Set<StreamKey> sharedCorrectionStreams;
   private long sharedStreamsBatch;
@@ -134,6 +136,7 @@ final class AuditState {
       BatchSummary sums =
           ByteStrings.parseMessage(BatchSummary.parser(), input.readSlice(input.getRemaining()));
       state.dismissals.addAll(sums.getDismissalsList());
+      state.reversedIds.addAll(RecordIdSet.decodeRuns(sums.getReversedRuns()));
       state.unverifiedCount = sums.getUnverifiedCount();
     }
     return state;
@@ -175,6 +178,7 @@ final class AuditState {
             BatchSummary.newBuilder()
                 .addAllDismissals(dismissals)
                 .setUnverifiedCount(unverifiedCount)
+.setReversedRuns(reversedIds.isEmpty() ? ByteString.EMPTY : reversedIds.encodeRuns())
                 .build()
                 .toByteArray()));
     return output.asSlice();
@@ -334,11 +338,17 @@ final class AuditState {
       }
     }
     processedCount += summary.getTotals().getProcessed();
+    reversedIds.addAll(RecordIdSet.decodeRuns(summary.getReversedRuns()));
     unverifiedCount += summary.getUnverifiedCount();
     batch++;
     if (dismissals.addAll(summary.getDismissalsList())) {
       lastResolutionBatch = batch;
     }
+  }
+
+  /** Returns whether a batch has subtracted the record from a partition of this shard. */
+  boolean isReversed(long siteId, long streamId, long sequence) {
+    return reversedIds.containsId(new StreamKey(siteId, streamId), sequence);
   }
 
   boolean containsRecord(long siteId, long streamId, long sequence) {

@@ -1,5 +1,6 @@
 package io.tallystream.ledger.audit;
 
+import io.tallystream.protocol.RecordIdSet;
 import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
 
 import io.tallystream.api.data.Columns;
@@ -95,6 +96,7 @@ final class BatchRecorder {
     // An intent of release 0.1 names none.
     Columns winners = new Columns(AuditSchemas.WINNERS, 0);
     RowCodec.appendRows(manifest.getWinners(), winners);
+    RecordIdSet reversedIds = new RecordIdSet();
     List<ControlTotals> totals = new ArrayList<>();
     List<Integer> finalRowPartitions = new ArrayList<>();
     List<Integer> rejectPartitions = new ArrayList<>();
@@ -111,6 +113,7 @@ final class BatchRecorder {
           logged ? winners.getLong(1, winnerIndex) : details.getAttempt(),
           details.getRowCount());
       totals.add(details.getTotals());
+      reversedIds.addAll(RecordIdSet.decodeRuns(details.getReversedRuns()));
       eventChunks.addAll(details.getEventsList());
       splitRecordsByPartition.put(partition, details.getSplitRecords());
       if (details.getFinalRowCount() > 0) {
@@ -150,6 +153,9 @@ final class BatchRecorder {
         (siteId, counts) ->
             appendValues(siteCounts, siteId, counts[0], counts[1], counts[2], counts[3]));
     BatchSummary.Builder summary = BatchSummary.newBuilder();
+    if (!reversedIds.isEmpty()) {
+      summary.setReversedRuns(reversedIds.encodeRuns());
+    }
     if (manifest.getHeader().hasConsumedEventBatch()) {
       summary.setConsumedEventBatch(manifest.getHeader().getConsumedEventBatch());
     }

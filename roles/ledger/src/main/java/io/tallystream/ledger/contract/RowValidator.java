@@ -1,5 +1,6 @@
 package io.tallystream.ledger.contract;
 
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
@@ -89,6 +90,10 @@ final class RowValidator {
       EncodedRowsCodec.toPacked(output.getSplitRecords()).decodeInto(parts);
       checkValues(parts);
       details.setSplitRecords(output.getSplitRecords());
+    }
+    if (!output.getReversedRuns().isEmpty()) {
+      // Decoding refuses invalid runs, which would stop the audit trail after the publication.
+      details.setReversedRuns(RecordIdSet.decodeRuns(output.getReversedRuns()).encodeRuns());
     }
     checkEvents(output);
     details.addAllEvents(output.getEventsList());

@@ -126,7 +126,12 @@ final class RecordReport {
                     .thenComparingLong(row -> rejects.getLong(batchField, row)))
             .toList();
     if (rows.isEmpty() || CorrectionIds.isReusedId(rejects.getString(reasonField, rows.get(0)))) {
-      if (isOutcomeKnown()) {
+      if (results.stream().anyMatch(ShardResult::getReversed)) {
+        addRow(
+            retained ? results.get(0).getBatch() : 0,
+            retained ? results.get(0).getSummary().getCutTimeMillis() : 0,
+            List.of("reversed"));
+      } else if (isOutcomeKnown()) {
         // The ledger knows how many of a site's records the job filtered out, but not which ones.
         boolean filtered = results.stream().anyMatch(result -> hasSiteCount(result, "filtered"));
         addRow(
