@@ -10,4 +10,7 @@ The reducer now computes `OutputChecksums` as soon as it has encoded the totals,
 **What remains:** a bit that flips in the reducer's table, or in the ledger between this check and its own record's checksum, is still not detected. Faulty memory stays outside the fault model.
 A digest that is a sum over rows would move that boundary, but every batch would have to hash the earlier value of each changed row.
 
+No checksum can close this. A value is unprotected while it is computed, and between its last check and its use; a checksum that is computed afterwards covers the wrong value.
+Detecting every flip needs a second execution on another machine, for the reducer and for each read, which is what ECC memory does more cheaply. `RowValidatorTest.detectsABitThatFlipsBetweenTheValidationAndTheWrite` is expected to fail.
+
 `RowValidatorTest.refusesTotalsThatChangedAfterTheReducerEncodedThem` shows it. Cost: one CRC-32C of each commit on both sides, and 12 bytes. Release 0.4.0 ignores the fields.

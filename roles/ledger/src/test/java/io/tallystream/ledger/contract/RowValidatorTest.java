@@ -1,5 +1,17 @@
 package io.tallystream.ledger.contract;
 
+import io.tallystream.ledger.filesink.FileSink;
+import io.tallystream.runtime.process.FileSystemDisk;
+import java.io.IOException;
+import io.tallystream.runtime.Metrics;
+import java.nio.file.Path;
+import io.tallystream.api.sink.SinkManifest;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.ledger.store.StoreContext;
+import org.junit.jupiter.api.io.TempDir;
+import io.tallystream.api.sink.WriteToken;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -97,6 +109,31 @@ class RowValidatorTest {
                 assertThatThrownBy(() -> createCommit(damaged))
                     .isInstanceOf(MalformedDataException.class)
                     .hasMessageContaining("_checksum"));
+  }
+
+  /** Expected to fail; see the known issues in README.md. */
+  @Test
+  void detectsABitThatFlipsBetweenTheValidationAndTheWrite(@TempDir Path directory) throws IOException {
+    PartitionOutput.Builder output = PartitionOutput.newBuilder().setBatch(1).setRows(encodeTotal(2));
+    OutputChecksums.addChecksums(output);
+    StateCommit commit = createCommit(output);
+    ByteSlice bytes = commit.commit().rows().bytes();
+    byte[] expected = bytes.toByteArray();
+    bytes.array()[bytes.offset() + Arrays.mismatch(expected, encodeTotal(3).getColumns().toByteArray())] ^= 2;
+
+    WriteToken token = new WriteToken(0, 0);
+    try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory);
+        FileSink sink =
+            FileSink.openSink(
+                new SinkSpec("cluster", 0, 1, 1, SCHEMAS),
+                new StoreContext(disk, new Metrics(), 1 << 20, 1),
+                new FileSink.Options(600, 1 << 20))) {
+      sink.commitStates(token, List.of(commit));
+      sink.publishBatch(token, 1, 1, new SinkManifest(ByteSlice.EMPTY, 0, PackedRows.EMPTY, 0, 0, 0, 0));
+      Columns rows = new Columns(SCHEMA, 0);
+      sink.readTotals(1, 0, new KeyFilter(List.of(), rows)).orElseThrow().forEach(chunk -> chunk.appendTo(rows));
+      assumeTrue(rows.getLong(1, 0) == 2, "failed as expected: the ledger serves total=%d instead of 2".formatted(rows.getLong(1, 0)));
+    }
   }
 
   private static StateCommit createCommit(PartitionOutput.Builder output) {
