@@ -15,6 +15,7 @@ Independent, model-run tests of storage and of unusual data found these. Each en
 | `audit record` of an id that a site is stuck on | All its rejects were collected. | It lists 1,000, and counts the others. |
 
 `AuditStateTest` (two tests), `FinalRowStorageTest.scansAStateOfZerosInPagesThatFitInAMerge`, and the scripts `period_close_exhausts_ledger_heap.py`, `past_batch_rows_exhaust_ledger_heap.py` and
-`audit_of_stuck_id_exhausts_ledger_heap.py` in `regressions/` show them. `StateChangelogTest` compares paged scans with a model.
+`audit_of_stuck_id_exhausts_ledger_heap.py` in `regressions/` show them. `LargeStateTest` covers the limits on deltas and filters, `FinalRowRestorerTest` the rebuild's buffer, and `AuditStateTest.encodesSiteCountersWithoutExpandingThePackedIntervals` `audit reconcile`; each failed with its limit removed.
+`StateChangelogTest` compares paged scans with a model.
 
 Cost: a small heap merges more often, and has slower lookups. Each page of a large state reads the partition's changes again.

@@ -7,10 +7,9 @@ Independent, model-run tests read each group of fixes and ran it on real process
 - `FakeCluster` and `ForkResolutionTest` run only at feature level 5, and one random seed in seven stays at level 4.
 - No invariant requires the alarm `backup_overdue` to end; it is missing from `FAULT_ALARM_CODES`.
 - The simulator sends no corrections, so it does not cover adjustment rows, and its `session-totals` has state version 1. Random runs have none of the faults behind the fixes of membership.
-- Four fixes of the ledger's heap have no test in the project: the limit on the index's deltas, the filter budget, the rebuild's buffer, and `audit reconcile` with many gaps.
 - Many new unit tests were not run without their fix. The script that first showed each bug failed before it.
 - No test covers root's commands against another user's nodes of 0.4.0, which one script outside the project showed and then passed.
-- `lookups_of_closed_periods_exhaust_ledger_heap.py` does not fail in every run. The export of a large partition failed in one of three runs under heavy load, for an unknown reason.
+- The export of a large partition failed in one of three runs under heavy load, for an unknown reason.
 
 ## Suspicions from reading
 

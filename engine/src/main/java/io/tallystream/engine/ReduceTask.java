@@ -1,6 +1,5 @@
 package io.tallystream.engine;
 
-import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
@@ -18,6 +17,7 @@ import io.tallystream.engine.operator.RowDigest;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.CompletionIds;
 import io.tallystream.protocol.OutputChecksums;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.SplitRecords.PartOutcome;

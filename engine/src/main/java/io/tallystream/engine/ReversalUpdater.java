@@ -1,7 +1,5 @@
 package io.tallystream.engine;
 
-import io.tallystream.protocol.RecordIdSet;
-import io.tallystream.protocol.StreamKey;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
@@ -9,7 +7,9 @@ import io.tallystream.api.job.Pipeline;
 import io.tallystream.engine.operator.ColumnsRow;
 import io.tallystream.engine.operator.OperatorContext;
 import io.tallystream.engine.operator.RowBatch;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.ReversalCommands;
+import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.Reversal;
 import io.tallystream.table.RowHashTable;

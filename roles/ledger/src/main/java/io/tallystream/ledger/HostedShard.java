@@ -30,7 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 final class HostedShard {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostedShard.class);
-  private static final int MERGE_HEAP_DIVISOR = 8;
   private static final long MIN_HEALTHY_SESSION_MILLIS = Timeouts.LOSS_MILLIS / 2;
 
   private final NodeContext node;
@@ -211,7 +210,8 @@ final class HostedShard {
             node.cluster().getSetting(LedgerSettings.COMPACTION_RATIO_PERCENT),
             node.cluster().getSetting(LedgerSettings.COMPACTION_MIN_BYTES),
             sinkPrefix,
-            environment.getMaxHeapBytes() / MERGE_HEAP_DIVISOR);
+            NodeContext.getMaxMergeBytes(environment),
+            node.decodeBudget());
     return sinkSpec -> FileSink.openSink(sinkSpec, store, options);
   }
 

@@ -5,6 +5,7 @@ import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.archive.BlockUploader;
 import io.tallystream.ledger.contract.WriteQueue;
+import io.tallystream.ledger.filesink.DecodeBudget;
 import io.tallystream.ledger.logcopy.LogCopy;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.QueryExecutor;
@@ -88,7 +89,8 @@ public final class LedgerNode {
             messenger,
             router,
             externalSinks,
-            environment.getEventLoop().getMonotonicMillis());
+            environment.getEventLoop().getMonotonicMillis(),
+            new DecodeBudget(NodeContext.getMaxMergeBytes(environment)));
     BlockUploader.start(environment, messenger);
     sharesSink = externalSinks != null && specs.size() > 1;
     logCopy = LogCopy.start(environment, messenger, context::sendStorageAlarm);

@@ -1,6 +1,7 @@
 package io.tallystream.ledger;
 
 import io.tallystream.api.sink.Sink;
+import io.tallystream.ledger.filesink.DecodeBudget;
 import io.tallystream.ledger.read.QueryRouter;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -25,11 +26,18 @@ record NodeContext(
     Messenger messenger,
     QueryRouter router,
     Sink.@Nullable Factory externalSinks,
-    long startMillis) {
+    long startMillis,
+    DecodeBudget decodeBudget) {
+  private static final int MERGE_HEAP_DIVISOR = 8;
+
   private static final AlarmType STORAGE_FAILING =
       new AlarmType(
           "ledger_storage_failing",
           "Repair or replace the node's disk, or its sink. The node then catches up.");
+
+  static long getMaxMergeBytes(NodeEnvironment environment) {
+    return environment.getMaxHeapBytes() / MERGE_HEAP_DIVISOR;
+  }
 
   void sendStorageAlarm(String cause) {
     Alarm alarm =

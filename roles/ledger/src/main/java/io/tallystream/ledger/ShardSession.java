@@ -49,6 +49,8 @@ final class ShardSession {
   /** For the writer's and the readers' audit state, whose arrays grow by doubling. */
   private static final long HEAP_BYTES_PER_SITE = 384;
 
+  private static final int SITE_QUOTA_LEVEL = 5;
+
   /** What outlives a session. */
   record Context(
       NodeContext node,
@@ -225,8 +227,13 @@ final class ShardSession {
 
   void handleSiteLookup(SiteLookup lookup, Requests.Responder responder) {
     auditTasks.submitTask(
-        () -> auditTrail.selectKnownSites(lookup),
-        known -> responder.sendResponse(Envelope.newBuilder().setSiteLookupResult(known)),
+        () -> auditTrail.selectKnownSites(lookup).toBuilder(),
+        known -> {
+          if (context.node().environment().getFeatureLevel().getActiveLevel() >= SITE_QUOTA_LEVEL) {
+            known.setFreeSiteCount(Math.max(0, computeMaxSiteCount() - auditTrail.getSiteCount()));
+          }
+          responder.sendResponse(Envelope.newBuilder().setSiteLookupResult(known));
+        },
         responder::sendFailure);
   }
 
@@ -264,15 +271,19 @@ final class ShardSession {
     status.setScrub(isSinkPending ? scrub.toBuilder().clearFinishedId().build() : scrub);
     rejects.addToStatus(status);
     long siteCount = auditTrail.getSiteCount();
-    long siteBytes = siteCount * HEAP_BYTES_PER_SITE * context.node().getMaxStoredShardCount();
-    long heapBytes = context.node().environment().getMaxHeapBytes();
-    if (siteBytes > heapBytes / 4) {
+    if (siteCount > computeMaxSiteCount() / 2) {
       status.setExcessiveSiteCount(siteCount);
     }
-    if (siteBytes > heapBytes / 2 && status.hasRefusedSites()) {
+    if (siteCount > computeMaxSiteCount() && status.hasRefusedSites()) {
       status.setRefusedSites(status.getRefusedSites().toBuilder().setRefusesNewSites(true));
     }
     context.node().router().addToStatus(status);
+  }
+
+  /** The sites of all shards that the node may store take at most half of its heap. */
+  private long computeMaxSiteCount() {
+    return context.node().environment().getMaxHeapBytes()
+        / (2 * HEAP_BYTES_PER_SITE * context.node().getMaxStoredShardCount());
   }
 
   private void handlePublished() {

@@ -68,6 +68,19 @@ class AuditReportTest {
   }
 
   @Test
+  void listsNoSitesBeforeTheFirstBatch() {
+    LedgerFixture.Answer<LedgerReader.Table> answer =
+        new LedgerFixture(1, 2, Map.of())
+            .runRead(
+                0,
+                reader ->
+                    (onSuccess, onFailure) ->
+                        new AuditReader(reader)
+                            .readSites(OptionalLong.empty(), onSuccess, onFailure));
+    assertThat(answer.value().orElseThrow().rows().getRowCount()).isZero();
+  }
+
+  @Test
   void countersOutliveTheRetentionAndALostDisk() {
     LedgerFixture ledger =
         new LedgerFixture(2, 2, Map.of(LedgerSettings.AUDIT_BYTES.name(), 2000L));

@@ -1,7 +1,7 @@
 package io.tallystream.cluster.node;
 
-import io.tallystream.coordinator.leader.planning.EventSpaceGuard;
 import io.tallystream.cluster.context.NodeContext;
+import io.tallystream.coordinator.leader.planning.EventSpaceGuard;
 import io.tallystream.ledger.audit.AuditStore;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.config.NodeSpec;
@@ -96,7 +96,8 @@ final class NodeAlarmReporter {
     return alarms;
   }
 
-  static List<Alarm> listEventSpaceAlarms(String nodeName, Metrics metrics, long usableBytes, long capacityBytes) {
+  static List<Alarm> listEventSpaceAlarms(
+      String nodeName, Metrics metrics, long usableBytes, long capacityBytes) {
     return AuditStore.getHeldStoreCount(metrics).value().get() == 0
             || usableBytes >= Math.min(EVENT_RESERVE_BYTES, capacityBytes / 3)
         ? List.of()

@@ -209,7 +209,13 @@ public final class NodeMain {
       NodeAlarmReporter.startChecks(
           context, () -> NodeAlarmReporter.listAuditAlarms(node.name(), environment.getMetrics()));
       NodeAlarmReporter.startChecks(
-          context, () -> NodeAlarmReporter.listEventSpaceAlarms(node.name(), environment.getMetrics(), environment.getDisk().getUsableBytes(), environment.getDisk().getCapacityBytes()));
+          context,
+          () ->
+              NodeAlarmReporter.listEventSpaceAlarms(
+                  node.name(),
+                  environment.getMetrics(),
+                  environment.getDisk().getUsableBytes(),
+                  environment.getDisk().getCapacityBytes()));
     }
 
     if (node.role() == Role.COORDINATOR) {

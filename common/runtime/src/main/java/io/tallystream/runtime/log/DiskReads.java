@@ -1,12 +1,12 @@
 package io.tallystream.runtime.log;
 
-import java.nio.file.FileSystemException;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
 
 /** Classifies failed reads: a bad sector is permanent, while a failing device may recover. */
 public final class DiskReads {
@@ -54,7 +54,10 @@ public final class DiskReads {
     }
   }
 
-  /** Throws {@link UnreadableDataException} unless the file is merely too short, is closed, or cannot be opened again. */
+  /**
+   * Throws {@link UnreadableDataException} unless the file is merely too short, is closed, or
+   * cannot be opened again.
+   */
   static ByteSlice readBytes(DiskFile file, String fileName, long offset, int length)
       throws IOException {
     byte[] bytes = new byte[length];

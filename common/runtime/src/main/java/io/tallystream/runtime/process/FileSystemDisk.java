@@ -1,7 +1,5 @@
 package io.tallystream.runtime.process;
 
-import java.util.function.Function;
-import java.util.HashSet;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -25,12 +23,14 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A directory of the file system, locked against use by a second process. */
@@ -107,8 +107,7 @@ public final class FileSystemDisk implements Disk, Closeable {
     }
     for (Map.Entry<ReopenableFile, OpenFile> entry : openFiles.entrySet()) {
       Path path = resolveName(entry.getValue().name());
-      if (!hasFileKey(path, entry.getValue().fileKey())
-          && openFiles.containsKey(entry.getKey())) {
+      if (!hasFileKey(path, entry.getValue().fileKey()) && openFiles.containsKey(entry.getKey())) {
         return Optional.of(path);
       }
     }

@@ -1,6 +1,5 @@
 package io.tallystream.ledger.audit;
 
-import io.tallystream.protocol.RecordIdSet;
 import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.StreamKey;
@@ -178,7 +178,8 @@ final class AuditState {
             BatchSummary.newBuilder()
                 .addAllDismissals(dismissals)
                 .setUnverifiedCount(unverifiedCount)
-.setReversedRuns(reversedIds.isEmpty() ? ByteString.EMPTY : reversedIds.encodeRuns())
+                .setReversedRuns(
+                    reversedIds.isEmpty() ? ByteString.EMPTY : reversedIds.encodeRuns())
                 .build()
                 .toByteArray()));
     return output.asSlice();

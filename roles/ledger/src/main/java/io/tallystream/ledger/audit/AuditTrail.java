@@ -233,7 +233,9 @@ public final class AuditTrail {
       }
       case RECORD_BATCH -> {
         result.setSiteReusedIds(getState(batch).hasReusedIds(query.getRecordId(0)));
-        result.setReversed(getState(batch).isReversed(query.getRecordId(0), query.getRecordId(1), query.getRecordId(2)));
+        result.setReversed(
+            getState(batch)
+                .isReversed(query.getRecordId(0), query.getRecordId(1), query.getRecordId(2)));
         long recordBatch = findRecordBatch(batch, query.getRecordIdList());
         result.setBatch(recordBatch);
         if (recordBatch > store.getFirstBatch()) {

@@ -1,6 +1,5 @@
 package io.tallystream.ledger.audit;
 
-import io.tallystream.protocol.RecordIdSet;
 import static io.tallystream.ledger.store.EncodedRowsCodec.appendValues;
 
 import io.tallystream.api.data.Columns;
@@ -13,6 +12,7 @@ import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.RejectFilters;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;

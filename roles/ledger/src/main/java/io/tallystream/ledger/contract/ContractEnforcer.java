@@ -39,6 +39,7 @@ import io.tallystream.protocol.proto.Manifest;
 import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.Publish;
+import io.tallystream.protocol.proto.RecordReference;
 import io.tallystream.protocol.proto.ShardPrimary;
 import io.tallystream.protocol.proto.ShardStatus;
 import io.tallystream.protocol.proto.SplitOutcomes;
@@ -492,7 +493,7 @@ public final class ContractEnforcer {
 
   private Optional<CommitStatus> applyBootstrap(BootstrapRequest request) throws IOException {
     PartitionChain chain;
-    Optional<List<PackedRows>> chunks;
+    PackedRows rows;
     try {
       chain = findChain(request.getPartition(), request.getBatch(), 0);
       if (chain.isBootstrapped()) {
@@ -506,26 +507,28 @@ public final class ContractEnforcer {
       if (request.getStateChunksCount() > 0) {
         checkStoresState();
       }
-      chunks =
-          bootstraps.addChunk(
-              request, validators.apply(request.getPartition()).checkRows(request.getRows()));
+      rows = validators.apply(request.getPartition()).checkRows(request.getRows());
     } catch (MalformedDataException invalid) {
       return Optional.of(
           reportConflict(
               "bootstrap of partition=%d: %s"
                   .formatted(request.getPartition(), invalid.getMessage())));
     }
-    if (chunks.isEmpty()) {
+    List<RecordReference> stagedState =
+        sink instanceof StateSink states && !bootstraps.hasChunk(request)
+            ? states.stageState(
+                token, request.getStateChunksList().stream().map(ByteStrings::toSlice).toList())
+            : List.of();
+    Optional<StateSink.PartitionImage> image = bootstraps.addChunk(request, rows, stagedState);
+    if (image.isEmpty()) {
       return Optional.empty();
     }
     PartitionHead head =
         new PartitionHead(request.getPartition(), request.getBatch(), request.getOutputHash());
     if (sink instanceof StateSink states) {
-      List<ByteSlice> image =
-          request.getStateChunksList().stream().map(ByteStrings::toSlice).toList();
-      states.bootstrapState(token, head, new StateSink.PartitionImage(chunks.get(), image));
+      states.bootstrapState(token, head, image.get());
     } else {
-      sink.seedPartition(token, head, chunks.get());
+      sink.seedPartition(token, head, image.get().rows());
     }
     chain.setBase(head, 0);
     invalidateSummaries();

@@ -1,6 +1,5 @@
 package io.tallystream.ledger.contract;
 
-import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.api.data.BitPacking;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
@@ -19,6 +18,7 @@ import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.OutputChecksums;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.SplitRecords;
 import io.tallystream.protocol.events.EventChunks;
 import io.tallystream.protocol.proto.CommitDetails;

@@ -1,5 +1,6 @@
 package io.tallystream.ledger.copy;
 
+import java.util.Objects;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.sink.Commit;
 import io.tallystream.api.sink.CommitSummary;
@@ -14,17 +15,22 @@ import io.tallystream.ledger.store.StateCommit;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.proto.CopyPage;
+import io.tallystream.protocol.proto.RecordReference;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
 import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.protocol.proto.StatePosition;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * version of the totals. Runs on the main event loop.
  */
 public final class StandbyFollower {
+  private static final int STATE_PAGE_LEVEL = 5;
+
+  private final FeatureLevel featureLevel;
   private final WriteQueue writes;
   private final QueryRouter router;
   private final LongSupplier auditedBatch;
@@ -61,6 +70,20 @@ public final class StandbyFollower {
   /** That of the partition whose bootstrap was fetched last. */
   private PageCursor cursor = new PageCursor(0, new AtomicLong());
 
+  /** The stored pages of the state of the first partition without a bootstrap. */
+  private record StagedState(List<RecordReference> records, StatePosition nextPosition) {
+    static final StagedState EMPTY = new StagedState(List.of(), StatePosition.getDefaultInstance());
+
+    StagedState appendPage(List<RecordReference> page, StatePosition position) {
+      return position.getRecordIndex() == 0
+          ? EMPTY
+          : new StagedState(Stream.concat(records.stream(), page.stream()).toList(), position);
+    }
+  }
+
+  /** Only the write of a page changes its value. */
+  private AtomicReference<StagedState> stagedState = new AtomicReference<>(StagedState.EMPTY);
+
   /** {@code auditedBatch} supplies the last batch of this node's copy of the audit trail. */
   public StandbyFollower(
       NodeEnvironment environment,
@@ -68,6 +91,7 @@ public final class StandbyFollower {
       QueryRouter router,
       LongSupplier auditedBatch) {
     Metrics metrics = environment.getMetrics();
+    featureLevel = environment.getFeatureLevel();
     this.writes = writes;
     this.router = router;
     this.auditedBatch = auditedBatch;
@@ -152,27 +176,14 @@ public final class StandbyFollower {
           result -> {
             bootstrapHead = result.getCopyPage();
             cursor = new PageCursor(0, new AtomicLong());
+            stagedState = new AtomicReference<>(StagedState.EMPTY);
             finishStep(true);
           });
     } else if (cursor.position().get() != 0
         && (nextIndex < 0 || head.getCommits(nextIndex).getPartition() > cursor.partition())) {
       fetchFinalRows(head.getBatch(), cursor);
     } else if (nextIndex >= 0) {
-      CopyPage.Commit commit = head.getCommits(nextIndex);
-      fetchResult(
-          createQuery(ShardQuery.Kind.COPY_TOTALS, head.getBatch())
-              .addPartitions(commit.getPartition()),
-          result -> {
-            cursor =
-                new PageCursor(commit.getPartition(), new AtomicLong(result.getNextPosition()));
-            StateSink.PartitionImage image =
-                new StateSink.PartitionImage(
-                    result.getRowsList().stream().map(EncodedRowsCodec::toPacked).toList(),
-                    result.getStateChunksList().stream().map(ByteStrings::toSlice).toList());
-            submitWrite(
-                (sink, token) ->
-                    sink.bootstrapState(token, toHead(commit, head.getBatch()), image));
-          });
+      fetchState(toHead(head.getCommits(nextIndex), head.getBatch()));
     } else if (auditedBatch.getAsLong() >= head.getBatch()) {
       bootstrapped = true;
       // A bootstrapped sink lacks the batches from which a promoted copy would record this audit
@@ -185,6 +196,39 @@ public final class StandbyFollower {
     } else {
       busy = false;
     }
+  }
+
+  private void fetchState(PartitionHead head) {
+    AtomicReference<StagedState> progress = stagedState;
+    StagedState staged = Objects.requireNonNull(progress.get());
+    ShardQuery.Builder query =
+        createQuery(ShardQuery.Kind.COPY_TOTALS, head.batch()).addPartitions(head.partition());
+    if (featureLevel.getActiveLevel() >= STATE_PAGE_LEVEL) {
+      query.setStatePosition(staged.nextPosition());
+    }
+    fetchResult(
+        query,
+        result -> {
+          List<ByteSlice> records =
+              result.getStateChunksList().stream().map(ByteStrings::toSlice).toList();
+          if (result.hasNextStatePosition()) {
+            submitWrite(
+                (sink, token) ->
+                    progress.set(
+                        staged.appendPage(
+                            sink.stageState(token, records), result.getNextStatePosition())));
+            return;
+          }
+          cursor = new PageCursor(head.partition(), new AtomicLong(result.getNextPosition()));
+          List<PackedRows> rows =
+              result.getRowsList().stream().map(EncodedRowsCodec::toPacked).toList();
+          submitWrite(
+              (sink, token) -> {
+                sink.bootstrapState(
+                    token, head, new StateSink.PartitionImage(rows, staged.records(), records));
+                progress.set(StagedState.EMPTY);
+              });
+        });
   }
 
   /** A page that a change of epoch makes the sink store twice changes no total. */

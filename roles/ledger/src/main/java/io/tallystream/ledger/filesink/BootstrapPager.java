@@ -6,8 +6,10 @@ import io.tallystream.ledger.store.KeyRange;
 import io.tallystream.ledger.store.StateSink;
 import io.tallystream.ledger.store.StateSink.TotalsPage;
 import io.tallystream.protocol.proto.SortedRun;
+import io.tallystream.protocol.proto.StatePosition;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Divides the keyed rows for a standby into pages that fit in a merge: first the deltas, and then
@@ -17,6 +19,19 @@ import java.util.List;
 record BootstrapPager(VersionReader reader, Version version) {
   /** Makes every month positive, so that position 0 is free for the first page. */
   private static final long MONTH_OFFSET = 1 << 30;
+
+  /** The stored records are sent unmerged if the state exceeds the heap. */
+  StateSink.StatePage readStatePage(StatePosition position) throws IOException {
+    StateSink.PublishedState state = reader.readState(version.state(), 0, position);
+    Optional<StatePosition> nextPosition =
+        position.getRecordIndex() != 0 && state.chunks().isEmpty()
+            ? Optional.of(StatePosition.getDefaultInstance())
+            : state.nextPosition();
+    return new StateSink.StatePage(
+        state.chunks(),
+        nextPosition,
+        nextPosition.isPresent() ? new TotalsPage(List.of(), 0) : readPage(0));
+  }
 
   TotalsPage readPage(long position) throws IOException {
     Layers keyed = version.keyed();

@@ -175,9 +175,11 @@ final class Compactor {
     SinkChange.Builder change = SinkChange.newBuilder();
     if (merge.ofState()) {
       images.recordMerge(merge.version().partition());
-      change.setCompactedState(mergeState(merge));
+      change.setCompactedState(
+          options.decodeBudget().runMerge(merge.version(), () -> mergeState(merge)));
     } else {
-      change.setCompacted(mergeKeyedRows(merge));
+      change.setCompacted(
+          options.decodeBudget().runMerge(merge.version(), () -> mergeKeyedRows(merge)));
     }
     synchronized (files) {
       if (index.getToken().generation() == generation) {

@@ -82,7 +82,10 @@ final class FileCleaner {
               ? files.commitLog.getActiveFileId()
               : index.history.firstEntry().getValue().getFirstFileId();
       snapshots = new Usage(files.snapshotLog, Long.MAX_VALUE);
-      states = new Usage(files.stateLog, firstPendingStateFileId.getAsLong());
+      states =
+          new Usage(
+              files.stateLog,
+              Math.min(firstPendingStateFileId.getAsLong(), files.getFirstStagedFileId()));
       for (PartitionIndex partition : index.listPartitions()) {
         firstCommitFileId = Math.min(firstCommitFileId, partition.getFirstCommitFileId());
         snapshots.addSnapshot(partition.keyed, /* movable= */ true);

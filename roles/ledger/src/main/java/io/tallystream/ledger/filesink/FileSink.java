@@ -59,7 +59,25 @@ public final class FileSink implements StateSink {
    * for one merge of keyed rows.
    */
   public record Options(
-      long compactionRatioPercent, long compactionMinBytes, String filePrefix, long maxMergeBytes) {
+      long compactionRatioPercent,
+      long compactionMinBytes,
+      String filePrefix,
+      long maxMergeBytes,
+      DecodeBudget decodeBudget) {
+    /** For the only sink of a process. */
+    public Options(
+        long compactionRatioPercent,
+        long compactionMinBytes,
+        String filePrefix,
+        long maxMergeBytes) {
+      this(
+          compactionRatioPercent,
+          compactionMinBytes,
+          filePrefix,
+          maxMergeBytes,
+          new DecodeBudget(maxMergeBytes));
+    }
+
     public Options(long compactionRatioPercent, long compactionMinBytes) {
       this(compactionRatioPercent, compactionMinBytes, DEFAULT_PREFIX, Long.MAX_VALUE);
     }
@@ -104,14 +122,13 @@ public final class FileSink implements StateSink {
     index = files.index;
     commitLog = files.commitLog;
     readers =
-        spec.mapStages(
-            schemas ->
-                new VersionReader(schemas, files, context.metrics(), options.maxMergeBytes()));
+        spec.mapStages(schemas -> new VersionReader(schemas, files, context.metrics(), options));
     lookups =
         new LookupCache(
             spec,
             files,
             readers,
+            options.decodeBudget(),
             context.metrics(),
             (long) (LOOKUP_CACHE_RATIO * (double) options.maxMergeBytes()));
     omittedRows = new OmittedRowReader(spec, index, readers, options.maxMergeBytes());
@@ -212,13 +229,28 @@ public final class FileSink implements StateSink {
   }
 
   @Override
+  public List<RecordReference> stageState(WriteToken token, List<ByteSlice> records)
+      throws IOException {
+    synchronized (files) {
+      checkToken(token);
+      return files.stageState(records);
+    }
+  }
+
+  @Override
   public void bootstrapState(WriteToken token, PartitionHead head, PartitionImage image)
       throws IOException {
     synchronized (files) {
       checkToken(token);
       StoredSnapshot snapshot = files.writeSnapshot(head.partition(), head.batch(), image.rows());
-      StoredSnapshot state =
+      StoredSnapshot lastPart =
           files.writeStateImage(head.partition(), head.batch(), image.state()::forEach);
+      files.stateLog.sync();
+      StoredSnapshot.Builder state =
+          lastPart.toBuilder()
+              .clearChunks()
+              .addAllChunks(image.stagedState())
+              .addAllChunks(lastPart.getChunksList());
       files.writeChange(
           SinkChange.newBuilder()
               .setBootstrapped(
@@ -345,6 +377,15 @@ public final class FileSink implements StateSink {
               isFirst ? readers.apply(partition).mergeState(version.state()) : List.of(),
               keyed.nextKeyPosition());
         });
+  }
+
+  @Override
+  public Optional<StatePage> readStatePage(long batch, int partition, StatePosition position)
+      throws IOException {
+    return readPartition(
+        batch,
+        partition,
+        version -> new BootstrapPager(readers.apply(partition), version).readStatePage(position));
   }
 
   @Override

@@ -42,6 +42,7 @@ final class LookupCache {
   private final SinkSpec spec;
   private final SinkFiles files;
   private final IntFunction<VersionReader> readers;
+  private final DecodeBudget decodeBudget;
   private final long maxBytes;
   private final List<CachedPartition> partitions;
 
@@ -52,11 +53,13 @@ final class LookupCache {
       SinkSpec spec,
       SinkFiles files,
       IntFunction<VersionReader> readers,
+      DecodeBudget decodeBudget,
       Metrics metrics,
       long maxBytes) {
     this.spec = spec;
     this.files = files;
     this.readers = readers;
+    this.decodeBudget = decodeBudget;
     this.maxBytes = maxBytes;
     usedBytes =
         metrics.getMetric("ledger_lookup_cache_bytes", "Heap of the states that serve lookups.");
@@ -167,9 +170,8 @@ final class LookupCache {
       }
       stateBatch = Math.max(stateBatch, settledBatch);
       RowTracker tracker = state.findRows(filter);
-      for (Layer delta : deltas.subList(settledCount, deltas.size())) {
-        tracker.applyLayer(delta, files.commitLog);
-      }
+      tracker.applyLayers(
+          deltas.subList(settledCount, deltas.size()), files.commitLog, decodeBudget);
       Columns rows = new Columns(spec.getSchemas(partition).outputSchema(), 0);
       tracker.exportRows(rows);
       return new Lookup(rows, missing.keyed());
@@ -180,11 +182,15 @@ final class LookupCache {
       if (deltas.isEmpty()) {
         return false;
       }
+      Layer last = deltas.get(deltas.size() - 1);
       long rowCount =
-          readSteps(deltas.get(deltas.size() - 1), files.commitLog).stream()
-              .mapToLong(StateStep::getRowCount)
-              .max()
-              .orElse(0);
+          decodeBudget.runDecoding(
+              last.rows,
+              () ->
+                  readSteps(last, files.commitLog).stream()
+                      .mapToLong(StateStep::getRowCount)
+                      .max()
+                      .orElse(0));
       long byteCount =
           rowCount * Long.BYTES * spec.getSchemas(partition).outputSchema().getFieldCount();
       return byteCount > Math.min(maxBytes / MIN_STATE_COUNT, maxBytes - usedBytes.value().get());
@@ -199,21 +205,28 @@ final class LookupCache {
     private boolean applyLayers(List<Layer> layers, DataLog log) throws IOException {
       for (Layer layer : layers) {
         layer.keys = null; // The cached state replaces the filter, which no budget counts here.
-        for (StateStep step : readSteps(layer, log)) {
-          if (step.hasReset()) {
-            state =
-                new IndexedState(step.getReset(), spec.getSchemas(partition).partitionFieldCount());
-          }
-          if (state == null) {
-            throw new MalformedDataException("the changelog does not start with a reset");
-          }
-          if (DecodedStep.changesRows(step)) {
-            state.applyRowChanges(step);
-          }
-          if (setRetainedBytes(state.getRetainedBytes()) > maxBytes
-              || retainedBytes > maxBytes / MIN_STATE_COUNT) {
-            return false;
-          }
+        if (!decodeBudget.runDecoding(layer.rows, () -> applyLayer(layer, log))) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private boolean applyLayer(Layer layer, DataLog log) throws IOException {
+      for (StateStep step : readSteps(layer, log)) {
+        if (step.hasReset()) {
+          state =
+              new IndexedState(step.getReset(), spec.getSchemas(partition).partitionFieldCount());
+        }
+        if (state == null) {
+          throw new MalformedDataException("the changelog does not start with a reset");
+        }
+        if (DecodedStep.changesRows(step)) {
+          state.applyRowChanges(step);
+        }
+        if (setRetainedBytes(state.getRetainedBytes()) > maxBytes
+            || retainedBytes > maxBytes / MIN_STATE_COUNT) {
+          return false;
         }
       }
       return true;

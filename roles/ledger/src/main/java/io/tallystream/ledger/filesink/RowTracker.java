@@ -20,6 +20,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +55,25 @@ final class RowTracker {
     remainingFilterBytes = byteCount;
   }
 
-  /** Applies the next record, and builds its filter if it has none. */
-  void applyLayer(Layer layer, DataLog log) throws IOException {
+  /** Applies the next records, and builds the filters that they lack. */
+  void applyLayers(List<Layer> layers, DataLog log, DecodeBudget budget) throws IOException {
+    for (Layer layer : layers) {
+      if (mayConcern(layer)) {
+        budget.runDecoding(
+            layer.rows,
+            () -> {
+              applyLayer(layer, log);
+              if (DecodeBudget.needsReservation(layer.rows)) {
+                decodedStep = null; // Its buffers must not outlast the reservation.
+              }
+              return layer;
+            });
+      }
+    }
+  }
+
+  private void applyLayer(Layer layer, DataLog log) throws IOException {
+    // Another lookup may have built the filter while this one waited for its reservation.
     if (!mayConcern(layer)) {
       return;
     }
@@ -93,11 +111,7 @@ final class RowTracker {
     }
   }
 
-  void releaseBuffers() {
-    decodedStep = null;
-  }
-
-  boolean mayConcern(Layer layer) {
+  private boolean mayConcern(Layer layer) {
     BloomFilter keys = layer.keys;
     if (keys == null || layer.firstMovedSlot == Layer.ALL_ROWS || keys.mayContain(keyHash)) {
       return true;

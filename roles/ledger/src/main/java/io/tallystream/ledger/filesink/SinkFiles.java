@@ -64,6 +64,9 @@ final class SinkFiles {
 
   private boolean failed;
 
+  /** The first file of the state log with records of {@link #stageState}, while they are valid. */
+  private long firstStagedFileId = Long.MAX_VALUE;
+
   /** The record of the snapshot log that the index log's image refers to, if any. */
   private RecordReference baseImage = RecordReference.getDefaultInstance();
 
@@ -95,6 +98,9 @@ final class SinkFiles {
     indexLog.writeChange(change);
     synchronized (index) {
       index.applyChange(change);
+    }
+    if (change.hasPublished() || change.hasDiscarded()) {
+      firstStagedFileId = Long.MAX_VALUE;
     }
     if (laterChanges != null) {
       laterChanges.add(change);
@@ -184,6 +190,16 @@ final class SinkFiles {
       stateLog.sync();
     }
     return image.build();
+  }
+
+  /** Appends {@code records} to the state log, and keeps them until the rebuild ends. */
+  synchronized List<RecordReference> stageState(List<ByteSlice> records) throws IOException {
+    firstStagedFileId = Math.min(firstStagedFileId, stateLog.getActiveFileId());
+    return stateLog.appendAll(records.stream().map(bytes -> new PackedRows(0, bytes)).toList());
+  }
+
+  synchronized long getFirstStagedFileId() {
+    return firstStagedFileId;
   }
 
   /** Reads one of the partitions that recovery skipped, and returns whether there was one. */

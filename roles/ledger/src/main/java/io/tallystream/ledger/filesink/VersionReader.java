@@ -54,9 +54,6 @@ final class VersionReader {
   /** The cached indexes of runs take this fraction of the heap for a merge. */
   private static final int INDEX_CACHE_DIVISOR = 8;
 
-  /** Lookups decode one such delta at a time, since each takes many times its size in heap. */
-  private static final int LARGE_DELTA_BYTES = 64 << 10;
-
   /** Plus a key position, where a scan continues after the state. */
   private static final long FIRST_KEYED_POSITION = 2 * StateSink.FIRST_SLOT_POSITION;
 
@@ -74,11 +71,12 @@ final class VersionReader {
   private final KeyFilter everyKey;
   private final Schema partitionKeySchema;
   private final RunReader runs;
-  private final Object largeDeltaLock = new Object();
+  private final DecodeBudget decodeBudget;
   private final Metrics.Metric invalidChangelogs;
 
-  VersionReader(JobSchemas schemas, SinkFiles files, Metrics metrics, long maxMergeBytes) {
-    this.maxMergeBytes = maxMergeBytes;
+  VersionReader(JobSchemas schemas, SinkFiles files, Metrics metrics, FileSink.Options options) {
+    maxMergeBytes = options.maxMergeBytes();
+    decodeBudget = options.decodeBudget();
     maxFilterBytes = maxMergeBytes / Math.max(1, files.index.listPartitions().size());
     invalidChangelogs =
         metrics.getMetric(
@@ -463,19 +461,8 @@ final class VersionReader {
         maxFilterBytes
             - Layer.sumFilterBytes(layers.chunks())
             - Layer.sumFilterBytes(layers.deltas()));
-    for (Layer chunk : layers.chunks()) {
-      tracker.applyLayer(chunk, files.stateLog);
-    }
-    for (Layer delta : layers.deltas()) {
-      if (delta.rows.getLength() < LARGE_DELTA_BYTES) {
-        tracker.applyLayer(delta, files.commitLog);
-      } else if (tracker.mayConcern(delta)) {
-        synchronized (largeDeltaLock) {
-          tracker.applyLayer(delta, files.commitLog);
-          tracker.releaseBuffers();
-        }
-      }
-    }
+    tracker.applyLayers(layers.chunks(), files.stateLog, decodeBudget);
+    tracker.applyLayers(layers.deltas(), files.commitLog, decodeBudget);
     Columns rows = new Columns(schemas.outputSchema(), 0);
     tracker.exportRows(rows);
     return rows;
@@ -499,15 +486,10 @@ final class VersionReader {
         index--) {
       Layer delta = layers.deltas().get(index);
       BloomFilter keys = delta.keys;
-      if (!lookup || keys == null || keys.mayContain(hash)) {
-        PackedRows rows = files.commitLog.readRows(delta.rows);
-        addRows(rows, filter, merger);
-        if (lookup && keys == null) {
-          delta.keys =
-              new BloomFilter(
-                  BloomFilter.hashKeys(
-                      decodeKeys(rows, partitionKeySchema), schemas.partitionFieldCount()));
-        }
+      if (!lookup) {
+        addRows(files.commitLog.readRows(delta.rows), filter, merger);
+      } else if (keys == null || keys.mayContain(hash)) {
+        delta.keys = decodeBudget.runDecoding(delta.rows, () -> lookUpDelta(delta, filter, merger));
       }
     }
     int sortHash =
@@ -524,11 +506,35 @@ final class VersionReader {
         layers.chunks().stream().map(chunk -> chunk.rows).toList(), filter, merger, isComplete);
   }
 
+  /** Adds the matches of a delta of keyed rows, and returns its filter. */
+  private BloomFilter lookUpDelta(Layer delta, KeyFilter filter, RowMerger merger)
+      throws IOException {
+    PackedRows rows = files.commitLog.readRows(delta.rows);
+    addRows(rows, filter, merger);
+    BloomFilter keys = delta.keys;
+    return keys != null
+        ? keys
+        : new BloomFilter(
+            BloomFilter.hashKeys(
+                decodeKeys(rows, partitionKeySchema), schemas.partitionFieldCount()));
+  }
+
   private void addBlocks(
       List<RecordReference> blocks, KeyFilter filter, RowMerger merger, BooleanSupplier isComplete)
       throws IOException {
     for (int index = 0; index < blocks.size() && !isComplete.getAsBoolean(); index++) {
-      addRows(files.snapshotLog.readRows(blocks.get(index)), filter, merger);
+      RecordReference block = blocks.get(index);
+      DecodeBudget.Task<RowMerger> task =
+          () -> {
+            addRows(files.snapshotLog.readRows(block), filter, merger);
+            return merger;
+          };
+      // A merge has its own reservation.
+      if (filter.bindsPrefix(schemas.partitionFieldCount())) {
+        decodeBudget.runDecoding(block, task);
+      } else {
+        task.runTask();
+      }
     }
   }
 

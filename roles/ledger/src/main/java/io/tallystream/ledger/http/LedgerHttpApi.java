@@ -65,8 +65,9 @@ public final class LedgerHttpApi {
         "/v1/events", new EventRoute(reader, api.reports, api::encodeAndSend)::prepareRead);
     AuditReader audit = new AuditReader(reader);
     api.addAuditRoute(
-        "/v1/audit/totals", api.reports::submitReport, parameters -> audit::readTotals);
-    api.addAuditRoute("/v1/audit/sites", api.reports::submitReport, parameters -> audit::readSites);
+        "/v1/audit/totals", api.reports::submitBuilder, parameters -> audit::readTotals);
+    api.addAuditRoute(
+        "/v1/audit/sites", api.reports::submitBuilder, parameters -> audit::readSites);
     api.addRoute(
         "/v1/audit/gaps",
         (parameters, responder) ->
@@ -74,7 +75,7 @@ public final class LedgerHttpApi {
     api.addRoute("/v1/rejects", api::prepareStoredRejects);
     api.addAuditRoute(
         "/v1/audit/records/{site_id}/{stream_id}/{sequence}",
-        (report, responder) -> report.buildResponse(responder::sendResponse),
+        (report, responder) -> report.buildResult(result -> result.sender().accept(responder)),
         parameters -> {
           List<Long> recordId =
               JobSchemas.RECORD_ID_FIELDS.stream()
@@ -129,7 +130,7 @@ public final class LedgerHttpApi {
 
   private void addAuditRoute(
       String pattern,
-      BiConsumer<ReportQueue.Report, HttpResponder> runner,
+      BiConsumer<ReportQueue.ResultBuilder, HttpResponder> runner,
       Function<QueryParameters, AuditReader.Report> reportFactory) {
     addRoute(
         pattern,
@@ -143,16 +144,30 @@ public final class LedgerHttpApi {
           RowFormat format = parameters.getFormat();
           return () ->
               runner.accept(
-                  onResponse ->
+                  onResult ->
                       report.readReport(
                           batch,
-                          table ->
-                              encodeAndSend(
-                                  () -> format.createResponse(table.batch(), table.rows()),
-                                  onResponse),
-                          failure -> onResponse.accept(createFailureResponse(failure))),
+                          table -> encodeTable(table, format, onResult),
+                          failure ->
+                              onResult.accept(
+                                  ReportQueue.Result.wrapResponse(createFailureResponse(failure)))),
                   responder);
         });
+  }
+
+  private void encodeTable(
+      LedgerReader.Table table, RowFormat format, Consumer<ReportQueue.Result> onResult) {
+    if (table.rows().getRowCount() <= TableStream.PAGE_ROW_COUNT) {
+      encodeAndSend(
+          () -> format.createResponse(table.batch(), table.rows()),
+          response -> onResult.accept(ReportQueue.Result.wrapResponse(response)));
+      return;
+    }
+    TableStream stream = new TableStream(environment.getComputeExecutor(), format, table);
+    onResult.accept(
+        new ReportQueue.Result(
+            stream.getRetainedBytes(),
+            responder -> stream.startStream(environment.getEventLoop(), responder)));
   }
 
   private void encodeAndSend(Callable<HttpResponse> encoder, Consumer<HttpResponse> onResponse) {

@@ -21,13 +21,26 @@ final class ReportQueue {
     void buildResponse(Consumer<HttpResponse> onResponse);
   }
 
+  /** {@code sender} answers the request, and holds {@code byteCount} until that is closed. */
+  record Result(long byteCount, Consumer<HttpResponder> sender) {
+    static Result wrapResponse(HttpResponse response) {
+      return new Result(
+          response.body().array().length, responder -> responder.sendResponse(response));
+    }
+  }
+
+  /** As {@link Report}, for a response that may be streamed. */
+  interface ResultBuilder {
+    void buildResult(Consumer<Result> onResult);
+  }
+
   private static final class Request {
-    final Report report;
+    final ResultBuilder report;
     final HttpResponder responder;
     boolean closed;
     long byteCount;
 
-    Request(Report report, HttpResponder responder) {
+    Request(ResultBuilder report, HttpResponder responder) {
       this.report = report;
       this.responder = responder;
     }
@@ -45,6 +58,13 @@ final class ReportQueue {
   }
 
   void submitReport(Report report, HttpResponder responder) {
+    submitBuilder(
+        onResult ->
+            report.buildResponse(response -> onResult.accept(Result.wrapResponse(response))),
+        responder);
+  }
+
+  void submitBuilder(ResultBuilder report, HttpResponder responder) {
     if (waitingRequests.size() == MAX_WAITING_COUNT) {
       responder.sendResponse(
           HttpResponse.createUnavailable(MAX_WAITING_COUNT + " audit reads are waiting"));
@@ -72,17 +92,17 @@ final class ReportQueue {
                     .formatted(unsentBytes, maxUnsentBytes)));
       } else {
         runningCount++;
-        request.report.buildResponse(response -> finishReport(request, response));
+        request.report.buildResult(result -> finishReport(request, result));
       }
     }
   }
 
-  private void finishReport(Request request, HttpResponse response) {
+  private void finishReport(Request request, Result result) {
     runningCount--;
     if (!request.closed) {
-      request.byteCount = response.body().array().length;
+      request.byteCount = result.byteCount();
       unsentBytes += request.byteCount;
-      request.responder.sendResponse(response);
+      result.sender().accept(request.responder);
     }
     eventLoop.execute(this::startReports);
   }

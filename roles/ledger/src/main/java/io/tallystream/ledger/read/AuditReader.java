@@ -15,10 +15,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** The audit reports. Each covers all batches from the first one up to a visible batch. */
 public final class AuditReader {
@@ -40,6 +39,12 @@ public final class AuditReader {
               Field.ofTimestamp("last_batch_time"),
               Field.ofInteger("last_stream_id"),
               Field.ofInteger("next_sequence")));
+
+  private static final int ACCEPTED_FIELD = AuditSchemas.SITE_COUNTERS.findFieldIndex("accepted");
+  private static final int EXCLUDED_FIELD = AuditSchemas.SITE_COUNTERS.findFieldIndex("excluded");
+  private static final int FILTERED_FIELD = AuditSchemas.SITE_COUNTERS.findFieldIndex("filtered");
+  private static final int REJECTED_FIELD = AuditSchemas.SITE_COUNTERS.findFieldIndex("rejected");
+  private static final int CONFLICTS_FIELD = AuditSchemas.SITE_COUNTERS.findFieldIndex("conflicts");
 
   private static final Schema CUT_TIME = new Schema(List.of(Field.ofTimestamp("cut_time")));
 
@@ -64,11 +69,12 @@ public final class AuditReader {
         createQuery(ShardQuery.Kind.SITE_COUNTERS),
         batch,
         (resolvedBatch, results) -> {
-          Columns sites = mergeSites(results);
-          long[] values = new long[TOTALS.getFieldCount()];
-          for (int index = 0; index < COUNTERS.size(); index++) {
-            values[index] = Arrays.stream(sites.getColumn(1 + index), 0, sites.getRowCount()).sum();
+          long[] sums = new long[AuditSchemas.SITE_COUNTERS.getFieldCount()];
+          for (ShardResult result : results) {
+            long[] shardSums = sumSites(result);
+            Arrays.setAll(sums, field -> mergeCounter(field, sums[field], shardSums[field]));
           }
+          long[] values = Arrays.copyOf(computeCounters(sums), TOTALS.getFieldCount());
           values[COUNTERS.indexOf("billed")] =
               results.stream()
                   .mapToLong(result -> result.getSummary().getTotals().getProcessed())
@@ -76,7 +82,7 @@ public final class AuditReader {
           values[COUNTERS.size()] =
               results.stream().mapToLong(ShardResult::getBatch).max().orElseThrow();
           long unverifiedCount = results.get(0).getSummary().getUnverifiedCount();
-          values[COUNTERS.size() + 1] = sumReusedIds(results) - unverifiedCount;
+          values[COUNTERS.size() + 1] = sums[CONFLICTS_FIELD] - unverifiedCount;
           values[COUNTERS.size() + 2] = unverifiedCount;
           Columns totals = new Columns(TOTALS, 1);
           appendValues(totals, values);
@@ -145,49 +151,80 @@ public final class AuditReader {
         onFailure);
   }
 
-  private static long sumReusedIds(List<ShardResult> results) {
-    int field = AuditSchemas.SITE_COUNTERS.findFieldIndex("conflicts");
-    return results.stream()
-        .map(result -> decodeRows(result.getRows(0), AuditSchemas.SITE_COUNTERS))
-        .flatMapToLong(sites -> Arrays.stream(sites.getColumn(field), 0, sites.getRowCount()))
-        .sum();
+  private static long sumColumn(Columns rows, int field) {
+    return Arrays.stream(rows.getColumn(field), 0, rows.getRowCount()).sum();
   }
 
+  /** Returns a row of {@link AuditSchemas#SITE_COUNTERS} with the sums of one shard's sites. */
+  private static long[] sumSites(ShardResult result) {
+    Columns counters = decodeRows(result.getRows(0), AuditSchemas.SITE_COUNTERS);
+    long[] sums = new long[AuditSchemas.SITE_COUNTERS.getFieldCount()];
+    Arrays.setAll(sums, field -> sumColumn(counters, field));
+    return sums;
+  }
+
+  /** The fields up to {@code excluded} are equal on all shards, and the others are summed. */
+  private static long mergeCounter(int field, long merged, long shardValue) {
+    return shardValue + (field > EXCLUDED_FIELD ? merged : 0);
+  }
+
+  /** Returns the {@link #COUNTERS} of a row of {@link AuditSchemas#SITE_COUNTERS}. */
+  private static long[] computeCounters(long[] site) {
+    return new long[] {
+      site[ACCEPTED_FIELD] + site[EXCLUDED_FIELD],
+      site[ACCEPTED_FIELD] - site[FILTERED_FIELD] - site[REJECTED_FIELD],
+      site[FILTERED_FIELD],
+      site[EXCLUDED_FIELD] - site[CONFLICTS_FIELD],
+      site[REJECTED_FIELD] + site[CONFLICTS_FIELD]
+    };
+  }
+
+  /** Holds no object per site, because the sites may take half of the heap already. */
   private static Columns mergeSites(List<ShardResult> results) {
     Schema schema = AuditSchemas.SITE_COUNTERS;
-    int acceptedField = schema.findFieldIndex("accepted");
-    int excludedField = schema.findFieldIndex("excluded");
-    int filteredField = schema.findFieldIndex("filtered");
-    int rejectedField = schema.findFieldIndex("rejected");
-    int conflictsField = schema.findFieldIndex("conflicts");
-    SortedMap<Long, long[]> countersBySite = new TreeMap<>();
+    long[] siteIds = new long[0];
+    for (ShardResult result : results) {
+      Columns ids = decodeRows(result.getRows(0), schema);
+      siteIds = mergeSortedIds(siteIds, Arrays.copyOf(ids.getColumn(0), ids.getRowCount()));
+    }
+    // The rows have the fields of the shards' counters until the last loop converts them.
+    Columns sites = new Columns(SITES, siteIds.length);
+    sites.addRows(siteIds.length);
     for (ShardResult result : results) {
       Columns counters = decodeRows(result.getRows(0), schema);
       for (int row = 0; row < counters.getRowCount(); row++) {
-        long[] merged =
-            countersBySite.computeIfAbsent(
-                counters.getLong(0, row), key -> new long[schema.getFieldCount()]);
-        for (int field = 0; field < merged.length; field++) {
-          merged[field] =
-              counters.getLong(field, row) + (field > excludedField ? merged[field] : 0);
+        int siteRow = Arrays.binarySearch(siteIds, counters.getLong(0, row));
+        for (int field = 0; field < schema.getFieldCount(); field++) {
+          sites.setLong(
+              field,
+              siteRow,
+              mergeCounter(field, sites.getLong(field, siteRow), counters.getLong(field, row)));
         }
       }
     }
-    Columns sites = new Columns(SITES, countersBySite.size());
-    for (long[] site : countersBySite.values()) {
-      appendValues(
-          sites,
-          site[0],
-          site[acceptedField] + site[excludedField],
-          site[acceptedField] - site[filteredField] - site[rejectedField],
-          site[filteredField],
-          site[excludedField] - site[conflictsField],
-          site[rejectedField] + site[conflictsField],
-          site[1],
-          site[2],
-          site[3]);
+    long[] site = new long[schema.getFieldCount()];
+    for (int row = 0; row < siteIds.length; row++) {
+      for (int field = 0; field < site.length; field++) {
+        site[field] = sites.getLong(field, row);
+      }
+      long[] counters = computeCounters(site);
+      for (int field = 1; field < site.length; field++) {
+        sites.setLong(
+            field,
+            row,
+            field <= counters.length ? counters[field - 1] : site[field - counters.length]);
+      }
     }
     return sites;
+  }
+
+  /** Returns the ascending union of the arguments. */
+  private static long[] mergeSortedIds(long[] sortedIds, long[] addedIds) {
+    return LongStream.concat(
+            Arrays.stream(sortedIds),
+            Arrays.stream(addedIds).filter(id -> Arrays.binarySearch(sortedIds, id) < 0))
+        .sorted()
+        .toArray();
   }
 
   private static ShardQuery.Builder createQuery(ShardQuery.Kind kind) {

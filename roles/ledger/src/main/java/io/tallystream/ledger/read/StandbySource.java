@@ -84,14 +84,27 @@ public record StandbySource(SinkSpec spec, StateSink sink) {
 
   /** Answers a COPY_TOTALS query. The result is empty if the version is gone. */
   public Optional<ShardResult.Builder> readImage(ShardQuery query) throws IOException {
+    if (query.hasStatePosition()) {
+      return sink.readStatePage(query.getBatch(), query.getPartitions(0), query.getStatePosition())
+          .map(
+              page -> {
+                ShardResult.Builder result =
+                    encodeImage(
+                        new StateSink.ImagePage(
+                            page.rows().rows(), page.records(), page.rows().nextKeyPosition()));
+                page.nextPosition().ifPresent(result::setNextStatePosition);
+                return result;
+              });
+    }
     return sink.readImage(query.getBatch(), query.getPartitions(0), query.getPosition())
-        .map(
-            image ->
-                ShardResult.newBuilder()
-                    .setNextPosition(image.nextPosition())
-                    .addAllRows(image.rows().stream().map(EncodedRowsCodec::toEncoded).toList())
-                    .addAllStateChunks(
-                        image.state().stream().map(ByteStrings::wrapSlice).toList()));
+        .map(StandbySource::encodeImage);
+  }
+
+  private static ShardResult.Builder encodeImage(StateSink.ImagePage image) {
+    return ShardResult.newBuilder()
+        .setNextPosition(image.nextPosition())
+        .addAllRows(image.rows().stream().map(EncodedRowsCodec::toEncoded).toList())
+        .addAllStateChunks(image.state().stream().map(ByteStrings::wrapSlice).toList());
   }
 
   private static CopyPage.Commit encodeCommit(StateCommit stored) {

@@ -6,6 +6,7 @@ import io.tallystream.api.sink.PackedRows;
 import io.tallystream.api.sink.PartitionHead;
 import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.WriteToken;
+import io.tallystream.protocol.proto.RecordReference;
 import io.tallystream.protocol.proto.StatePosition;
 import java.io.IOException;
 import java.util.List;
@@ -21,8 +22,14 @@ public interface StateSink extends Sink {
    *
    * @param rows the totals that the state does not determine
    * @param state encoded {@code StateChanges}; none if release 0.1 planned the batch
+   * @param stagedState the results of {@link #stageState} that precede {@code state}
    */
-  record PartitionImage(List<PackedRows> rows, List<ByteSlice> state) {}
+  record PartitionImage(
+      List<PackedRows> rows, List<RecordReference> stagedState, List<ByteSlice> state) {
+    public PartitionImage(List<PackedRows> rows, List<ByteSlice> state) {
+      this(rows, List.of(), state);
+    }
+  }
 
   /** Encoded {@code StateChanges} that build a partition's state, and the hash of its outputs. */
   record PublishedState(
@@ -52,6 +59,12 @@ public interface StateSink extends Sink {
   /** As {@link #commitPartitions}. */
   void commitStates(WriteToken token, List<StateCommit> commits) throws IOException;
 
+  /**
+   * Stores a part of a state for a later {@link #bootstrapState}. The references are valid until
+   * the sink publishes a batch, discards its commits or is closed.
+   */
+  List<RecordReference> stageState(WriteToken token, List<ByteSlice> records) throws IOException;
+
   /** As {@link #seedPartition}. */
   void bootstrapState(WriteToken token, PartitionHead head, PartitionImage image)
       throws IOException;
@@ -71,6 +84,17 @@ public interface StateSink extends Sink {
 
   /** Returns a page of what bootstraps a copy, or empty if that version has been compacted away. */
   Optional<ImagePage> readImage(long batch, int partition, long position) throws IOException;
+
+  /** Records of a state; either {@code nextPosition} or the first page of {@code rows} follows. */
+  record StatePage(
+      List<ByteSlice> records, Optional<StatePosition> nextPosition, TotalsPage rows) {}
+
+  /**
+   * As {@link #readImage} at position 0, for a state of any size. If a compaction has outdated
+   * {@code position}, the page is empty and its next position is the first.
+   */
+  Optional<StatePage> readStatePage(long batch, int partition, StatePosition position)
+      throws IOException;
 
   /** Returns a state, or empty unless the sink has recently published that batch and plan. */
   default Optional<PublishedState> readState(long batch, long planHash, int partition)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Field;
@@ -13,12 +14,15 @@ import io.tallystream.api.data.PartialRejects;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.protocol.CompletionIds;
+import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.PartitionRows;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -26,6 +30,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -263,6 +268,47 @@ class AuditStateTest {
     }
 
     assertThat(state.getPackedStreams().getSegmentCount()).isOne();
+  }
+
+  @Test
+  void encodesSiteCountersWithoutExpandingThePackedIntervals() {
+    int intervalCount = 1_000_000;
+    AuditState state = new AuditState(1, 2);
+    RunList runs = new RunList();
+    for (long index = 0; index < intervalCount; index++) {
+      runs.addRun(1, 2, 2 * index, 1, 0);
+    }
+    RunList lateRun = new RunList();
+    lateRun.addRun(1, 2, 1, 1, 0);
+    for (RunList batchRuns : List.of(runs, lateRun)) {
+      state.applySummary(
+          BatchSummary.newBuilder().setCompactedRuns(state.compactRuns(batchRuns, true)).build(),
+          decoded);
+    }
+
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    EncodedRows encoded = state.encodeSiteCounters();
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan((long) Long.BYTES * intervalCount);
+    Columns counters = EncodedRowsCodec.decodeRows(encoded, AuditSchemas.SITE_COUNTERS);
+    assertThat(counters.getLong(counters.getSchema().getFieldIndex("next_sequence"), 0))
+        .isEqualTo(2L * intervalCount - 1);
+  }
+
+  @Test
+  void keepsReversedIdsInACheckpoint() throws IOException {
+    AuditState state = new AuditState(1);
+    RunList reversed = new RunList();
+    reversed.addRun(1, 2, 5, 2, 0);
+    state.applySummary(
+        BatchSummary.newBuilder().setReversedRuns(reversed.encodeRuns()).build(), decoded);
+
+    AuditState restored = restoreCheckpoint(state);
+    assertThat(LongStream.range(0, 10).filter(sequence -> restored.isReversed(1, 2, sequence)))
+        .containsExactly(5L, 6L);
+    assertThat(restored.encodeCheckpoint().toByteArray())
+        .isEqualTo(state.encodeCheckpoint().toByteArray());
   }
 
   @Test

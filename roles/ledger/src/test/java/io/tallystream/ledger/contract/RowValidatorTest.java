@@ -1,19 +1,8 @@
 package io.tallystream.ledger.contract;
 
-import io.tallystream.ledger.filesink.FileSink;
-import io.tallystream.runtime.process.FileSystemDisk;
-import java.io.IOException;
-import io.tallystream.runtime.Metrics;
-import java.nio.file.Path;
-import io.tallystream.api.sink.SinkManifest;
-import io.tallystream.api.sink.SinkSpec;
-import io.tallystream.ledger.store.StoreContext;
-import org.junit.jupiter.api.io.TempDir;
-import io.tallystream.api.sink.WriteToken;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
@@ -25,9 +14,14 @@ import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
+import io.tallystream.api.sink.SinkManifest;
+import io.tallystream.api.sink.SinkSpec;
+import io.tallystream.api.sink.WriteToken;
+import io.tallystream.ledger.filesink.FileSink;
 import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.ledger.store.RowMerger;
 import io.tallystream.ledger.store.StateCommit;
+import io.tallystream.ledger.store.StoreContext;
 import io.tallystream.protocol.OutputChecksums;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.proto.EncodedRows;
@@ -35,6 +29,10 @@ import io.tallystream.protocol.proto.PartitionCommit;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.StateChanges;
 import io.tallystream.protocol.proto.StateStep;
+import io.tallystream.runtime.Metrics;
+import io.tallystream.runtime.process.FileSystemDisk;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -42,6 +40,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RowValidatorTest {
   private static final Schema SCHEMA =
@@ -113,13 +112,19 @@ class RowValidatorTest {
 
   /** Expected to fail; see the known issues in README.md. */
   @Test
-  void detectsABitThatFlipsBetweenTheValidationAndTheWrite(@TempDir Path directory) throws IOException {
-    PartitionOutput.Builder output = PartitionOutput.newBuilder().setBatch(1).setRows(encodeTotal(2));
+  void detectsABitThatFlipsBetweenTheValidationAndTheWrite(@TempDir Path directory)
+      throws IOException {
+    PartitionOutput.Builder output =
+        PartitionOutput.newBuilder().setBatch(1).setRows(encodeTotal(2));
     OutputChecksums.addChecksums(output);
     StateCommit commit = createCommit(output);
     ByteSlice bytes = commit.commit().rows().bytes();
     byte[] expected = bytes.toByteArray();
-    bytes.array()[bytes.offset() + Arrays.mismatch(expected, encodeTotal(3).getColumns().toByteArray())] ^= 2;
+    bytes
+            .array()[
+            bytes.offset()
+                + Arrays.mismatch(expected, encodeTotal(3).getColumns().toByteArray())] ^=
+        2;
 
     WriteToken token = new WriteToken(0, 0);
     try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory);
@@ -129,10 +134,16 @@ class RowValidatorTest {
                 new StoreContext(disk, new Metrics(), 1 << 20, 1),
                 new FileSink.Options(600, 1 << 20))) {
       sink.commitStates(token, List.of(commit));
-      sink.publishBatch(token, 1, 1, new SinkManifest(ByteSlice.EMPTY, 0, PackedRows.EMPTY, 0, 0, 0, 0));
+      sink.publishBatch(
+          token, 1, 1, new SinkManifest(ByteSlice.EMPTY, 0, PackedRows.EMPTY, 0, 0, 0, 0));
       Columns rows = new Columns(SCHEMA, 0);
-      sink.readTotals(1, 0, new KeyFilter(List.of(), rows)).orElseThrow().forEach(chunk -> chunk.appendTo(rows));
-      assumeTrue(rows.getLong(1, 0) == 2, "failed as expected: the ledger serves total=%d instead of 2".formatted(rows.getLong(1, 0)));
+      sink.readTotals(1, 0, new KeyFilter(List.of(), rows))
+          .orElseThrow()
+          .forEach(chunk -> chunk.appendTo(rows));
+      assumeTrue(
+          rows.getLong(1, 0) == 2,
+          "failed as expected: the ledger serves total=%d instead of 2"
+              .formatted(rows.getLong(1, 0)));
     }
   }
 

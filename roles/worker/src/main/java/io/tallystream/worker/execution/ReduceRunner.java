@@ -15,6 +15,7 @@ import io.tallystream.worker.spill.StateCache;
 import io.tallystream.worker.storage.WorkerStorage;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,9 @@ final class ReduceRunner {
 
   private static final int MAX_PENDING_OUTPUTS = 8;
   private static final int MAX_CONCURRENT_BOOTSTRAPS = 4;
+
+  private static final int STATE_PAGE_BYTES = 1 << 20;
+  private static final int STATE_PAGE_LEVEL = 5;
   private static final int MAX_CONCURRENT_LOADS = 64;
 
   /** No image starts while those that await publication take this fraction of the heap. */
@@ -122,7 +126,11 @@ final class ReduceRunner {
           submitTask(
               attempt,
               Task.EXPORT_BOOTSTRAP,
-              () -> createBootstrap(attempt.spec, attempt.getState().readState(context.job())),
+              () ->
+                  createBootstrap(
+                      attempt.spec,
+                      attempt.getState().readState(context.job()),
+                      context.environment().getFeatureLevel().getActiveLevel()),
               attempt::setBootstrapChunks);
         }
       } else if (attempt.canStartTask(Task.CHECKPOINT)
@@ -201,12 +209,18 @@ final class ReduceRunner {
         });
   }
 
-  private static List<BootstrapRequest> createBootstrap(AttemptSpec spec, PartitionState state) {
+  private static List<BootstrapRequest> createBootstrap(
+      AttemptSpec spec, PartitionState state, int featureLevel) {
     List<ByteSlice> image = spec.getSendsChangelog() ? state.exportChangelogImage() : List.of();
+    List<List<ByteSlice>> pages =
+        featureLevel >= STATE_PAGE_LEVEL ? splitImage(image) : List.of(image);
     List<EncodedRows> chunks =
-        image.isEmpty() ? state.exportRows() : List.of(EncodedRows.getDefaultInstance());
+        image.isEmpty()
+            ? state.exportRows()
+            : Collections.nCopies(pages.size(), EncodedRows.getDefaultInstance());
     List<BootstrapRequest> requests = new ArrayList<>();
     for (EncodedRows rows : chunks) {
+      List<ByteSlice> page = image.isEmpty() ? image : pages.get(requests.size());
       requests.add(
           BootstrapRequest.newBuilder()
               .setGeneration(spec.getGeneration())
@@ -217,10 +231,25 @@ final class ReduceRunner {
               .setChunkIndex(requests.size())
               .setChunkCount(chunks.size())
               .setRows(rows)
-              .addAllStateChunks(image.stream().map(ByteStrings::wrapSlice).toList())
+              .addAllStateChunks(page.stream().map(ByteStrings::wrapSlice).toList())
               .build());
     }
     return requests;
+  }
+
+  /** A ledger node holds one page at a time, so the state may exceed its heap. */
+  private static List<List<ByteSlice>> splitImage(List<ByteSlice> image) {
+    List<List<ByteSlice>> pages = new ArrayList<>();
+    long byteCount = STATE_PAGE_BYTES;
+    for (ByteSlice record : image) {
+      if (byteCount >= STATE_PAGE_BYTES) {
+        pages.add(new ArrayList<>());
+        byteCount = 0;
+      }
+      pages.get(pages.size() - 1).add(record);
+      byteCount += record.length();
+    }
+    return pages;
   }
 
   /** A failure discards a task's states and outputs, which must not include an earlier batch's. */

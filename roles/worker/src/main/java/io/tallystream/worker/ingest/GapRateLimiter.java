@@ -57,6 +57,15 @@ final class GapRateLimiter {
     private @Nullable HighestInterval highest;
   }
 
+  /** A limit on the sites that this receiver does not remember. */
+  interface NewSiteLimit {
+    /** Returns why input of {@code siteIds} must wait, or null. */
+    @Nullable Deferral checkSites(List<Long> siteIds);
+
+    /** Receives the sites of input that was admitted. */
+    void recordSites(List<Long> siteIds);
+  }
+
   /** The two buckets of new sites. A request for one site does not wait behind those for many. */
   private static final int SINGLE_SITE_BUCKET = 0;
 
@@ -103,6 +112,7 @@ final class GapRateLimiter {
   private final AdmissionState admission;
   private final BooleanSupplier refusesNewSites;
   private final UnaryOperator<List<Long>> selectUnknownSites;
+  private final NewSiteLimit newSiteLimit;
 
   // The maps forget entries when full. A forgotten interval costs its site one opening.
   private final Map<StreamKey, HighestInterval> highestIntervals = new LinkedHashMap<>();
@@ -130,7 +140,9 @@ final class GapRateLimiter {
       long maxNewIntervalsPerHour,
       AdmissionState admission,
       BooleanSupplier refusesNewSites,
-      UnaryOperator<List<Long>> selectUnknownSites) {
+      UnaryOperator<List<Long>> selectUnknownSites,
+      NewSiteLimit newSiteLimit) {
+    this.newSiteLimit = newSiteLimit;
     this.maxNewIntervalsPerHour = maxNewIntervalsPerHour;
     this.admission = admission;
     this.refusesNewSites = refusesNewSites;
@@ -172,8 +184,14 @@ final class GapRateLimiter {
             }
           }
         });
-    Deferral deferral = chargeSites(newIntervalCountsBySite, nowMillis);
+    List<Long> newSiteIds =
+        added.keySet().stream().map(StreamKey::siteId).filter(this::isNewSite).distinct().toList();
+    Deferral deferral = newSiteLimit.checkSites(newSiteIds);
     if (deferral == null) {
+      deferral = chargeSites(newIntervalCountsBySite, nowMillis);
+    }
+    if (deferral == null) {
+      newSiteLimit.recordSites(newSiteIds);
       added.forEach(
           (key, intervals) ->
               intervals.listIntervals().forEach(interval -> addInterval(key, interval)));
@@ -215,9 +233,7 @@ final class GapRateLimiter {
       return null;
     }
     List<Long> newSiteIds =
-        newIntervalCountsBySite.keySet().stream()
-            .filter(id -> !refillMillisBySite.containsKey(id) && !continuingSites.containsKey(id))
-            .toList();
+        newIntervalCountsBySite.keySet().stream().filter(this::isNewSite).toList();
     if (newSiteIds.isEmpty()) {
       return null;
     }
@@ -249,6 +265,10 @@ final class GapRateLimiter {
     }
     newSiteRefillMillis[bucket] = nowMillis + debtMillis + chargeMillis;
     return null;
+  }
+
+  private boolean isNewSite(long siteId) {
+    return !refillMillisBySite.containsKey(siteId) && !continuingSites.containsKey(siteId);
   }
 
   private boolean isClusterAtLimit() {

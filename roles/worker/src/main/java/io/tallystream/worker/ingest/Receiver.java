@@ -50,12 +50,14 @@ public final class Receiver {
     this.context = context;
     this.log = log;
     builder = new BlockBuilder(context, expandsRecords);
+    KnownSites knownSites = new KnownSites(context);
     gapLimiter =
         new GapRateLimiter(
             context.getSetting(IngestSettings.MAX_OPENINGS_PER_HOUR),
             context.admission(),
             context.refusedSites()::refusesNewSites,
-            new KnownSites(context)::lookUpSites);
+            knownSites::lookUpSites,
+            knownSites);
     commitTimer = new CommitTimer(context, log.getRingIndex(), this::commitOpenBlock);
     maxPendingBytes = context.getBufferSetting(IngestSettings.MAX_PENDING_BYTES);
     readWindowBytes = context.getScaledSetting(IngestSettings.READ_WINDOW_BYTES);

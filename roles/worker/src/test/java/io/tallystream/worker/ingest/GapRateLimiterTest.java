@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class GapRateLimiterTest {
@@ -23,7 +24,16 @@ class GapRateLimiterTest {
           1_000,
           admission,
           () -> false,
-          siteIds -> siteIds.stream().filter(id -> id != KNOWN_SITE_ID).toList());
+          siteIds -> siteIds.stream().filter(id -> id != KNOWN_SITE_ID).toList(),
+          new GapRateLimiter.NewSiteLimit() {
+            @Override
+            public @Nullable Deferral checkSites(List<Long> siteIds) {
+              return null;
+            }
+
+            @Override
+            public void recordSites(List<Long> siteIds) {}
+          });
   private final GapRateLimiter.StreamCache cache = new GapRateLimiter.StreamCache();
 
   @Test
