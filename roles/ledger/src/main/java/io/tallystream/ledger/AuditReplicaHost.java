@@ -176,6 +176,7 @@ public final class AuditReplicaHost {
               context,
               auditReplica.shardIndex,
               cluster.getSettingPerShard(LedgerSettings.AUDIT_BYTES));
+      auditReplica.store.setFeatureLevel(environment.getFeatureLevel()::getActiveLevel);
       auditReplica.store.limitIndexToHeap(
           environment.getMaxHeapBytes(), auditReplicasByShard.size());
     }

@@ -37,6 +37,7 @@ record ShardStorage(
                       cluster.getSettingPerShard(LedgerSettings.AUDIT_BYTES)));
           int storeCount = node.getMaxStoredShardCount();
           store.limitIndexToHeap(node.environment().getMaxHeapBytes(), storeCount);
+          store.setFeatureLevel(node.environment().getFeatureLevel()::getActiveLevel);
           AuditTrail trail =
               new AuditTrail(
                   spec,

@@ -6,6 +6,7 @@ import io.tallystream.protocol.proto.AuditBatchRange;
 import io.tallystream.protocol.proto.AuditIndexSegment;
 import io.tallystream.protocol.proto.AuditIndexUpdate;
 import io.tallystream.protocol.proto.AuditItem;
+import io.tallystream.protocol.proto.AuditRejectSegment;
 import io.tallystream.protocol.proto.StoredAuditItem;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 /**
  * The items of an {@link AuditStore} by batch, as a state machine without I/O. It holds the items
  * of recent batches and all rejects. The others are in stored segments, which expire as a whole.
+ * While the heap is short, older rejects are in stored reject segments too.
  */
 final class AuditIndex {
   static final int FORMAT_VERSION = 2;
@@ -34,8 +36,14 @@ final class AuditIndex {
 
   private static final int HEAP_BYTES_PER_BATCH = 330;
 
+  /** A reject segment returns to the heap as a whole, so it takes this fraction of the limit. */
+  private static final int REJECT_SEGMENT_DIVISOR = 16;
+
+  private static final int MAX_BATCHES_PER_REJECT_SEGMENT = 4096;
+
   final NavigableMap<Long, List<StoredAuditItem>> itemsByBatch = new TreeMap<>();
   final NavigableMap<Long, AuditIndexSegment> segmentsByStartBatch = new TreeMap<>();
+  final NavigableMap<Long, AuditRejectSegment> rejectSegmentsByStartBatch = new TreeMap<>();
   final NavigableSet<Long> checkpointBatches = new TreeSet<>();
 
   /** The size of each batch's rejects, unless a later batch has carried them. */
@@ -112,7 +120,7 @@ final class AuditIndex {
 
   /** Returns a hash that is equal in the copies that hold the same rejects in {@code batch}. */
   long hashRejects(long batch) {
-    long hash = KeyHash.combineHash(0, batch);
+    long hash = hashOwnRejects(batch);
     for (StoredAuditItem item : itemsByBatch.getOrDefault(batch, List.of())) {
       if (item.getKind() == AuditItem.Kind.CARRIED_REJECTS_VALUE
           && item.getPayload().getLength() > 0) {
@@ -122,13 +130,22 @@ final class AuditIndex {
     return hash;
   }
 
+  /** Returns {@link #hashRejects} for a batch that carries no rejects. */
+  static long hashOwnRejects(long batch) {
+    return KeyHash.combineHash(0, batch);
+  }
+
   boolean hasCarriedAfter(long batch, long minBatch) {
     return lastCarryingBatch > batch && lastReplacedBatch >= minBatch;
   }
 
   /** Returns the first batch whose rejects are not deleted, or the batch after the last. */
   long findFirstUndeletedBatch() {
-    return streamUndeletedBatches().min().orElse(lastBatch + 1);
+    long storedBatch =
+        rejectSegmentsByStartBatch.isEmpty()
+            ? lastBatch + 1
+            : rejectSegmentsByStartBatch.firstKey();
+    return Math.min(storedBatch, streamUndeletedBatches().min().orElse(storedBatch));
   }
 
   /** Like {@link #hashRejects}, for the batches from {@code minBatch} to {@code maxBatch}. */
@@ -139,7 +156,9 @@ final class AuditIndex {
         .sum();
   }
 
+  /** The batches must have expired, and no reject segment may have batches on both sides. */
   void deleteRejectsBefore(long endBatch) {
+    rejectSegmentsByStartBatch.headMap(endBatch).clear();
     streamUndeletedBatches().filter(batch -> batch < endBatch).forEach(this::deleteRejects);
     forgetRejects(0, endBatch);
     replacedBatches.replaceAll(
@@ -172,6 +191,8 @@ final class AuditIndex {
     }
     removeItems(previousFirstBatch, firstBatch, this::outlivesBatch);
     update.getSegmentsList().forEach(this::putSegment);
+    update.getRemovedRejectSegmentsList().forEach(rejectSegmentsByStartBatch::remove);
+    update.getRejectSegmentsList().forEach(this::putRejectSegment);
     expireSegments(previousFirstBatch);
     checkpointBatches.headSet(firstBatch).clear();
     for (StoredAuditItem item : update.getAddedItemsList()) {
@@ -196,7 +217,10 @@ final class AuditIndex {
   AuditIndexUpdate toImage() {
     AuditIndexUpdate.Builder image = createUpdate();
     itemsByBatch.values().forEach(image::addAllAddedItems);
-    return image.addAllSegments(segmentsByStartBatch.values()).build();
+    return image
+        .addAllSegments(segmentsByStartBatch.values())
+        .addAllRejectSegments(rejectSegmentsByStartBatch.values())
+        .build();
   }
 
   void limitHeapBytes(long maxBytes) {
@@ -227,10 +251,7 @@ final class AuditIndex {
 
   /** Returns the batches of the next segment, if one is due. All or none of them have expired. */
   Optional<IntervalSet.Interval> findDueSegment() {
-    long storedEnd =
-        segmentsByStartBatch.isEmpty()
-            ? 0
-            : segmentsByStartBatch.lastEntry().getValue().getEndBatch();
+    long storedEnd = getStoredEndBatch();
     long retainedStart = Math.max(storedEnd, firstBatch);
     List<Long> expired =
         itemsByBatch.subMap(storedEnd, retainedStart).keySet().stream()
@@ -251,6 +272,56 @@ final class AuditIndex {
         expired.isEmpty()
             ? new IntervalSet.Interval(retainedStart, checkpoints.get(CHECKPOINTS_PER_SEGMENT - 1))
             : new IntervalSet.Interval(storedEnd, retainedStart));
+  }
+
+  /** Returns the items of the next reject segment; none unless half of the heap limit is used. */
+  List<StoredAuditItem> findDueRejectItems() {
+    long startBatch =
+        Math.max(
+            firstBatch,
+            rejectSegmentsByStartBatch.isEmpty()
+                ? 0
+                : rejectSegmentsByStartBatch.lastEntry().getValue().getEndBatch());
+    if (itemsByBatch.size() <= maxBatchCount / 2 || startBatch >= getStoredEndBatch()) {
+      return List.of();
+    }
+    long batchCount =
+        Math.min(MAX_BATCHES_PER_REJECT_SEGMENT, 1 + maxBatchCount / REJECT_SEGMENT_DIVISOR);
+    List<Long> batches =
+        streamStorableBatches(startBatch, getStoredEndBatch()).limit(batchCount).toList();
+    return batches.size() < batchCount
+        ? List.of()
+        : batches.stream()
+            .flatMap(batch -> itemsByBatch.getOrDefault(batch, List.of()).stream())
+            .toList();
+  }
+
+  private long getStoredEndBatch() {
+    return segmentsByStartBatch.isEmpty()
+        ? 0
+        : segmentsByStartBatch.lastEntry().getValue().getEndBatch();
+  }
+
+  /** Returns the batches whose only items in the heap are their own, uncarried rejects. */
+  private Stream<Long> streamStorableBatches(long startBatch, long endBatch) {
+    return rejectBytesByBatch.subMap(startBatch, endBatch).keySet().stream()
+        .filter(
+            batch ->
+                itemsByBatch.getOrDefault(batch, List.of()).stream()
+                    .allMatch(
+                        item ->
+                            item.getKind() == AuditItem.Kind.REJECTS_VALUE
+                                && item.getInRejectLog()
+                                && item.getPayload().getLength() > 0));
+  }
+
+  private void putRejectSegment(AuditRejectSegment segment) {
+    for (long batch :
+        streamStorableBatches(segment.getStartBatch(), segment.getEndBatch()).toList()) {
+      forgetRejects(batch, batch + 1);
+      itemsByBatch.remove(batch);
+    }
+    rejectSegmentsByStartBatch.put(segment.getStartBatch(), segment);
   }
 
   private void putSegment(AuditIndexSegment segment) {

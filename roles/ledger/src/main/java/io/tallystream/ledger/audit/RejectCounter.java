@@ -59,7 +59,7 @@ final class RejectCounter {
     return Math.round(byteCount);
   }
 
-  boolean isComplete() {
+  boolean isComplete() throws IOException {
     return store.findRejectBatch(nextBatch) == 0;
   }
 

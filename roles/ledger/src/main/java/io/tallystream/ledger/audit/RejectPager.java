@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.LongFunction;
 
 /**
  * Reads one page of a query for rejects. A page is bounded by its decoded size, since one batch can
@@ -45,7 +44,7 @@ record RejectPager(
         allBatches
             ? Math.min(query.getRejectFilter().getLastBatch(), query.getBatch())
             : query.getBatch();
-    LongFunction<List<StoredAuditItem>> itemsByBatch =
+    RepeatedRowFinder.ItemLister itemsByBatch =
         batch -> store.listRejectItems(batch, batch <= maxBatch, allBatches);
     RepeatedRowFinder repeatFinder = new RepeatedRowFinder(store, repeats, itemsByBatch);
     Columns chunk = new Columns(resultSchema, 0);
@@ -59,7 +58,7 @@ record RejectPager(
           batch == query.getPosition()
               ? query.getRejectOffset().toBuilder()
               : RejectOffset.newBuilder();
-      List<StoredAuditItem> items = itemsByBatch.apply(batch);
+      List<StoredAuditItem> items = itemsByBatch.listItems(batch);
       for (;
           offset.getItemIndex() < items.size();
           offset.setItemIndex(offset.getItemIndex() + 1).clearEntryIndex()) {

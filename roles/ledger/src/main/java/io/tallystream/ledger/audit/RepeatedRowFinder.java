@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.function.LongFunction;
 
 /**
  * Finds, for one page of a scan, the rejects that the store holds again at a later position. A scan
@@ -34,9 +33,13 @@ final class RepeatedRowFinder {
     }
   }
 
+  interface ItemLister {
+    List<StoredAuditItem> listItems(long batch) throws IOException;
+  }
+
   private final AuditStore store;
   private final RepeatedEntryIndex repeats;
-  private final LongFunction<List<StoredAuditItem>> itemsByBatch;
+  private final ItemLister itemsByBatch;
 
   /** The repeated entries in the items of {@link #loadedBatch}. */
   private final Map<EntryKey, Occurrence> lastOccurrences = new HashMap<>();
@@ -44,10 +47,7 @@ final class RepeatedRowFinder {
   private long loadedBatch;
 
   /** {@code itemsByBatch} returns the items of a batch that the scan reads. */
-  RepeatedRowFinder(
-      AuditStore store,
-      RepeatedEntryIndex repeats,
-      LongFunction<List<StoredAuditItem>> itemsByBatch) {
+  RepeatedRowFinder(AuditStore store, RepeatedEntryIndex repeats, ItemLister itemsByBatch) {
     this.store = store;
     this.repeats = repeats;
     this.itemsByBatch = itemsByBatch;
@@ -79,7 +79,7 @@ final class RepeatedRowFinder {
 
   private void loadBatch(long batch) throws IOException {
     lastOccurrences.clear();
-    List<StoredAuditItem> items = itemsByBatch.apply(batch);
+    List<StoredAuditItem> items = itemsByBatch.listItems(batch);
     for (int itemIndex = 0; itemIndex < items.size(); itemIndex++) {
       List<PartitionRows> entries = store.readRejectEntries(items.get(itemIndex));
       for (int entryIndex = 0; entryIndex < entries.size(); entryIndex++) {

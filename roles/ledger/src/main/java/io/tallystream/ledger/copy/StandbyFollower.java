@@ -1,6 +1,5 @@
 package io.tallystream.ledger.copy;
 
-import java.util.Objects;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.sink.Commit;
 import io.tallystream.api.sink.CommitSummary;
@@ -25,6 +24,7 @@ import io.tallystream.runtime.Metrics;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;

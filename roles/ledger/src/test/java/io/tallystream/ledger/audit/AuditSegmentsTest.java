@@ -2,7 +2,6 @@ package io.tallystream.ledger.audit;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
@@ -18,6 +17,7 @@ import io.tallystream.protocol.proto.AuditPosition;
 import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.AuditTruncation;
 import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.proto.StoredAuditItem;
 import io.tallystream.protocol.proto.TimelineBranch;
 import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.proto.TimelineSnapshot;
@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An audit store whose heap can index only a tenth of its batches. */
@@ -47,6 +49,7 @@ class AuditSegmentsTest {
   private FileSystemDisk disk;
   private long openCount;
   private int rejectInterval = 50;
+  private int featureLevel = 5;
 
   @BeforeEach
   void openDisk() throws IOException {
@@ -83,21 +86,96 @@ class AuditSegmentsTest {
     }
   }
 
-  /** Expected to fail; see the known issues in README.md. */
   @Test
   void retainsEveryBatchIfEachHasARejectedRecord() throws IOException {
     rejectInterval = 1;
     writeBatches(Long.MAX_VALUE);
-
     try (AuditStore store = openStore(0, Long.MAX_VALUE)) {
-      assumeTrue(
-          store.getFirstBatch() == 0,
-          "failed as expected: the heap limit advanced firstBatch to " + store.getFirstBatch());
+      assertThat(store.getFirstBatch()).isZero();
+      assertThat(readItems(store)).isEqualTo(listItems(1, BATCH_COUNT));
+    }
+    try (IndexLog log = openIndexLog()) {
+      assertThat(
+              readIndex(log).getAddedItemsList().stream().map(StoredAuditItem::getBatch).distinct())
+          .hasSizeLessThan(BATCH_COUNT / 10);
     }
   }
 
   @Test
-  void truncatesWithinASegment() throws IOException {
+  void storesNoRejectSegmentBelowFeatureLevel5() throws IOException {
+    rejectInterval = 1;
+    featureLevel = 4;
+    writeBatches(Long.MAX_VALUE);
+    try (IndexLog log = openIndexLog()) {
+      assertThat(readIndex(log).getRejectSegmentsList()).isEmpty();
+    }
+  }
+
+  /** Store 1 has no heap limit, and so keeps every reject in its heap. */
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MAX_VALUE, 20_000})
+  void rejectSegmentsChangeNoAnswerWhileRejectsAreCarried(long retentionBytes) throws IOException {
+    rejectInterval = 1;
+    Random random = new Random(1);
+    for (long endBatch = 500; endBatch <= BATCH_COUNT; endBatch += 500) {
+      try (AuditStore store = openStore(0, retentionBytes);
+          AuditStore expected = openStore(1, retentionBytes)) {
+        store.limitIndexToHeap(4L * 330 * 1_000, 1);
+        for (long batch = endBatch - 500 + BATCHES_PER_PAGE;
+            batch <= endBatch;
+            batch += BATCHES_PER_PAGE) {
+          List<AuditItem> items = listItems(batch - BATCHES_PER_PAGE + 1, batch);
+          AuditBatchRange.Builder replaced =
+              AuditBatchRange.newBuilder().setFirstBatch(expected.findRejectBatch(1));
+          for (long source = replaced.getFirstBatch();
+              source != 0 && source < batch / 8;
+              source = expected.findRejectBatch(source + 1)) {
+            replaced.setLastBatch(source).addRejectHashes(expected.hashRejects(source));
+          }
+          if (replaced.getLastBatch() > 0 && random.nextInt(4) == 0) {
+            AuditItem.Builder carried =
+                AuditItem.newBuilder().setBatch(batch).setKind(AuditItem.Kind.CARRIED_REJECTS);
+            int index = items.size() - 2; // Before the checkpoint and the summary.
+            items.add(index, carried.clone().setReplacedBatches(replaced).build());
+            items.add(index, carried.setPayload(ByteString.copyFromUtf8("carried")).build());
+          }
+          for (AuditStore target : List.of(store, expected)) {
+            target.appendPage(
+                AuditPage.newBuilder()
+                    .setStart(target.getPosition())
+                    .setEnd(AuditPosition.newBuilder().setBatch(batch))
+                    .setCarriedBatch(batch)
+                    .addAllItems(items)
+                    .build());
+          }
+        }
+        assertThat(readItems(store)).isEqualTo(readItems(expected));
+        for (long batch = 0; batch <= endBatch + 1; batch++) {
+          assertThat(describeRejects(store, batch)).isEqualTo(describeRejects(expected, batch));
+        }
+      }
+    }
+    try (IndexLog log = openIndexLog()) {
+      assertThat(readIndex(log).getRejectSegmentsList()).isNotEmpty();
+    }
+  }
+
+  private static List<Object> describeRejects(AuditStore store, long batch) throws IOException {
+    AuditPage page = store.readPage(AuditPosition.newBuilder().setBatch(batch).build(), 0);
+    return List.of(
+        store.findRejectBatch(batch),
+        store.sumRejectBytes(batch),
+        store.hashRejects(batch),
+        store.areRejectsCarried(batch),
+        store.listRejectItems(batch, true, true).size(),
+        page.getFirstRejectBatch(),
+        page.getRejectHash());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 50})
+  void truncatesWithinASegment(int batchesPerReject) throws IOException {
+    rejectInterval = batchesPerReject;
     writeBatches(Long.MAX_VALUE);
     try (AuditStore store = openStore(0, Long.MAX_VALUE)) {
       store.truncateBatches(
@@ -114,15 +192,18 @@ class AuditSegmentsTest {
     }
   }
 
-  @Test
-  void repairsAnItemOfASegment() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"50, final-rows, FINAL_ROWS", "1, rejects, REJECTS"})
+  void repairsAnItemOfASegment(int batchesPerReject, String logName, String kind)
+      throws IOException {
+    rejectInterval = batchesPerReject;
     writeBatches(Long.MAX_VALUE);
     for (String name : disk.listFiles()) {
-      if (name.contains("final-rows")) {
+      if (name.contains(logName)) {
         Path file = directory.resolve(name);
         Files.writeString(
             file,
-            Files.readString(file, ISO_8859_1).replace("FINAL_ROWS 70;", "FINAL_ROWS 71;"),
+            Files.readString(file, ISO_8859_1).replace(kind + " 70;", kind + " 71;"),
             ISO_8859_1);
       }
     }
@@ -134,7 +215,7 @@ class AuditSegmentsTest {
           .handleRepair(
               "peer",
               requests.get(0).toBuilder()
-                  .setPayload(ByteString.copyFromUtf8("FINAL_ROWS 70;"))
+                  .setPayload(ByteString.copyFromUtf8(kind + " 70;"))
                   .build(),
               holders -> false);
     }
@@ -250,8 +331,13 @@ class AuditSegmentsTest {
   }
 
   private AuditStore openStore(int shardIndex, long retentionBytes) throws IOException {
-    return AuditStore.openStore(
-        new StoreContext(disk, new Metrics(), 16 << 10, ++openCount), shardIndex, retentionBytes);
+    AuditStore store =
+        AuditStore.openStore(
+            new StoreContext(disk, new Metrics(), 16 << 10, ++openCount),
+            shardIndex,
+            retentionBytes);
+    store.setFeatureLevel(() -> featureLevel);
+    return store;
   }
 
   private void writeBatches(long retentionBytes) throws IOException {
