@@ -19,6 +19,7 @@ import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.ThrottledWarning;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
@@ -61,6 +62,8 @@ public final class RaftMetadataLog implements MetadataLog {
   private final PeerMonitor peerMonitor;
   private final LogOriginTracker origins;
   private final CopyDetector copies;
+  private final ThrottledWarning replacedProcessWarning;
+  private final Map<String, PeerProcessTracker> processesByPeer = new LinkedHashMap<>();
   private final RepeatFilter repeats = new RepeatFilter();
   private final Set<String> peersAwaitingBarrier = new HashSet<>();
 
@@ -108,6 +111,8 @@ public final class RaftMetadataLog implements MetadataLog {
     gate = new RestartGate(group, environment.getRandom());
     peerMonitor = new PeerMonitor(group);
     origins = new LogOriginTracker(group);
+    replacedProcessWarning = new ThrottledWarning(LOGGER, loop);
+    group.listPeerNames().forEach(name -> processesByPeer.put(name, new PeerProcessTracker()));
     copies = new CopyDetector(environment);
   }
 
@@ -341,13 +346,17 @@ public final class RaftMetadataLog implements MetadataLog {
     getGuard()
         .listProbeTargets()
         .forEach(name -> probesByPeer.putIfAbsent(name, RaftProbe.getDefaultInstance()));
-    probesByPeer.forEach(
-        (name, probe) ->
-            sendMessage(
-                name,
-                createMessage()
-                    .setProbe(probe.toBuilder().setMark(getGuard().getCommittedMark()))
-                    .build()));
+    probesByPeer.forEach((name, probe) -> sendProbe(name, probe.toBuilder()));
+    processesByPeer.forEach(
+        (name, processes) ->
+            processes
+                .findProbeNonce()
+                .ifPresent(nonce -> sendProbe(name, RaftProbe.newBuilder().setNonce(nonce))));
+  }
+
+  private void sendProbe(String peerName, RaftProbe.Builder probe) {
+    sendMessage(
+        peerName, createMessage().setProbe(probe.setMark(getGuard().getCommittedMark())).build());
   }
 
   /** A member whose Raft loop is blocked for a whole timeout stops its pings and pongs. */
@@ -381,6 +390,10 @@ public final class RaftMetadataLog implements MetadataLog {
         throw new MalformedDataException("the sender is not another coordinator");
       }
       RaftCodec.checkMessage(message);
+      if (!Objects.requireNonNull(processesByPeer.get(sender)).admitMessage(message)) {
+        handleReplacedProcess(sender, message);
+        return;
+      }
       origins.recordMessage(sender, message);
       if (!getGuard().admitMessage(sender, message)) {
         return;
@@ -405,6 +418,19 @@ public final class RaftMetadataLog implements MetadataLog {
           earliestCandidacyMillis =
               loop.getMonotonicMillis() + DEPOSED_TIMEOUT_COUNT * group.leaderTimeoutMillis();
       default -> forwardToReplica(sender, message);
+    }
+  }
+
+  /**
+   * Answers only probes, from which a process of an abandoned timeline learns that it must exit.
+   */
+  private void handleReplacedProcess(String sender, RaftMessage message) {
+    replacedProcessWarning.logWarning(
+        () ->
+            "Ignoring a process of %s that a later one has replaced; if it still runs, stop it, or restart it if it is the only one"
+                .formatted(sender));
+    if (message.hasProbe()) {
+      sendProbeResponse(sender, message, false, view.lastEntry());
     }
   }
 

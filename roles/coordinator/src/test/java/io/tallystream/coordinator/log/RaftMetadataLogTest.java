@@ -4,7 +4,10 @@ import static io.tallystream.coordinator.log.SimulatedGroup.LEADER_TIMEOUT_MILLI
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.RaftMessage;
 import io.tallystream.simulation.runtime.InjectedIoException;
+import io.tallystream.simulation.runtime.MessageFaults.Message;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +51,52 @@ class RaftMetadataLogTest {
     group.waitForConvergence();
     assertThat(group.getMember(oldLeader).isLeading()).isFalse();
     assertThat(group.getStatus(oldLeader).leader()).contains(group.getLeader().getName());
+  }
+
+  @Test
+  void ignoresAProcessThatReturnsAfterItsReplacement() {
+    SimulatedGroup group = SimulatedGroup.startGroup(4, 3);
+    SimulatedHost replaced = group.listFollowers().get(0);
+    List<Message> sentMessages = new ArrayList<>();
+    group.messageFaults.addSendListener(
+        message -> {
+          if (message.sender().equals(replaced.getName())
+              && message.envelope().getRaft().hasPong()) {
+            sentMessages.add(message);
+          }
+        });
+    group.waitForCommits(20);
+    long replacedNonce = sentMessages.get(0).envelope().getRaft().getStartNonce();
+    replaced.killProcess();
+    replaced.restartProcess();
+    group.waitForConvergence();
+    group.waitForCommits(20);
+
+    long epoch = group.checker.getHighestEpoch();
+    RaftMessage voteRequest =
+        RaftMessage.newBuilder()
+            .setStartNonce(replacedNonce)
+            .setTerm((int) epoch + 5)
+            .setVoteRequest(Positions.createPosition((int) epoch, 1))
+            .build();
+    group.getLeader().killProcess();
+    SimulatedHost survivor =
+        group.hosts.stream()
+            .filter(host -> host.isRunning() && !host.equals(replaced))
+            .findFirst()
+            .orElseThrow();
+    replaced.setPaused(true);
+    group.simulator.runFor(2 * LEADER_TIMEOUT_MILLIS);
+    group.messageFaults.deliverMessage(
+        new Message(
+            replaced.getName(),
+            survivor.getName(),
+            Envelope.newBuilder().setRaft(voteRequest).build()));
+    group.simulator.runFor(LEADER_TIMEOUT_MILLIS);
+
+    assertThat((long) group.getStatus(survivor).term()).isLessThan(voteRequest.getTerm());
+    replaced.setPaused(false);
+    group.waitForCommits(20);
   }
 
   @Test

@@ -19,12 +19,15 @@ import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.LedgerProcess;
 import io.tallystream.protocol.proto.LedgerProcessClaim;
 import io.tallystream.protocol.proto.MetadataEntry;
+import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.proto.ShardPrimary;
 import io.tallystream.protocol.proto.ShardStatus;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +48,7 @@ public final class ShardRegistry {
 
   private final LeaderContext context;
   private final ForkDetector forks;
+  private final Supplier<Optional<SchemaVersion>> schemas;
   private final WorkerRegistry workers;
   private final ShardTable shards;
   private final BackgroundBudget budget;
@@ -63,7 +67,12 @@ public final class ShardRegistry {
   private final LedgerLinks links = new LedgerLinks();
   private long lastFenceMillis = Long.MIN_VALUE / 2;
 
-  public ShardRegistry(LeaderContext context, ClusterState state, ForkDetector forks) {
+  public ShardRegistry(
+      LeaderContext context,
+      ClusterState state,
+      ForkDetector forks,
+      Supplier<Optional<SchemaVersion>> schemas) {
+    this.schemas = schemas;
     this.context = context;
     this.forks = forks;
     workers = state.workers;
@@ -313,7 +322,7 @@ public final class ShardRegistry {
             .setLoggedProcess(getLoggedProcess(shard.name))
             .setLoggedBatch(context.metadata.getIntentBatch())
             .setRequestNumber(shards.takeRequestNumber());
-    context.metadata.getJobRegistry().findSchemas().ifPresent(fence::setSchemas);
+    schemas.get().ifPresent(fence::setSchemas);
     shardAlarms.findConflict(shard.index).ifPresent(fence::setPublishedConflict);
     TimelineComparison comparison = forks.getComparison();
     // Without the nonce, a fence only asks for a status.

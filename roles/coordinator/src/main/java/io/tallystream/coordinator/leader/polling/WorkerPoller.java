@@ -181,7 +181,6 @@ public final class WorkerPoller {
   private WorkerPoll.Builder startPoll(WorkerView worker) {
     worker.recordPoll(++pollNumber, context.getMonotonicMillis());
     WorkerPoll.Builder poll = context.outbox.takePoll(worker.name);
-    context.metadata.getJobRegistry().findSchemas().ifPresent(poll::setSchemas);
     sources.forEach(source -> source.addToPoll(worker, poll));
     return poll.setEpoch(context.epoch)
         .setPollNumber(pollNumber)

@@ -9,6 +9,7 @@ import io.tallystream.protocol.proto.LogCopyRequest;
 import io.tallystream.protocol.proto.LogCopyResponse;
 import io.tallystream.protocol.proto.LogCopyStatus;
 import io.tallystream.protocol.proto.LogPage;
+import io.tallystream.protocol.proto.LogPosition;
 import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
@@ -17,6 +18,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,14 +55,22 @@ public final class LogCopier {
    * Returns whether the copy on each of {@code nodeNames} has synced the intent of {@code batch}.
    */
   public boolean hasCopiedIntent(Stream<String> nodeNames, long batch) {
+    return haveAllReached(nodeNames, end -> end.getIntentMark().getBatch() >= batch);
+  }
+
+  /**
+   * Returns whether the copy on each of {@code nodeNames} has synced {@code entryCount} entries.
+   */
+  public boolean hasCopiedEntries(Stream<String> nodeNames, long entryCount) {
+    return haveAllReached(nodeNames, end -> end.getTotalEntryCount() >= entryCount);
+  }
+
+  private boolean haveAllReached(Stream<String> nodeNames, Predicate<LogPosition> condition) {
     Map<String, LogCopyStatus> statuses = getStatuses();
     TimelineView logTimeline = new TimelineView(context.metadata);
     return nodeNames
         .map(name -> statuses.getOrDefault(name, LogCopyStatus.getDefaultInstance()).getEnd())
-        .allMatch(
-            end ->
-                end.getIntentMark().getBatch() >= batch
-                    && logTimeline.containsEntry(end.getMark()));
+        .allMatch(end -> condition.test(end) && logTimeline.containsEntry(end.getMark()));
   }
 
   /** Returns the latest status of each ledger node that answers. */

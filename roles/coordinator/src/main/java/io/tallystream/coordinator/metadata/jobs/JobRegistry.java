@@ -13,6 +13,7 @@ import io.tallystream.protocol.proto.LookupTableState;
 import io.tallystream.protocol.proto.SchemaVersion;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -26,6 +27,10 @@ import java.util.TreeMap;
 public final class JobRegistry {
   private final SortedMap<String, ByteString> jarsByHash = new TreeMap<>();
   private final NavigableMap<String, LookupTableState> tablesByName = new TreeMap<>();
+
+  /** The schema that each change has replaced, by the change's batch. Not in snapshots. */
+  private final NavigableMap<Long, SchemaVersion> replacedSchemasByBatch = new TreeMap<>();
+
   private JobVersion version = JobVersion.getDefaultInstance();
   private SchemaVersion schemas = SchemaVersion.getDefaultInstance();
   private long firstBatch = 1;
@@ -39,6 +44,15 @@ public final class JobRegistry {
   /** Returns the fields of {@link #getVersion}, unless they are those of the configured job. */
   public Optional<SchemaVersion> findSchemas() {
     return schemas.getNumber() == 0 ? Optional.empty() : Optional.of(schemas);
+  }
+
+  /**
+   * Returns the schema of {@code batch}. It can be a later one if the next change precedes the
+   * snapshot from which this registry was read.
+   */
+  public SchemaVersion getSchemas(long batch) {
+    Map.Entry<Long, SchemaVersion> nextChange = replacedSchemasByBatch.higherEntry(batch);
+    return nextChange == null ? schemas : nextChange.getValue();
   }
 
   /** Returns the first batch that {@link #getVersion} processes. */
@@ -127,7 +141,13 @@ public final class JobRegistry {
     }
     tablesByName.replaceAll((name, table) -> table.toBuilder().clearNextChunkIndex().build());
     version = next;
-    schemas = upgrade.hasSchemas() ? upgrade.getSchemas() : schemas;
+    if (upgrade.hasSchemas()) {
+      // A replan also replaces the version of the later batches.
+      SchemaVersion replaced = getSchemas(batch - 1);
+      replacedSchemasByBatch.tailMap(batch).clear();
+      replacedSchemasByBatch.put(batch, replaced);
+      schemas = upgrade.getSchemas();
+    }
     firstBatch = batch;
     if (upgrade.getClosesPeriod()) {
       periodCloseBatch = batch;

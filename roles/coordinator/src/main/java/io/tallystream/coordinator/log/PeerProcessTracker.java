@@ -1,0 +1,62 @@
+package io.tallystream.coordinator.log;
+
+import io.tallystream.protocol.proto.RaftLogOrigin;
+import io.tallystream.protocol.proto.RaftMessage;
+import java.util.LinkedHashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the processes of one peer that a later process has replaced. Such a process has passed its
+ * {@link RestartGate} long ago, and knows nothing of its successor's votes and entries.
+ *
+ * <p>Start nonces have no order, and messages can be delayed. So a starting process replaces the
+ * others only once it has answered a probe that was sent after they were seen.
+ */
+final class PeerProcessTracker {
+  private static final int MAX_NONCE_COUNT = 1_000;
+
+  private record Challenge(long probeNonce, long startNonce, Set<Long> earlierNonces) {}
+
+  private final Set<Long> admittedNonces = new LinkedHashSet<>();
+  private final Set<Long> replacedNonces = new LinkedHashSet<>();
+  private @Nullable Challenge challenge;
+  private long challengeCount;
+
+  /** Returns false if the process that sent {@code message} has been replaced. */
+  boolean admitMessage(RaftMessage message) {
+    long startNonce = message.getStartNonce();
+    if (replacedNonces.contains(startNonce)) {
+      return false;
+    }
+    addNonce(admittedNonces, startNonce);
+    Challenge pending = challenge;
+    if (pending != null && message.getProbeResponse().getNonce() == pending.probeNonce()) {
+      challenge = null;
+      if (startNonce == pending.startNonce()) {
+        admittedNonces.removeAll(pending.earlierNonces());
+        pending.earlierNonces().forEach(nonce -> addNonce(replacedNonces, nonce));
+      }
+    } else if (admittedNonces.size() > 1
+        // An unknown process that is already verified may be the earlier one.
+        && message.getLogOrigin() != RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED
+        && (pending == null || pending.startNonce() != startNonce)) {
+      Set<Long> earlierNonces = new LinkedHashSet<>(admittedNonces);
+      earlierNonces.remove(startNonce);
+      challenge = new Challenge(++challengeCount, startNonce, earlierNonces);
+    }
+    return true;
+  }
+
+  /** Returns the nonce of the probe that the peer should receive now, if any. */
+  OptionalLong findProbeNonce() {
+    return challenge == null ? OptionalLong.empty() : OptionalLong.of(challenge.probeNonce());
+  }
+
+  private static void addNonce(Set<Long> nonces, long nonce) {
+    if (nonces.add(nonce) && nonces.size() > MAX_NONCE_COUNT) {
+      nonces.remove(nonces.iterator().next());
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.tallystream.coordinator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallystream.protocol.proto.RaftLogOrigin;
+import io.tallystream.protocol.proto.RaftMessage;
+import io.tallystream.protocol.proto.RaftProbeResponse;
+import org.junit.jupiter.api.Test;
+
+class PeerProcessTrackerTest {
+  private static final long EARLIER_NONCE = 11;
+  private static final long LATER_NONCE = 12;
+
+  private final PeerProcessTracker tracker = new PeerProcessTracker();
+
+  @Test
+  void refusesEarlierProcessOnceTheLaterOneHasAnswered() {
+    deliverMessage(EARLIER_NONCE);
+    assertThat(tracker.findProbeNonce()).isEmpty();
+    deliverMessage(LATER_NONCE);
+    answerProbe(LATER_NONCE, tracker.findProbeNonce().orElseThrow());
+
+    assertThat(deliverMessage(EARLIER_NONCE)).isFalse();
+    assertThat(deliverMessage(LATER_NONCE)).isTrue();
+    assertThat(tracker.findProbeNonce()).isEmpty();
+  }
+
+  @Test
+  void delayedMessagesOfAnEarlierProcessReplaceNothing() {
+    deliverMessage(LATER_NONCE);
+    deliverMessage(EARLIER_NONCE);
+    long probeNonce = tracker.findProbeNonce().orElseThrow();
+    answerProbe(EARLIER_NONCE, probeNonce + 1);
+    answerProbe(LATER_NONCE, probeNonce);
+
+    assertThat(deliverMessage(LATER_NONCE)).isTrue();
+  }
+
+  @Test
+  void unknownVerifiedProcessReplacesNothing() {
+    deliverMessage(LATER_NONCE);
+    tracker.admitMessage(
+        RaftMessage.newBuilder()
+            .setStartNonce(EARLIER_NONCE)
+            .setLogOrigin(RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED)
+            .build());
+
+    assertThat(tracker.findProbeNonce()).isEmpty();
+  }
+
+  private boolean deliverMessage(long startNonce) {
+    return tracker.admitMessage(RaftMessage.newBuilder().setStartNonce(startNonce).build());
+  }
+
+  private void answerProbe(long startNonce, long probeNonce) {
+    tracker.admitMessage(
+        RaftMessage.newBuilder()
+            .setStartNonce(startNonce)
+            .setProbeResponse(RaftProbeResponse.newBuilder().setNonce(probeNonce))
+            .build());
+  }
+}
