@@ -399,7 +399,7 @@ class TallyClient:
         self.lock = threading.Lock()
         self.sequence_lock = threading.Lock()
         self.unfinished_batches_by_thread: dict[int, NumberedBatch] = {}
-        self.stream_id = secrets.randbits(63)
+        self.stream_id = secrets.randbits(62)  # Below the range of corrections.
         self.next_sequence = 0
         self.pending_sends: dict[int, tuple[int, float]] = {}
         self.acknowledged_record_count = self.refused_record_count = 0

@@ -151,6 +151,19 @@ public final class CorrectionIds {
     return sets;
   }
 
+  /**
+   * Returns the streams that the corrections of a stream's rejects can have, apart from the bits of
+   * {@link #MISSED_WINDOW_MASK}.
+   */
+  public static long[] listCorrectionStreams(long streamId) {
+    return new long[] {
+      toStreamId(hashStream(streamId, VERSION_1_KIND)),
+      toStreamId(hashStream(streamId, REUSED_ID_KIND)),
+      toStreamId(hashStream(streamId, VERSION_2_KIND)),
+      toStreamId(hashStream(streamId, PARTLY_COUNTED_KIND))
+    };
+  }
+
   /** Returns the id for the correction of an accepted record. */
   public static CorrectionId deriveId(long streamId, long sequence, int planVersion) {
     if (planVersion == 0) {

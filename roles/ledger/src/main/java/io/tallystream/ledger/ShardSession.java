@@ -18,7 +18,9 @@ import io.tallystream.ledger.read.OldestReadableVersion;
 import io.tallystream.ledger.read.QueryExecutor;
 import io.tallystream.ledger.store.StorageTasks;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.SiteReserve;
 import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.AuditRepair;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.Fence;
@@ -274,8 +276,11 @@ final class ShardSession {
     if (siteCount > computeMaxSiteCount() / 2) {
       status.setExcessiveSiteCount(siteCount);
     }
-    if (siteCount > computeMaxSiteCount() && status.hasRefusedSites()) {
-      status.setRefusedSites(status.getRefusedSites().toBuilder().setRefusesNewSites(true));
+    if (siteCount > computeMaxSiteCount() / 2 && status.hasRefusedSites()) {
+      status.setRefusedSites(
+          status.getRefusedSites().toBuilder()
+              .setRefusesNewSites(siteCount > computeMaxSiteCount())
+              .setHasSiteReserve(hasSiteReserve(siteCount)));
     }
     context.node().router().addToStatus(status);
   }
@@ -284,6 +289,14 @@ final class ShardSession {
   private long computeMaxSiteCount() {
     return context.node().environment().getMaxHeapBytes()
         / (2 * HEAP_BYTES_PER_SITE * context.node().getMaxStoredShardCount());
+  }
+
+  /** Returns whether two thirds of the heap also hold a burst of new sites from every worker. */
+  private boolean hasSiteReserve(long siteCount) {
+    NodeContext node = context.node();
+    long burstCount = SiteReserve.SITES_PER_HOUR * node.cluster().getNodes(Role.WORKER).size();
+    return node.environment().getFeatureLevel().getActiveLevel() >= SiteReserve.FEATURE_LEVEL
+        && siteCount + burstCount <= computeMaxSiteCount() / 3 * 4;
   }
 
   private void handlePublished() {

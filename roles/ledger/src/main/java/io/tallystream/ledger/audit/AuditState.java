@@ -78,6 +78,7 @@ final class AuditState {
   private final RecordIdSet reversedIds = new RecordIdSet();
   private StreamDictionary dictionary;
   private @Nullable Set<StreamKey> sharedCorrectionStreams;
+  private @Nullable DerivedStreams derivedStreams;
   private long sharedStreamsBatch;
   private long batch;
   private long processedCount;
@@ -298,6 +299,7 @@ final class AuditState {
   /** Advances to the next batch, and replaces the rows of {@code runs} with its accepted runs. */
   void applySummary(BatchSummary summary, Columns runs) {
     runs.clear();
+    derivedStreams = null;
     summaryBytesSinceCheckpoint += summary.getSerializedSize();
     ByteReader input = new ByteReader(ByteStrings.toSlice(summary.getCompactedRuns()));
     if (input.getRemaining() > 0 && input.peekByte() == PACKING_MARKER) {
@@ -394,14 +396,15 @@ final class AuditState {
   int listGaps(int position, int maxRowCount, Columns gaps) {
     int segmentCount = packed.getSegmentCount();
     if (position < segmentCount) {
-      return packed.listGaps(position, maxRowCount, this::findRecentStream, gaps);
+      return packed.listGaps(
+          position, maxRowCount, this::findRecentStream, this::isDerivedStream, gaps);
     }
     for (int streamIndex = position - segmentCount; streamIndex < streams.size(); streamIndex++) {
       if (gaps.getRowCount() >= maxRowCount) {
         return segmentCount + streamIndex;
       }
       StreamCoverage stream = streams.get(streamIndex);
-      if (CorrectionIds.isCorrectionStream(stream.streamId)) {
+      if (isDerivedStream(stream.siteId, stream.streamId)) {
         continue;
       }
       List<IntervalSet.Interval> intervals = packed.listOuterIntervals(stream);
@@ -412,6 +415,13 @@ final class AuditState {
       }
     }
     return 0;
+  }
+
+  private boolean isDerivedStream(long siteId, long streamId) {
+    if (derivedStreams == null) {
+      derivedStreams = new DerivedStreams(streams, packed);
+    }
+    return derivedStreams.isDerived(siteId, siteRows.get(siteId ^ hashSalt), streamId);
   }
 
   private Optional<StreamCoverage> findRecentStream(long siteId, long streamId) {

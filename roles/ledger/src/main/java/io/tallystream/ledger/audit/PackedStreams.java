@@ -6,15 +6,17 @@ import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.ByteWriter;
 import io.tallystream.api.data.Columns;
-import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.PackedIdSet;
 import io.tallystream.protocol.RunList;
+import io.tallystream.protocol.StreamKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 
 /**
  * The accepted sequences that have left an {@link AuditState}'s dictionary. An encoded segment is
@@ -32,6 +34,10 @@ final class PackedStreams {
 
   RunList listRuns(int segment) {
     return ids.listRuns(segment);
+  }
+
+  void visitStreams(long siteId, Consumer<StreamKey> visitor) {
+    ids.visitStreams(siteId, visitor);
   }
 
   long getByteCount() {
@@ -74,13 +80,14 @@ final class PackedStreams {
 
   /**
    * Appends the gaps between packed intervals, without the sequences of {@code recentStreams} (by
-   * site and stream id), in one or more segments from {@code firstSegment} on. Returns the index
-   * after the last of them.
+   * site and stream id), in one or more segments from {@code firstSegment} on. It skips streams for
+   * which {@code isDerived} holds. Returns the index after the last of them.
    */
   int listGaps(
       int firstSegment,
       int maxRowCount,
       BiFunction<Long, Long, Optional<StreamCoverage>> recentStreams,
+      BiPredicate<Long, Long> isDerived,
       Columns gaps) {
     int end = Math.min(getSegmentCount(), firstSegment + MAX_SEGMENTS_PER_PAGE);
     RunList previous = firstSegment == 0 ? new RunList() : ids.listRuns(firstSegment - 1);
@@ -95,7 +102,7 @@ final class PackedStreams {
             && previous.getSiteId(previousIndex) == siteId
             && previous.getStreamId(previousIndex) == streamId) {
           long next = previous.getFirstSequence(previousIndex) + previous.getCount(previousIndex);
-          if (next < runs.getFirstSequence(index) && !CorrectionIds.isCorrectionStream(streamId)) {
+          if (next < runs.getFirstSequence(index) && !isDerived.test(siteId, streamId)) {
             IntervalSet.Interval gap =
                 new IntervalSet.Interval(next - 1, runs.getFirstSequence(index) - 1);
             for (IntervalSet.Interval part :

@@ -23,10 +23,27 @@ public final class AdmissionState {
   private record LimitedSite(String reason, long deferralMillis) {}
 
   private final Map<Long, LimitedSite> limitedSites = new LinkedHashMap<>();
+  private final CorrectionAllowance correctionAllowance = new CorrectionAllowance();
   private long newIntervalsPerHour;
+  private boolean hasSiteReserve;
 
   public void handlePoll(WorkerPoll poll) {
     newIntervalsPerHour = poll.getNewIntervalsPerHour();
+    if (poll.hasOpenRejectCount()) {
+      correctionAllowance.setOpenRejectCount(poll.getOpenRejectCount());
+    }
+    if (poll.hasRefusedSites()) {
+      hasSiteReserve = poll.getRefusedSites().getHasSiteReserve();
+    }
+  }
+
+  public CorrectionAllowance getCorrectionAllowance() {
+    return correctionAllowance;
+  }
+
+  /** Returns whether a ledger that refuses new sites still has room for a few. */
+  public boolean hasSiteReserve() {
+    return hasSiteReserve;
   }
 
   /** Returns the streams and gaps per hour that all sites may open here, or 0 for no limit. */

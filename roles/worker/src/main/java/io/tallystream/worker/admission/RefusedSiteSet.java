@@ -5,6 +5,8 @@ import io.tallystream.protocol.ResendCost;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.RefusedSites;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /** The sites that wait for reject budget or for their resends, as the leader last reported them. */
@@ -12,6 +14,10 @@ public final class RefusedSiteSet {
   /** The credit per second while no batch is planned: about a quarter of what a worker compares. */
   private static final long OUTAGE_CREDIT = 1 << 18;
 
+  /** The corrections of a refused site, and the cluster's open rejects at the first of them. */
+  private record Corrections(long initialRejectCount, long recordCount) {}
+
+  private final Map<Long, Corrections> correctionsBySite = new HashMap<>();
   private final LongSupplier clock;
   private final long creditTimeoutMillis;
   private long[] siteIds = new long[0];
@@ -21,6 +27,7 @@ public final class RefusedSiteSet {
   private long creditExpiryMillis;
   private boolean refusesNewSites;
   private long hash;
+  private long openRejectCount;
 
   /** {@code clock} returns monotonic milliseconds. */
   public RefusedSiteSet(LongSupplier clock, long batchIntervalMillis) {
@@ -39,6 +46,11 @@ public final class RefusedSiteSet {
     }
     refusesNewSites = sites.getRefusesNewSites();
     hash = newHash;
+    correctionsBySite.keySet().removeIf(siteId -> !isRefused(siteId));
+  }
+
+  public void setOpenRejectCount(long count) {
+    openRejectCount = count;
   }
 
   /** Returns whether only the sites that the ledger already counts may send. */
@@ -69,10 +81,33 @@ public final class RefusedSiteSet {
     if (Arrays.binarySearch(resendingSiteIds, siteId) >= 0) {
       resendCredit -= ResendCost.computeCost(1, recordCount);
     }
+    // A refused site gets only corrections admitted.
+    if (openRejectCount > 0 && isRefused(siteId)) {
+      correctionsBySite.merge(
+          siteId,
+          new Corrections(openRejectCount, recordCount),
+          (earlier, added) ->
+              new Corrections(
+                  earlier.initialRejectCount(), earlier.recordCount() + added.recordCount()));
+    }
   }
 
-  /** A correction is never refused, because it frees budget. */
+  /**
+   * Corrections free budget, so they are admitted. A real one adds no open reject, so streams with
+   * their tag are refused once both their records and the open rejects exceed twice the initial
+   * count.
+   */
   public boolean refusesStream(long siteId, long streamId) {
-    return Arrays.binarySearch(siteIds, siteId) >= 0 && !CorrectionIds.isCorrectionStream(streamId);
+    if (!isRefused(siteId)) {
+      return false;
+    }
+    Corrections sent = correctionsBySite.get(siteId);
+    return !CorrectionIds.isCorrectionStream(streamId)
+        || (sent != null
+            && Math.min(sent.recordCount(), openRejectCount) > 2 * sent.initialRejectCount());
+  }
+
+  private boolean isRefused(long siteId) {
+    return Arrays.binarySearch(siteIds, siteId) >= 0;
   }
 }

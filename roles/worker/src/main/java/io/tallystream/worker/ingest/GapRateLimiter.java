@@ -3,7 +3,9 @@ package io.tallystream.worker.ingest;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.IntervalSet.Interval;
+import io.tallystream.protocol.SiteReserve;
 import io.tallystream.worker.admission.AdmissionState;
+import io.tallystream.worker.admission.CorrectionAllowance;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,11 +24,12 @@ import org.jspecify.annotations.Nullable;
  * the end of a frame at 2^63-1 does not overflow.
  *
  * <p>Corrections have the gaps of the rejects that they replace, which their sender cannot avoid.
- * They take tokens only while the cluster is at its limit.
+ * They take tokens only beyond their {@link CorrectionAllowance}, or while the cluster is at its
+ * limit.
  *
  * <p>While the cluster is at its limit, sites that are new to this receiver also share a bucket, so
  * that a sender cannot escape the limit with new site ids. While the ledger has no room for more
- * sites, only those that it confirms are admitted.
+ * sites, only those that it confirms are admitted, and a few single ones from its reserve.
  */
 final class GapRateLimiter {
   private record StreamKey(long siteId, long streamId) implements Comparable<StreamKey> {
@@ -133,6 +136,7 @@ final class GapRateLimiter {
   /** The sites that have continued a stream, which a flood of other site ids does not evict. */
   private final Map<Long, Boolean> continuingSites = new LinkedHashMap<>();
 
+  private double reserveRefillMillis = Double.NEGATIVE_INFINITY;
   private int lowerAdditionCount;
   private long continuationCount;
 
@@ -176,22 +180,31 @@ final class GapRateLimiter {
           .addInterval(frame.firstSequence() - 1, frame.getLastSequence());
     }
     Map<Long, Long> newIntervalCountsBySite = new LinkedHashMap<>();
+    Map<Long, Long> exemptCountsBySite = new LinkedHashMap<>();
     added.forEach(
         (key, intervals) -> {
           for (Interval interval : intervals.listIntervals()) {
-            if (isLimited(key) && !touchesKnownInterval(key, interval)) {
-              newIntervalCountsBySite.merge(key.siteId(), 1L, Long::sum);
+            if (!touchesKnownInterval(key, interval)) {
+              boolean exempt =
+                  exemptCountsBySite.getOrDefault(key.siteId(), 0L)
+                      < getExemptCount(key, nowMillis);
+              (exempt ? exemptCountsBySite : newIntervalCountsBySite)
+                  .merge(key.siteId(), 1L, Long::sum);
             }
           }
         });
     List<Long> newSiteIds =
         added.keySet().stream().map(StreamKey::siteId).filter(this::isNewSite).distinct().toList();
     Deferral deferral = newSiteLimit.checkSites(newSiteIds);
-    if (deferral == null) {
-      deferral = chargeSites(newIntervalCountsBySite, nowMillis);
+    boolean usesReserve =
+        (deferral != null || refusesNewSites.getAsBoolean())
+            && takeReserveToken(newSiteIds, nowMillis);
+    if (deferral == null || usesReserve) {
+      deferral = chargeSites(newIntervalCountsBySite, usesReserve, nowMillis);
     }
     if (deferral == null) {
       newSiteLimit.recordSites(newSiteIds);
+      exemptCountsBySite.forEach(admission.getCorrectionAllowance()::chargeOpenings);
       added.forEach(
           (key, intervals) ->
               intervals.listIntervals().forEach(interval -> addInterval(key, interval)));
@@ -199,7 +212,8 @@ final class GapRateLimiter {
     return deferral;
   }
 
-  private @Nullable Deferral chargeSites(Map<Long, Long> newIntervalCountsBySite, long nowMillis) {
+  private @Nullable Deferral chargeSites(
+      Map<Long, Long> newIntervalCountsBySite, boolean usesReserve, long nowMillis) {
     long newIntervalsPerHour = computeNewIntervalsPerHour();
     Map<Long, Double> newRefillMillis = new LinkedHashMap<>();
     for (Map.Entry<Long, Long> newIntervals : newIntervalCountsBySite.entrySet()) {
@@ -219,7 +233,7 @@ final class GapRateLimiter {
           Math.max(requiredMillis, MILLIS_PER_HOUR * newIntervalCount / maxNewIntervalsPerHour);
       newRefillMillis.put(siteId, nowMillis + debtMillis + chargeMillis);
     }
-    Deferral deferral = chargeNewSites(newIntervalCountsBySite, nowMillis);
+    Deferral deferral = usesReserve ? null : chargeNewSites(newIntervalCountsBySite, nowMillis);
     if (deferral == null) {
       newRefillMillis.forEach((siteId, millis) -> putBounded(refillMillisBySite, siteId, millis));
     }
@@ -275,8 +289,27 @@ final class GapRateLimiter {
     return admission.getNewIntervalsPerHour() > 0 || refusesNewSites.getAsBoolean();
   }
 
-  private boolean isLimited(StreamKey key) {
-    return isClusterAtLimit() || !CorrectionIds.isCorrectionStream(key.streamId());
+  /** Returns how many openings of the stream's site take no token. */
+  private long getExemptCount(StreamKey key, long nowMillis) {
+    return isClusterAtLimit() || !CorrectionIds.isCorrectionStream(key.streamId())
+        ? 0
+        : admission.getCorrectionAllowance().getRemainingCount(key.siteId(), nowMillis);
+  }
+
+  /**
+   * Admits one site at a time, so that a request with many invented ids takes none of the reserve.
+   */
+  private boolean takeReserveToken(List<Long> newSiteIds, long nowMillis) {
+    double refillMillis =
+        Math.max(reserveRefillMillis, (double) nowMillis)
+            + MILLIS_PER_HOUR / SiteReserve.SITES_PER_HOUR;
+    if (!admission.hasSiteReserve()
+        || refillMillis - nowMillis > MILLIS_PER_HOUR
+        || selectUnknownSites.apply(newSiteIds).size() != 1) {
+      return false;
+    }
+    reserveRefillMillis = refillMillis;
+    return true;
   }
 
   private @Nullable HighestInterval findHighestInterval(StreamKey key) {

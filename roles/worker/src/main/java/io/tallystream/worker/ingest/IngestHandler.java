@@ -23,6 +23,9 @@ public final class IngestHandler {
     if (poll.hasRefusedSites()) {
       worker.refusedSites().replaceSites(poll.getRefusedSites(), poll.getRefusedSitesHash());
     }
+    if (poll.hasOpenRejectCount()) {
+      worker.refusedSites().setOpenRejectCount(poll.getOpenRejectCount());
+    }
     if (poll.hasSiteTransfer()) {
       redirector.startTransfer(poll.getSiteTransfer());
     }

@@ -2,6 +2,7 @@ package io.tallystream.worker.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.proto.RefusedSites;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,23 @@ class RefusedSiteSetTest {
     }
     denyCredit(11);
     assertThat(sites.lacksResendCredit(7)).isTrue();
+  }
+
+  @Test
+  void refusesTaggedStreamOnlyIfItsRecordsAddOpenRejects() {
+    long streamId = CorrectionIds.toStreamId(1);
+    RefusedSites refused = RefusedSites.newBuilder().addSiteIds(7).build();
+    sites.replaceSites(refused, 1);
+    sites.setOpenRejectCount(100);
+    sites.chargeFrame(7, 1_000);
+    assertThat(sites.refusesStream(7, streamId)).isFalse();
+
+    sites.setOpenRejectCount(1_100);
+    assertThat(sites.refusesStream(7, streamId)).isTrue();
+
+    sites.replaceSites(RefusedSites.getDefaultInstance(), 0);
+    sites.replaceSites(refused, 1);
+    assertThat(sites.refusesStream(7, streamId)).isFalse();
   }
 
   private void denyCredit(long batch) {

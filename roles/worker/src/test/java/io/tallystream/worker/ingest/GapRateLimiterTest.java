@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.proto.Alarm;
+import io.tallystream.protocol.proto.RefusedSites;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.worker.admission.AdmissionState;
 import java.util.List;
@@ -17,6 +18,16 @@ import org.junit.jupiter.api.Test;
 class GapRateLimiterTest {
   private static final long HOUR_MILLIS = 3_600_000;
   private static final long KNOWN_SITE_ID = 9;
+  private static final GapRateLimiter.NewSiteLimit NO_SITE_LIMIT =
+      new GapRateLimiter.NewSiteLimit() {
+        @Override
+        public @Nullable Deferral checkSites(List<Long> siteIds) {
+          return null;
+        }
+
+        @Override
+        public void recordSites(List<Long> siteIds) {}
+      };
 
   private final AdmissionState admission = new AdmissionState();
   private final GapRateLimiter limiter =
@@ -25,15 +36,7 @@ class GapRateLimiterTest {
           admission,
           () -> false,
           siteIds -> siteIds.stream().filter(id -> id != KNOWN_SITE_ID).toList(),
-          new GapRateLimiter.NewSiteLimit() {
-            @Override
-            public @Nullable Deferral checkSites(List<Long> siteIds) {
-              return null;
-            }
-
-            @Override
-            public void recordSites(List<Long> siteIds) {}
-          });
+          NO_SITE_LIMIT);
   private final GapRateLimiter.StreamCache cache = new GapRateLimiter.StreamCache();
 
   @Test
@@ -130,6 +133,36 @@ class GapRateLimiterTest {
 
     admission.handlePoll(WorkerPoll.newBuilder().setNewIntervalsPerHour(1).build());
     assertThat(LongStream.range(5_000, 6_000).filter(admitsCorrection).count()).isEqualTo(59);
+  }
+
+  @Test
+  void exemptsTaggedStreamsOnlyInProportionToOpenRejects() {
+    admission.handlePoll(WorkerPoll.newBuilder().setOpenRejectCount(500).build());
+    long streamId = CorrectionIds.toStreamId(1);
+    LongPredicate admitsCorrection =
+        index -> limiter.admitFrame(createFrame(7, streamId, 2 * index), cache, 0) == null;
+    assertThat(LongStream.range(0, 500).filter(admitsCorrection).count()).isEqualTo(500);
+
+    admission.handlePoll(WorkerPoll.newBuilder().setOpenRejectCount(0).build());
+
+    assertThat(LongStream.range(500, 9_000).filter(admitsCorrection).count())
+        .isEqualTo(3 * 500 + 1_000);
+  }
+
+  @Test
+  void admitsFewSingleSitesFromTheReserveOfAFullLedger() {
+    GapRateLimiter full =
+        new GapRateLimiter(1_000, admission, () -> true, siteIds -> siteIds, NO_SITE_LIMIT);
+    LongPredicate admitsSite = id -> full.admitFrames(List.of(createFrame(id, 0)), 0) == null;
+    assertThat(admitsSite.test(1)).isFalse();
+
+    admission.handlePoll(
+        WorkerPoll.newBuilder()
+            .setRefusedSites(RefusedSites.newBuilder().setHasSiteReserve(true))
+            .build());
+
+    assertThat(full.admitFrames(List.of(createFrame(1, 0), createFrame(2, 0)), 0)).isNotNull();
+    assertThat(LongStream.range(0, 1_000).filter(admitsSite).count()).isEqualTo(60);
   }
 
   private long countAdmitted(long siteId, LongStream sequences, long nowMillis) {

@@ -54,7 +54,7 @@ public final class IndexGuard {
                     siteCount,
                     shard.name,
                     shard.getStatus().getRefusedSites().getRefusesNewSites()
-                        ? ", and new sites are refused"
+                        ? ", and most or all new sites are refused"
                         : ""));
         decision = new IndexPolicy.Decision(1, decision.alarm());
       }

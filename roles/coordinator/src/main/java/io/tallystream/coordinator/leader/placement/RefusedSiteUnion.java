@@ -16,8 +16,11 @@ import java.util.TreeMap;
  * Workers keep the last set that they were sent, so nothing is sent until every shard has reported.
  */
 public final class RefusedSiteUnion {
+  private static final int OPEN_REJECT_COUNT_LEVEL = 5;
+
   private final int shardCount;
   private final Map<Integer, RefusedSites> sitesByShard = new TreeMap<>();
+  private final Map<Integer, Long> openRejectCountsByShard = new TreeMap<>();
   private RefusedSites union = RefusedSites.getDefaultInstance();
 
   /** 0 if {@link #union} is empty, as on a worker that has just started. */
@@ -31,11 +34,15 @@ public final class RefusedSiteUnion {
 
   void applyStatus(int shardIndex, ShardStatus status) {
     RefusedSites sites = status.getRefusedSites();
+    if (status.hasRefusedSites()) {
+      openRejectCountsByShard.put(shardIndex, status.getOpenRejectCount());
+    }
     if (status.hasRefusedSites() && !sites.equals(sitesByShard.put(shardIndex, sites))) {
       updateUnion(
           union.toBuilder()
               .setRefusesNewSites(
                   sitesByShard.values().stream().anyMatch(RefusedSites::getRefusesNewSites))
+              .setHasSiteReserve(hasSiteReserve())
               .clearSiteIds()
               .addAllSiteIds(
                   sitesByShard.values().stream()
@@ -43,6 +50,20 @@ public final class RefusedSiteUnion {
                       .distinct()
                       .sorted()
                       .toList()));
+    }
+  }
+
+  private boolean hasSiteReserve() {
+    return sitesByShard.values().stream().anyMatch(RefusedSites::getHasSiteReserve)
+        && sitesByShard.values().stream()
+            .allMatch(sites -> sites.getHasSiteReserve() || !sites.getRefusesNewSites());
+  }
+
+  /** Adds the count by which workers bound corrections, if {@code featureLevel} allows it. */
+  public void addOpenRejectCount(int featureLevel, WorkerPoll.Builder poll) {
+    if (featureLevel >= OPEN_REJECT_COUNT_LEVEL && openRejectCountsByShard.size() == shardCount) {
+      poll.setOpenRejectCount(
+          openRejectCountsByShard.values().stream().mapToLong(Long::longValue).sum());
     }
   }
 

@@ -226,6 +226,7 @@ public final class WorkerPoller {
       refusedSites.updateResendLimit(
           context.metadata, state.workers.getWorkers().size(), context.getMonotonicMillis());
       refusedSites.addToPoll(worker.getReport(), poll);
+      refusedSites.addOpenRejectCount(context.environment.getFeatureLevel().getActiveLevel(), poll);
       if (worker.getReport().getMembershipVersion()
           != context.metadata.getMembership().getVersion()) {
         poll.setMembership(context.metadata.getMembership());
