@@ -6,7 +6,16 @@ Found by an independent, model-run test of the connectors. One idle reader stopp
 
 **Fix.** The shard locks only `rejects` and `reject_chunks`, and logs whom it waits for. It replaces the trigger function whenever its source lacks a column.
 
-A transaction that has read `rejects` or `changes` still blocks the upgrade. Ending that needs a format that stores added fields without `ALTER TABLE`.
-A lock timeout would let overlapping queries postpone the upgrade for ever.
+**Tests.** `SqlViewsTest`, `regressions/old_dump_breaks_reject_checksums.py`.
 
-**Tests.** `SqlViewsTest`, `regressions/old_dump_breaks_reject_checksums.py`. The fix costs nothing.
+## Readers of `rejects` and `changes`
+
+These still blocked `ALTER TABLE`, and with it billing. A lock timeout alone would let overlapping queries postpone the upgrade for ever.
+
+**Fix.** At feature level 5, `SchemaUpdater` adds spare columns for 16 fields in advance, and replaces the view `rejects` afterwards. It waits 200 ms for each lock, and retries every 3 s. An appended field then only replaces a function.
+
+**Test.** `SqlViewsTest.addsInputFieldsBesideAnOpenReadOfTheRejectChunks`. Without the fix, the shard opened only when the server had ended the reader's session.
+
+**Cost.** While a reader holds the lock, each retry delays writes by up to 200 ms.
+
+**Open.** The upgrade still waits at level 4, for more than 16 fields, and if readers have held the table ever since the finalization.

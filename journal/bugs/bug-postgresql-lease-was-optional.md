@@ -21,3 +21,15 @@ server was confirmed. Running shards now apply the same order.
 
 **Tests.** The two expected failures of `FailoverTest` now require 55000. `needsRenewalsOnASingleServer` replaces the two tests of the detection.
 Test classes in which nothing renews a lease use one of a day; `FailoverTest` and `PostgresLedgerIT` use the real one.
+
+## A cursor failed after 5 s
+
+Another independent, model-run test paged through a join of `find_totals` in `READ COMMITTED`. Each page failed with 55000 once 5 s had passed.
+
+**Cause.** A cursor keeps its snapshot, which shows no renewal, but each fetch has a new `statement_timestamp()`.
+
+**Fix.** `get_visible_batch` takes the creation time of the fetched cursor from `pg_cursors`. A new statement beside an old cursor still uses its own time.
+
+**Test.** `SqlViewsTest.comparesTheLeaseWithTheCreationOfACursor`, whose `FETCH` failed without the fix.
+
+**Limit.** The cursor is recognized by the statement's text. A `FETCH` after a comment, within a function or beside another statement, and the commit of a `WITH HOLD` cursor, still fail after 5 s in `READ COMMITTED`.

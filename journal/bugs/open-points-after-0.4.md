@@ -13,7 +13,6 @@ Independent, model-run tests read each group of fixes and ran it on real process
 
 ## Suspicions from reading
 
-- A former PostgreSQL primary answers again for 5 s when its stepped clock re-enters the lease.
 
 ## Formats at level 4
 

@@ -26,11 +26,18 @@ final class AuditLog {
   private final SinkSpec spec;
   private final int shard;
   private final long maxBytes;
+  private final String rejectCopyTarget;
 
-  AuditLog(SinkSpec spec, long maxBytes) {
+  AuditLog(SinkSpec spec, RejectColumns rejectColumns, long maxBytes) {
+    rejectCopyTarget = rejectColumns.formatCopyTarget();
     this.spec = spec;
     shard = spec.shardIndex();
     this.maxBytes = maxBytes;
+  }
+
+  /** Returns the table and the columns of the rows of {@link #addRejects}. */
+  String getRejectCopyTarget() {
+    return rejectCopyTarget;
   }
 
   /** Adds a row of {@code reject_chunks} unless there are no rejects, and returns its size. */
@@ -42,13 +49,11 @@ final class AuditLog {
     packed.decodeInto(rejects);
     int fieldCount = rejects.getSchema().getFieldCount();
     buffer
-        .startRow(5 + fieldCount)
+        .startRow(3 + fieldCount)
         .addInt(shard)
         .addLong(batch)
         .addInt(partition)
         .addArrays(rejects, fieldCount)
-        .addNull()
-        .addNull()
         .addArraysOfAddedFields(rejects);
     return ArrayCodec.estimateStoredBytes(rejects);
   }
@@ -175,9 +180,9 @@ final class AuditLog {
     long byteCount = 0;
     for (Map.Entry<Integer, PackedRows> entry : missing.entrySet()) {
       byteCount += addRejects(buffer, batch, entry.getKey(), entry.getValue());
-      session.copyRowsIfFull("reject_chunks", buffer);
+      session.copyRowsIfFull(rejectCopyTarget, buffer);
     }
-    session.copyRows("reject_chunks", buffer);
+    session.copyRows(rejectCopyTarget, buffer);
     toggleRejectDigest(
         session,
         session

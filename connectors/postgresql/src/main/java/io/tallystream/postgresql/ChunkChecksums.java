@@ -2,6 +2,7 @@ package io.tallystream.postgresql;
 
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
+import java.util.function.IntFunction;
 
 /**
  * The SQL that computes and verifies the checksums of a table of chunks. The server does both, so
@@ -9,15 +10,16 @@ import io.tallystream.api.data.Schema;
  *
  * @param orderColumn the {@code bigint} column that orders a partition's chunks
  * @param otherColumns the remaining columns that queries need
+ * @param columnNames returns the table's column for a field index
  */
-record ChunkChecksums(String table, String orderColumn, String otherColumns, Schema schema) {
+record ChunkChecksums(String table, String orderColumn, String otherColumns, Schema schema, IntFunction<String> columnNames) {
   static ChunkChecksums forTotals(JobSchemas schemas) {
-    return new ChunkChecksums("total_chunks", "precedence", "row_count", schemas.outputSchema());
+    return new ChunkChecksums("total_chunks", "precedence", "row_count", schemas.outputSchema(), index -> "f" + index);
   }
 
-  static ChunkChecksums forRejects(JobSchemas schemas) {
+  static ChunkChecksums forRejects(RejectColumns columns) {
     return new ChunkChecksums(
-        "reject_chunks", "batch", "shard", RejectColumns.getStoredSchema(schemas));
+        "reject_chunks", "batch", "shard", columns.getStoredSchema(), columns::getColumnName);
   }
 
   /** Returns the expression of the column {@code checksums} for the row named {@code alias}. */
@@ -41,20 +43,20 @@ record ChunkChecksums(String table, String orderColumn, String otherColumns, Sch
             SqlFields.joinFields(
                 schema.getFieldCount(),
                 index ->
-                    "CASE WHEN %s %s checksums[%s] THEN f%s WHEN raise_damage(partition) THEN NULL END AS f%s"
+                    "CASE WHEN %s %s checksums[%s] THEN %s WHEN raise_damage(partition) THEN NULL END AS f%s"
                         .formatted(
                             formatHash("stored", index),
                             // A chunk from before an upgrade has neither the array nor its
                             // checksum.
                             schema.getField(index).added() ? "IS NOT DISTINCT FROM" : "=",
                             index + 1,
-                            index,
+                            columnNames.apply(index),
                             index)),
             table);
   }
 
   private String formatHash(String alias, int fieldIndex) {
-    return "hash_array_extended(%1$s.f%2$s, %1$s.%3$s # (%1$s.partition::bigint << 40))"
-        .formatted(alias, fieldIndex, orderColumn);
+    return "hash_array_extended(%1$s.%2$s, %1$s.%3$s # (%1$s.partition::bigint << 40))"
+        .formatted(alias, columnNames.apply(fieldIndex), orderColumn);
   }
 }

@@ -22,6 +22,10 @@ final class LedgerSchema {
       "partitions,commits,total_chunks,reject_chunks,history_log,audit_log";
   private static final String FORMAT_1_TABLES = "shards," + DATA_TABLES;
   private static final String TABLES = FORMAT_1_TABLES + ",instance";
+  private static final String FIRST_VIEW_BATCH =
+      "CASE WHEN current_setting('tallystream.allow_incomplete_history', true) = 'on' THEN get_first_history_batch() ELSE 1 END";
+  private static final String FIRST_FOUND_BATCH =
+      "require_visible(find_changes.after_batch, get_visible_batch()) + 1";
 
   private final DatabaseUrl url;
   private final String schemaName;
@@ -51,8 +55,7 @@ final class LedgerSchema {
    */
   long openInstance(Session session, long damagedInstanceId) throws SQLException, IOException {
     // All shards start at once, and the first one creates everything.
-    session.findLong(
-        "SELECT 1 FROM pg_advisory_xact_lock(hashtext('tallystream'), hashtext(?))", schemaName);
+    lockSchema(session);
     if (!isCreated(session)) {
       createFormat1(session);
     }
@@ -92,17 +95,19 @@ final class LedgerSchema {
       for (int version = storedVersion + 1; version <= FORMAT_VERSION; version++) {
         session.executeScript(initial.formatScript("format-" + version + ".sql"));
       }
-      for (String script : List.of("visible-batch.sql", "views.sql", "added-fields.sql")) {
+      for (String script : List.of("visible-batch.sql", "views.sql", "added-fields.sql", "rejects.sql")) {
         session.executeScript(initial.formatScript(script));
       }
     }
-    String additions = RejectColumns.formatMissingColumns(session, spec.schemas());
-    if (!additions.isEmpty() || RejectColumns.isTriggerOutdated(session, spec.schemas())) {
+    RejectColumns columns = RejectColumns.readColumns(session, spec.schemas());
+    if (!columns.formatMissingColumns().isEmpty()) {
       lockRejects(session);
-      session.executeScript(additions + formatScript("added-fields.sql"));
+      session.executeScript(columns.formatMissingColumns() + formatScript("rejects.sql", columns));
+    }
+    if (columns.isTriggerOutdated(session)) {
+      session.executeScript(formatScript("added-fields.sql", columns));
     }
     session.executeScript(formatScript("visible-batch.sql"));
-    session.executeScript(formatScript("find-changes.sql"));
     long instanceId = session.findLong("SELECT get_instance_id()").orElseThrow();
     if (instanceId != 0 && instanceId != damagedInstanceId) {
       return instanceId;
@@ -120,6 +125,12 @@ final class LedgerSchema {
             RETURNING id
             """)
         .orElseThrow();
+  }
+
+  /** Serializes the shards' changes of the schema, until the transaction ends. */
+  void lockSchema(Session session) throws SQLException {
+    session.findLong(
+        "SELECT 1 FROM pg_advisory_xact_lock(hashtext('tallystream'), hashtext(?))", schemaName);
   }
 
   /**
@@ -231,18 +242,23 @@ final class LedgerSchema {
         spec.shardCount(), spec.partitionCount());
   }
 
-  private String formatScript(String resourceName) throws IOException {
+  /** For a script that uses no added field. */
+  String formatScript(String resourceName) throws IOException {
+    return formatScript(resourceName, new RejectColumns(spec.schemas(), Map.of()));
+  }
+
+  String formatScript(String resourceName, RejectColumns rejectColumns) throws IOException {
     JobSchemas schemas = spec.schemas();
     Map<String, String> values = new TreeMap<>();
     SqlFields.putPlaceholders(values, "output", schemas.outputSchema());
     SqlFields.putPlaceholders(values, "reject", schemas.getRejectSchema().getInitialFields());
-    RejectColumns.putPlaceholders(values, schemas);
+    rejectColumns.putPlaceholders(values);
     SqlFields.putLookupPlaceholders(values, schemas);
     Map.of(
             "output",
             ChunkChecksums.forTotals(schemas),
             "reject",
-            ChunkChecksums.forRejects(schemas))
+            ChunkChecksums.forRejects(rejectColumns))
         .forEach(
             (prefix, checksums) -> {
               values.put(prefix + ".checksums", checksums.formatChecksums("new"));
@@ -256,13 +272,20 @@ final class LedgerSchema {
     values.put("keys", SqlFields.joinFields(schemas.keyFieldCount(), index -> "f" + index));
     values.put("partitionCount", Integer.toString(spec.partitionCount()));
     values.put("shardCount", Integer.toString(spec.shardCount()));
-    try (InputStream input =
-        Objects.requireNonNull(LedgerSchema.class.getResourceAsStream(resourceName))) {
-      String script = new String(input.readAllBytes(), StandardCharsets.UTF_8);
-      for (Map.Entry<String, String> value : values.entrySet()) {
-        script = script.replace("${" + value.getKey() + "}", value.getValue());
-      }
-      return script;
+    String changedRows = readResource("changed-rows.sql");
+    String script =
+        readResource(resourceName)
+            .replace("${changes.all}", changedRows.replace("${firstBatch}", FIRST_VIEW_BATCH))
+            .replace("${changes.later}", changedRows.replace("${firstBatch}", FIRST_FOUND_BATCH));
+    for (Map.Entry<String, String> value : values.entrySet()) {
+      script = script.replace("${" + value.getKey() + "}", value.getValue());
+    }
+    return script;
+  }
+
+  private static String readResource(String name) throws IOException {
+    try (InputStream input = Objects.requireNonNull(LedgerSchema.class.getResourceAsStream(name))) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 

@@ -24,7 +24,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
+import java.util.function.IntSupplier;
 
 /**
  * A ledger shard's storage in PostgreSQL. A commit is one table row of arrays, publishing changes
@@ -41,63 +41,78 @@ public final class PostgresSink implements QueryableSink {
 
   private final int writeConnections;
   private final ConnectionPool pool;
-  private final ParallelTasks tasks = new ParallelTasks();
+  private final ParallelTasks tasks;
   private final ShardWriter writer;
   private final ShardReader reader;
   private final AuditLog audit;
   private final Compactor compactor;
   private final Scrubber scrubber;
   private final Confirmation confirmation;
+  private final SchemaUpdater schemaUpdater;
 
+  /** Opens the schema. The caller closes {@code pool} and {@code tasks} after a failure. */
   private PostgresSink(
       SinkSpec spec,
-      Database database,
+      DatabaseUrl url,
       PostgresOptions options,
       Metrics metrics,
-      LongConsumer onDamagedInstance) {
+      IntSupplier featureLevel,
+      ConnectionPool pool,
+      ParallelTasks tasks,
+      long damagedInstanceId)
+      throws IOException {
     writeConnections = options.writeConnections();
-    pool = new ConnectionPool(database, spec.shardIndex(), onDamagedInstance);
-    TotalChunks chunks = new TotalChunks(spec.schemas());
-    audit = new AuditLog(spec, options.auditBytes());
-    writer = new ShardWriter(spec, chunks, audit);
-    reader = new ShardReader(spec, chunks);
-    compactor = new Compactor(spec, database.url().getSchemaName(), options, pool, tasks, metrics);
-    scrubber = new Scrubber(spec, pool);
-    confirmation = new Confirmation(spec, pool, options.lease());
-  }
-
-  /** A sink that finds damage fails, and the factory empties the ledger when it next opens one. */
-  public static Sink.Factory createFactory(
-      Database database, PostgresOptions options, Metrics metrics) {
-    AtomicLong damagedInstanceId = new AtomicLong();
-    PrimarySelector selector = new PrimarySelector(database);
-    return spec -> {
-      long startNanos = System.nanoTime();
-      PrimarySelector.Primary primary = selector.selectPrimary();
-      PostgresSink sink =
-          new PostgresSink(spec, primary.database(), options, metrics, damagedInstanceId::set);
-      try {
-        sink.openSchema(
-            new LedgerSchema(database.url(), spec, options.lease().durationMillis()),
-            damagedInstanceId.get());
-        if (selector.hasSeveralHosts()) {
-          var unused = sink.tasks.startTask(() -> selector.watchOtherHosts(primary, sink.pool));
-        }
-        sink.confirmation.waitForFormerLease(startNanos);
-        return sink;
-      } catch (IOException | RuntimeException failure) {
-        sink.close();
-        throw failure;
-      }
-    };
-  }
-
-  private void openSchema(LedgerSchema schema, long damagedInstanceId) throws IOException {
+    this.pool = pool;
+    this.tasks = tasks;
+    LedgerSchema schema = new LedgerSchema(url, spec, options.lease().durationMillis());
     pool.terminateAbandonedTransactions();
     // The watchdog's failure closes the pool, and so reaches every caller.
     var unused = tasks.startTask(pool::runWatchdog);
     pool.bindInstance(
         pool.runBulkWrite(session -> schema.openInstance(session, damagedInstanceId)));
+    RejectColumns rejectColumns =
+        pool.runRead(session -> RejectColumns.readColumns(session, spec.schemas()));
+    TotalChunks chunks = new TotalChunks(spec.schemas());
+    audit = new AuditLog(spec, rejectColumns, options.auditBytes());
+    writer = new ShardWriter(spec, chunks, audit);
+    reader = new ShardReader(spec, chunks, rejectColumns);
+    compactor = new Compactor(spec, url.getSchemaName(), options, pool, tasks, metrics);
+    scrubber = new Scrubber(spec, rejectColumns, pool);
+    confirmation = new Confirmation(spec, pool, options.lease());
+    schemaUpdater = new SchemaUpdater(schema, spec.schemas(), pool, featureLevel);
+  }
+
+  /**
+   * A sink that finds damage fails, and the factory empties the ledger when it next opens one.
+   *
+   * @param featureLevel returns the cluster's active feature level, on any thread
+   */
+  public static Sink.Factory createFactory(
+      Database database, PostgresOptions options, Metrics metrics, IntSupplier featureLevel) {
+    AtomicLong damagedInstanceId = new AtomicLong();
+    PrimarySelector selector = new PrimarySelector(database);
+    return spec -> {
+      long startNanos = System.nanoTime();
+      PrimarySelector.Primary primary = selector.selectPrimary();
+      ConnectionPool pool =
+          new ConnectionPool(primary.database(), spec.shardIndex(), damagedInstanceId::set);
+      ParallelTasks tasks = new ParallelTasks();
+      try {
+        PostgresSink sink =
+            new PostgresSink(
+                spec, database.url(), options, metrics, featureLevel, pool, tasks, damagedInstanceId.get());
+        if (selector.hasSeveralHosts()) {
+          var unused = tasks.startTask(() -> selector.watchOtherHosts(primary, pool));
+        }
+        sink.schemaUpdater.runStepIfDue();
+        sink.confirmation.waitForFormerLease(startNanos);
+        return sink;
+      } catch (IOException | RuntimeException failure) {
+        pool.close();
+        tasks.close();
+        throw failure;
+      }
+    };
   }
 
   @Override
@@ -223,6 +238,7 @@ public final class PostgresSink implements QueryableSink {
   public boolean compactStorage(Retention retention) throws IOException {
     // An idle shard learns here what the watchdog has found.
     pool.checkOpen();
+    schemaUpdater.runStepIfDue();
     scrubber.runStepIfDue();
     return compactor.runStep(retention);
   }

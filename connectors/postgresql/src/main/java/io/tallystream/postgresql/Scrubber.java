@@ -53,7 +53,7 @@ final class Scrubber {
   private long auditBatch;
   private long nextTableCheckNanos = System.nanoTime();
 
-  Scrubber(SinkSpec spec, ConnectionPool pool) {
+  Scrubber(SinkSpec spec, RejectColumns rejectColumns, ConnectionPool pool) {
     this.spec = spec;
     this.pool = pool;
     totals =
@@ -63,7 +63,7 @@ final class Scrubber {
             "partition % " + spec.shardCount() + " = " + spec.shardIndex());
     rejects =
         new TableScan(
-            ChunkChecksums.forRejects(spec.schemas()),
+            ChunkChecksums.forRejects(rejectColumns),
             "batch, partition",
             "shard = " + spec.shardIndex());
   }

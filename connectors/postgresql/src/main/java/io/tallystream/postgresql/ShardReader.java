@@ -26,8 +26,10 @@ final class ShardReader {
   private final SinkSpec spec;
   private final int shard;
   private final TotalChunks chunks;
+  private final RejectColumns rejectColumns;
 
-  ShardReader(SinkSpec spec, TotalChunks chunks) {
+  ShardReader(SinkSpec spec, TotalChunks chunks, RejectColumns rejectColumns) {
+    this.rejectColumns = rejectColumns;
     this.spec = spec;
     shard = spec.shardIndex();
     this.chunks = chunks;
@@ -147,8 +149,8 @@ final class ShardReader {
         schema,
         "(SELECT %s FROM %s stored WHERE shard = ? AND batch = ? AND partition = ?) chunks (%s)"
             .formatted(
-                RejectColumns.formatArrays(spec.schemas()),
-                ChunkChecksums.forRejects(spec.schemas()).formatCheckedTable(),
+                rejectColumns.formatArrays(),
+                ChunkChecksums.forRejects(rejectColumns).formatCheckedTable(),
                 SqlFields.joinFields(schema.getFieldCount(), index -> "f" + index)),
         shard,
         batch,

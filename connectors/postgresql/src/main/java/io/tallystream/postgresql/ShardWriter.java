@@ -112,11 +112,11 @@ final class ShardWriter {
       }
       long rejectBytes =
           audit.addRejects(rejectBuffer, head.batch(), head.partition(), commit.rejects());
-      session.copyRowsIfFull("reject_chunks", rejectBuffer);
+      session.copyRowsIfFull(audit.getRejectCopyTarget(), rejectBuffer);
       sizes.add(new CommitSize(deltaBytes, rejectBytes));
     }
     session.copyRows("total_chunks", chunkBuffer);
-    session.copyRows("reject_chunks", rejectBuffer);
+    session.copyRows(audit.getRejectCopyTarget(), rejectBuffer);
     return sizes;
   }
 

@@ -1,12 +1,7 @@
--- What depends on the columns that job upgrades have added to reject_chunks.
+-- The checksums cover the columns that job upgrades have added to reject_chunks.
 CREATE OR REPLACE FUNCTION set_reject_checksums() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   new.checksums := ${reject.checksums};
   RETURN new;
 END $$;
-
-CREATE OR REPLACE VIEW rejects AS
-SELECT ${reject.decoded}, batch AS _batch, partition AS _partition${added.decoded}
-FROM (SELECT batch, partition, ${reject.unnested}${added.unnested} FROM ${reject.checked} c WHERE batch <= (SELECT get_audited_batch())) rejected
-WHERE (SELECT bool_and(CASE WHEN get_audited_batch() >= 0 THEN verify_rejects(shard) END) FROM generate_series(0, ${shardCount} - 1) shard);

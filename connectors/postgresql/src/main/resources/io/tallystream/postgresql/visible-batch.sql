@@ -8,6 +8,7 @@ END $$;
 
 -- Fails unless the totals are complete, and no reader had seen later ones when the statement started.
 -- A transaction with one snapshot sees no renewal of the lease, so its own start counts instead.
+-- Neither does a cursor, so its creation counts. If the statement may name several cursors, the latest counts.
 -- A clock that was set back to before the lease's start says nothing about its end.
 CREATE OR REPLACE FUNCTION get_visible_batch() RETURNS bigint
 LANGUAGE sql STABLE PARALLEL SAFE
@@ -18,11 +19,16 @@ RETURN (
         THEN 'the ledger is being rebuilt; retry later'
       WHEN count(*) FILTER (WHERE confirmed_instance_id = (SELECT get_instance_id()) AND lease_end_time > CASE
             WHEN current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN now()
-            ELSE statement_timestamp()
+            WHEN lease_end_time > statement_timestamp() THEN statement_timestamp()
+            ELSE coalesce((
+              SELECT max(creation_time) FROM pg_cursors
+              WHERE current_query() !~ ';\s*\S' AND CASE
+                WHEN current_query() ~* '^\s*(fetch|move)\s' THEN name <> '' AND strpos(lower(current_query()), lower(name)) > 0
+                ELSE statement = current_query()
+              END), statement_timestamp())
           END AND lease_end_time <= clock_timestamp() + ${leaseMillis} * interval '1 millisecond') <> ${shardCount}
           AND current_setting('tallystream.allow_unconfirmed', true) IS DISTINCT FROM 'on'
         THEN 'the cluster has not confirmed that this server has the latest totals; retry once it is running,'
-          ' read a cursor in a REPEATABLE READ transaction,'
           ' or accept possibly old totals with SET tallystream.allow_unconfirmed = on'
     END),
     min(published_batch))

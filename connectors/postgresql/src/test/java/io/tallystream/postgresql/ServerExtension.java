@@ -4,12 +4,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.api.sink.Sink;
 import io.tallystream.postgresql.testing.TemporaryServer;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.Metrics;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
@@ -32,8 +34,17 @@ final class ServerExtension implements BeforeAllCallback, AfterAllCallback {
 
   static Sink.Factory createEagerFactory(
       Database database, long auditBytes, PostgresOptions.Lease lease) {
+    return createEagerFactory(database, auditBytes, lease, () -> FeatureLevel.BUILD_LEVEL);
+  }
+
+  static Sink.Factory createFactoryAtLevel(Database database, IntSupplier featureLevel) {
+    return createEagerFactory(database, Long.MAX_VALUE, LONG_LEASE, featureLevel);
+  }
+
+  private static Sink.Factory createEagerFactory(
+      Database database, long auditBytes, PostgresOptions.Lease lease, IntSupplier featureLevel) {
     return PostgresSink.createFactory(
-        database, new PostgresOptions(2, 2, 1, 1, auditBytes, lease), new Metrics());
+        database, new PostgresOptions(2, 2, 1, 1, auditBytes, lease), new Metrics(), featureLevel);
   }
 
   /** Returns {@code database} with further URL parameters. */

@@ -20,6 +20,8 @@ import io.tallystream.conformance.SinkDriver;
 import io.tallystream.conformance.TestRows;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -90,8 +92,16 @@ class SqlViewsTest {
     assertTotals(5);
   }
 
-  @Test
-  void showsAddedInputFieldsAndKeepsEarlierRejects() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void showsAddedInputFieldsAndKeepsEarlierRejects(boolean hasSpareColumns) throws Exception {
+    if (!hasSpareColumns) {
+      int firstIndex = SCHEMAS.getRejectSchema().getFieldCount();
+      for (int index = firstIndex; index < firstIndex + 2; index++) {
+        ServerExtension.runSql(
+            database, "ALTER TABLE reject_chunks DROP f%1$s, DROP s%1$s".formatted(index));
+      }
+    }
     publishEverywhere(3);
     List<List<Object>> earlierCount = queryRows("SELECT count(*) FROM rejects");
     assertThat(earlierCount).doesNotContain(List.of(0L));
@@ -165,12 +175,71 @@ class SqlViewsTest {
     assertThat(queryRows("SELECT DISTINCT apn FROM rejects")).containsExactly(List.of(""));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"rejects", "changes"})
+  void addsInputFieldsBesideAnOpenReadOfTheRejectChunks(String view) throws Exception {
+    publishEverywhere(1);
+    connection.setAutoCommit(false);
+    queryRows("SELECT * FROM " + view);
+    JobSchemas evolved =
+        SCHEMAS.evolveSchemas(
+            SCHEMAS
+                .inputSchema()
+                .appendFields(
+                    List.of(
+                        Field.ofString("apn").asOptional(),
+                        Field.ofInteger("rat_type").asOptional())),
+            SCHEMAS.outputSchema());
+
+    try (SinkDriver upgraded =
+        assertTimeoutPreemptively(
+            Duration.ofMinutes(1),
+            () ->
+                new SinkDriver(
+                    ServerExtension.createEagerFactory(database, NO_LIMIT),
+                    shards.get(0).getSpec().withSchemas(evolved),
+                    0))) {
+      connection.setAutoCommit(true);
+      ServerExtension.waitUpToTimeout()
+          .ignoreExceptions()
+          .untilAsserted(
+              () -> {
+                upgraded.compactStorage(new Retention(0, 0, NO_LIMIT, 0));
+                assertThat(queryRows("SELECT DISTINCT apn, rat_type FROM rejects"))
+                    .containsExactly(List.of("", 0L));
+              });
+    }
+  }
+
   @Test
   void failsQueriesWhileTheClockPrecedesTheLease() throws Exception {
     queryRows(
         "UPDATE shards SET lease_end_time = lease_end_time + interval '10 minutes' RETURNING 1");
     assertThatThrownBy(() -> queryRows("SELECT * FROM totals"))
         .hasFieldOrPropertyWithValue("SQLState", "55000");
+  }
+
+  @Test
+  void comparesTheLeaseWithTheCreationOfACursor() throws Exception {
+    publishEverywhere(1);
+    String join = "SELECT found.* FROM totals t, find_totals(t.\"user\", t.partition) found";
+    int rowCount = queryRows(join).size();
+    connection.setAutoCommit(false);
+    queryRows("UPDATE shards SET lease_end_time = clock_timestamp() + interval '10 seconds' RETURNING 1");
+    new Session(connection).executeScript("DECLARE declared_page CURSOR FOR " + join);
+    try (PreparedStatement statement = connection.prepareStatement(join)) {
+      statement.setFetchSize(1);
+      ResultSet rows = statement.executeQuery();
+      queryRows("SELECT pg_sleep_until(max(lease_end_time))::text FROM shards");
+
+      assertThat(queryRows("FETCH ALL declared_page")).hasSize(rowCount);
+      int fetchedCount = 0;
+      while (rows.next()) {
+        fetchedCount++;
+      }
+      assertThat(fetchedCount).isEqualTo(rowCount);
+      assertThatThrownBy(() -> queryRows(join)).hasFieldOrPropertyWithValue("SQLState", "55000");
+    }
   }
 
   @Test
@@ -269,6 +338,13 @@ class SqlViewsTest {
     publishEverywhere(4);
     List<List<Object>> rejects = queryRows("SELECT * FROM rejects");
     shards.get(1).compactStorage(new Retention(4, 4, 4, 0));
+    assertThat(queryRows("SELECT DISTINCT _batch FROM changes WHERE _batch > 3"))
+        .containsExactly(List.of(4L));
+    for (String filter : List.of("_batch > 2", "_batch = 1", "_batch > 2 AND \"user\" = 'absent'")) {
+      assertThatThrownBy(() -> queryRows("SELECT count(*) FROM changes WHERE " + filter))
+          .hasFieldOrPropertyWithValue("SQLState", "P0002");
+    }
+    queryRows("SELECT set_config('tallystream.allow_incomplete_history', 'on', false)");
     assertThat(queryRows("SELECT DISTINCT _batch FROM changes")).containsExactly(List.of(4L));
     assertThat(queryRows("SELECT DISTINCT _batch FROM find_changes(3)"))
         .containsExactly(List.of(4L));

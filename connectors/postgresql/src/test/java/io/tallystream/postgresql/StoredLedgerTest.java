@@ -35,6 +35,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -113,6 +114,38 @@ class StoredLedgerTest {
       commitBatch(sink, 5);
       publishBatch(sink, 5);
       compactThrough(sink, 5);
+      checkPublishedBatches(sink, database, 5);
+    }
+  }
+
+  /** Any further object would keep {@code pg_restore --clean} from dropping the schema. */
+  @Test
+  void addsNoObjectOrColumnBeforeTheUpgradeIsFinalized() throws Exception {
+    Database database = loadDump("0.4.0");
+    String objectQuery =
+        """
+        SELECT (SELECT count(*) FROM pg_proc WHERE pronamespace = 'tally'::regnamespace)
+          + (SELECT count(*) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE relnamespace = 'tally'::regnamespace)
+        """;
+    long releasedCount = runSql(database, objectQuery);
+    AtomicInteger featureLevel = new AtomicInteger(4);
+    try (Sink sink =
+        ServerExtension.createFactoryAtLevel(database, featureLevel::get).openSink(SPEC)) {
+      compactThrough(sink, 2);
+      assertThat(runSql(database, objectQuery)).isEqualTo(releasedCount);
+
+      featureLevel.set(5);
+      ((QueryableSink) sink).setConfirmed(TOKEN, true);
+      waitUpToTimeout()
+          .ignoreExceptions()
+          .until(
+              () -> {
+                compactThrough(sink, 2);
+                return runSql(database, "SELECT max(_batch) FROM find_changes(2)") == 3;
+              });
+      publishBatch(sink, 4);
+      commitBatch(sink, 5);
+      publishBatch(sink, 5);
       checkPublishedBatches(sink, database, 5);
     }
   }

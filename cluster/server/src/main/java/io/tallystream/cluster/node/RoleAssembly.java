@@ -152,7 +152,8 @@ final class RoleAssembly {
             PostgresSink.createFactory(
                 database,
                 PostgresOptions.readSettings(context.config().spec()),
-                context.environment().getMetrics()),
+                context.environment().getMetrics(),
+                context.environment().getFeatureLevel()::getActiveLevel),
             () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     NodeAlarmReporter.startChecks(context, () -> factory.listAlarms(nodeName));
     return factory;
