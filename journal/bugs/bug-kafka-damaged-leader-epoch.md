@@ -55,3 +55,12 @@ The accepted offsets omit frames that a paused source still holds. If such a bat
 A second race needed no pause: the old id could be planned between the read of the accepted offsets and the new epoch's entry. That update is now conditional on those offsets.
 
 The cost: a message that Kafka has truncated, and that arrives only after the next epoch is logged, is a reject instead of a bill.
+
+## Open: that reject
+
+`known-bugs/truncated_messages_are_rejected.py` shows it. The usage stays in the reject until an operator bills it. No fix was built: the planner sees the same ids and epochs after a truncation as after a damaged header, and only the values differ.
+
+| Option | Why it was not built |
+|---|---|
+| Bill the late ids beyond the new epoch's first batch | One damaged header cannot explain those, but that batch can cover every lost offset. |
+| The source compares its late records with Kafka's messages, and sends corrections for those that differ | It must keep every frame until its publication, and a source that is killed meanwhile still leaves the reject. This one is worth trying. |

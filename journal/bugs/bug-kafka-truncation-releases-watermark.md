@@ -25,3 +25,12 @@ Sixteen runs, four at a time, did not reproduce it. Each billed 210 records and 
 
 The slower runs on one CPU took twice as long as the failed run to start the cluster, so CPU contention alone is an unlikely cause. An exit of the source, a stall of the source or the cluster, and slow disk writes are not excluded.
 If it recurs, run the script with `KEEP_LOGS`, and read the second source's `cluster/kafka-*.log`.
+
+A later reading of the source, by a model, found no cause either. Nothing was run for it.
+
+| Path | Reading |
+|---|---|
+| The killed member's session | It expires after 6 s, and the script waits 30 s before the second source starts. |
+| A commit past the log's end | With a divergent offset, the consumer returns to it. Without one, it returns to its start. Both then commit. |
+| No broker answers within 15 s of the start | The source exits with "no broker answers", which would look like this timeout. |
+| The request for the leader's epoch takes over 2 s at an assignment | The commit's epoch is kept. If it exceeds the leader's, the client ignores the leader, and `StallDetector` does nothing until the log passes the position. This needs a restored broker, which the script lacks. |
