@@ -59,7 +59,9 @@ final class ArrayLayout implements Layout {
     PostgresOptions.Lease lease = new PostgresOptions.Lease(TimeUnit.DAYS.toMillis(1), 0);
     PostgresOptions options =
         new PostgresOptions(Connections.COUNT, Connections.COUNT, 1, 1, 0, lease);
-    sink = PostgresSink.createFactory(database, options, new Metrics(), () -> FeatureLevel.BUILD_LEVEL).openSink(spec);
+    sink =
+        PostgresSink.createFactory(database, options, new Metrics(), () -> FeatureLevel.BUILD_LEVEL)
+            .openSink(spec);
     connections = new Connections(database);
     for (int field = 0; field < 4; field++) {
       String alteration = "ALTER TABLE total_chunks ALTER f" + field;

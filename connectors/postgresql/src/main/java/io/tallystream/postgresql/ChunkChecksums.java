@@ -12,9 +12,15 @@ import java.util.function.IntFunction;
  * @param otherColumns the remaining columns that queries need
  * @param columnNames returns the table's column for a field index
  */
-record ChunkChecksums(String table, String orderColumn, String otherColumns, Schema schema, IntFunction<String> columnNames) {
+record ChunkChecksums(
+    String table,
+    String orderColumn,
+    String otherColumns,
+    Schema schema,
+    IntFunction<String> columnNames) {
   static ChunkChecksums forTotals(JobSchemas schemas) {
-    return new ChunkChecksums("total_chunks", "precedence", "row_count", schemas.outputSchema(), index -> "f" + index);
+    return new ChunkChecksums(
+        "total_chunks", "precedence", "row_count", schemas.outputSchema(), index -> "f" + index);
   }
 
   static ChunkChecksums forRejects(RejectColumns columns) {

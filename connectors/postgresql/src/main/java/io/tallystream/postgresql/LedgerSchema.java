@@ -95,7 +95,8 @@ final class LedgerSchema {
       for (int version = storedVersion + 1; version <= FORMAT_VERSION; version++) {
         session.executeScript(initial.formatScript("format-" + version + ".sql"));
       }
-      for (String script : List.of("visible-batch.sql", "views.sql", "added-fields.sql", "rejects.sql")) {
+      for (String script :
+          List.of("visible-batch.sql", "views.sql", "added-fields.sql", "rejects.sql")) {
         session.executeScript(initial.formatScript(script));
       }
     }

@@ -100,7 +100,14 @@ public final class PostgresSink implements QueryableSink {
       try {
         PostgresSink sink =
             new PostgresSink(
-                spec, database.url(), options, metrics, featureLevel, pool, tasks, damagedInstanceId.get());
+                spec,
+                database.url(),
+                options,
+                metrics,
+                featureLevel,
+                pool,
+                tasks,
+                damagedInstanceId.get());
         if (selector.hasSeveralHosts()) {
           var unused = tasks.startTask(() -> selector.watchOtherHosts(primary, pool));
         }

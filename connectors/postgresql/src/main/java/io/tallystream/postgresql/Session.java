@@ -81,7 +81,10 @@ final class Session {
     }
   }
 
-  /** Appends rows that have a value for every column of {@code table}, or of its column list, and clears {@code rows}. */
+  /**
+   * Appends rows that have a value for every column of {@code table}, or of its column list, and
+   * clears {@code rows}.
+   */
   void copyRows(String table, CopyBuffer rows) throws SQLException {
     if (rows.isEmpty()) {
       return;

@@ -225,7 +225,8 @@ class SqlViewsTest {
     String join = "SELECT found.* FROM totals t, find_totals(t.\"user\", t.partition) found";
     int rowCount = queryRows(join).size();
     connection.setAutoCommit(false);
-    queryRows("UPDATE shards SET lease_end_time = clock_timestamp() + interval '10 seconds' RETURNING 1");
+    queryRows(
+        "UPDATE shards SET lease_end_time = clock_timestamp() + interval '10 seconds' RETURNING 1");
     new Session(connection).executeScript("DECLARE declared_page CURSOR FOR " + join);
     try (PreparedStatement statement = connection.prepareStatement(join)) {
       statement.setFetchSize(1);
@@ -340,7 +341,8 @@ class SqlViewsTest {
     shards.get(1).compactStorage(new Retention(4, 4, 4, 0));
     assertThat(queryRows("SELECT DISTINCT _batch FROM changes WHERE _batch > 3"))
         .containsExactly(List.of(4L));
-    for (String filter : List.of("_batch > 2", "_batch = 1", "_batch > 2 AND \"user\" = 'absent'")) {
+    for (String filter :
+        List.of("_batch > 2", "_batch = 1", "_batch > 2 AND \"user\" = 'absent'")) {
       assertThatThrownBy(() -> queryRows("SELECT count(*) FROM changes WHERE " + filter))
           .hasFieldOrPropertyWithValue("SQLState", "P0002");
     }
