@@ -111,6 +111,7 @@ public final class CoordinatorMonitor {
   private void sampleStatus() {
     ClusterStatus status = coordinator.getStatus();
     long timeMillis = context.environment().getWallClockMillis();
+    ledgerMetrics.retainNodes(messenger.listLedgerNodes().stream().map(NodeSpec::name).toList());
     gauges.updateGauges(status, ledgerMetrics.listUnreachableNodes().isEmpty(), timeMillis);
     if (status.leaderStatus().isPresent()) {
       history.addSample(timeMillis, status.leaderStatus().get());

@@ -12,6 +12,12 @@ final class LedgerNodeMetrics {
   private final Map<String, Map<String, Long>> valuesByNode = new TreeMap<>();
   private final Map<String, Integer> unansweredCounts = new TreeMap<>();
 
+  /** Forgets the nodes that the cluster has removed. */
+  void retainNodes(List<String> nodeNames) {
+    valuesByNode.keySet().retainAll(nodeNames);
+    unansweredCounts.keySet().retainAll(nodeNames);
+  }
+
   void recordRequest(String nodeName) {
     unansweredCounts.merge(nodeName, 1, Integer::sum);
   }

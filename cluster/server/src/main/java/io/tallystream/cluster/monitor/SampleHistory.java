@@ -10,8 +10,6 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The recent samples of one leader's status. */
@@ -88,7 +86,7 @@ final class SampleHistory {
         && samples.getLast().timeMillis() - progressTimeMillis > batchIntervalMillis + STALL_MILLIS;
   }
 
-  /** Returns the slowest published batches that samples name, which the status soon omits. */
+  /** Returns the slowest published batches of the samples' period, which the status soon omits. */
   List<BatchTiming> listSlowBatches() {
     return List.copyOf(slowBatches);
   }
@@ -107,14 +105,20 @@ final class SampleHistory {
   }
 
   private void updateSlowBatches(LeaderStatus status) {
-    Set<Long> sampledBatches =
+    long firstBatch =
         samples.stream()
             .flatMap(sample -> sample.latencyBatch().stream())
-            .collect(Collectors.toSet());
-    status.batches().stream()
-        .filter(batch -> batch.batch() > sampledBatch && batch.publishedMillis() >= 0)
-        .forEach(slowBatches::add);
-    slowBatches.removeIf(batch -> !sampledBatches.contains(batch.batch()));
+            .mapToLong(Long::longValue)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    // The workers' times can arrive after the publication, so the latest timeline replaces a copy.
+    for (BatchTiming batch : status.batches()) {
+      if (batch.publishedMillis() >= 0) {
+        slowBatches.removeIf(copy -> copy.batch() == batch.batch());
+        slowBatches.add(batch);
+      }
+    }
+    slowBatches.removeIf(batch -> batch.batch() < firstBatch);
     slowBatches.sort(Comparator.comparingLong(BatchTiming::publishedMillis).reversed());
     slowBatches
         .subList(Math.min(slowBatches.size(), MAX_SLOW_BATCH_COUNT), slowBatches.size())

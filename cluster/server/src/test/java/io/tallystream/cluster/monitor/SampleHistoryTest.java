@@ -91,6 +91,31 @@ class SampleHistoryTest {
   }
 
   @Test
+  void keepsEverySlowBatchOfOneSample() {
+    addSample(20_000, 0, List.of());
+    addSample(30_000, 2, List.of(createTiming(1, 4, 25_000), createTiming(2, 4, 24_000)));
+    addSample(31_000, 3, List.of(createTiming(3, 4, 155)));
+
+    assertThat(history.listSlowBatches())
+        .extracting(BatchTiming::batch)
+        .containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void keepsTheStageTimesThatArriveAfterThePublication() {
+    addSample(2_000, 1, List.of(createTiming(1, -1, 180)));
+    addSample(3_000, 1, List.of(createTiming(1, 170, 180)));
+    addSample(4_000, 1, List.of());
+
+    assertThat(history.listSlowBatches()).containsExactly(createTiming(1, 170, 180));
+  }
+
+  private static BatchTiming createTiming(long batch, long committedMillis, long publishedMillis) {
+    return new BatchTiming(
+        batch, batch * 1000, 500, 0, 1, 2, 3, committedMillis, publishedMillis, 0, 0);
+  }
+
+  @Test
   void isStalledOnlyWhileRecordsWaitWithoutPublication() {
     sampleAt(10_000, 9);
     sampleAt(16_000, 9);

@@ -2,11 +2,13 @@ package io.tallystream.cluster.admin.local;
 
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.config.ClusterConfig;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -16,17 +18,21 @@ import java.util.stream.Stream;
 record FirstStart(ClusterConfig config, Path runDirectory) {
   /** Returns whether no node has stored anything. A data directory may be an empty mount point. */
   boolean hasNoData() {
-    return config.spec().nodes().stream()
-        .map(node -> config.getDataDirectory(node.name()))
-        .noneMatch(FirstStart::hasEntries);
+    return !hasEntry(entry -> true);
   }
 
   void markPending() throws IOException {
+    Files.deleteIfExists(getMarkerFile());
     Files.writeString(getMarkerFile(), "", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
   }
 
+  /**
+   * Older data is that of an existing cluster, whose volume was not mounted at the marked start.
+   */
   boolean isPending() {
-    return Files.exists(getMarkerFile());
+    File marker = getMarkerFile().toFile();
+    return marker.exists()
+        && !hasEntry(entry -> entry.toFile().lastModified() < marker.lastModified());
   }
 
   void markFinished() {
@@ -42,10 +48,15 @@ record FirstStart(ClusterConfig config, Path runDirectory) {
     return runDirectory.resolve("first-start");
   }
 
-  /** A directory that cannot be listed may have data. */
-  private static boolean hasEntries(Path directory) {
+  private boolean hasEntry(Predicate<Path> filter) {
+    return config.spec().nodes().stream()
+        .anyMatch(node -> hasEntry(config.getDataDirectory(node.name()), filter));
+  }
+
+  /** A directory that cannot be listed may have any entry. */
+  private static boolean hasEntry(Path directory, Predicate<Path> filter) {
     try (Stream<Path> entries = Files.list(directory)) {
-      return entries.anyMatch(entry -> !entry.endsWith("lost+found"));
+      return entries.anyMatch(entry -> !entry.endsWith("lost+found") && filter.test(entry));
     } catch (IOException | UncheckedIOException unreadable) {
       return !Files.notExists(directory);
     }

@@ -232,8 +232,8 @@ public final class LocalCluster {
     }
     if (firstStart.isPending()) {
       finalizeNewCluster();
-      firstStart.markFinished();
     }
+    firstStart.markFinished();
     // A long repair does not delay readiness.
     Polling.waitUntil(
         REPLICATION_TIMEOUT,
