@@ -24,7 +24,7 @@ The same check sent a file with an insertion cut to its old length, and then who
 
 A later independent, model-run check moved other rows in two such steps, and five were billed twice. The hash of a changed version that bills nothing is now stored only if its last row, or every other row, is unchanged; a marker without the last row shows the latter. A file with corrections in both then needs `--allow-changed-rows` once to grow. The hash of a file that only an earlier release has billed is marked as unverified. When that file grows, its last old row is compared with the original; if it has changed again, all are, so a restored file is no longer refused. See `refusesARowThatMovesToAnUnusedPositionInSeveralSends` and `billsAppendedRowsOfAResentFileOfVersionTwo`.
 
-Still open: a row that is replaced in one send and appended in a later one (`known-bugs/replaced_row_is_billed_again.py`). Without a hash of every row, that equals a correction that new usage follows, which must be billed.
+Still open: a row that is replaced in one send and appended in a later one (`regressions/replaced_row_is_billed_again.py`). Without a hash of every row, that equals a correction that new usage follows, which must be billed.
 An attempt stored no hash of a changed version, so that it could not grow. That refused each corrected file that grows later, which the manual allows, and failed six cases of `IdAssignerTest`; it was dropped. A hash of every row would add an interval per record to the id index for ever. A checksum that recovers one replaced row would not cover two, and was not built.
 
 That check also saw the comparison resend the last row twice, for 101 rejects of 100 rows (`resendsEachRowWithoutAnOriginalOnce`), and take 59.5 s of a timeout of 60 s after a worker's death. The cluster awaits such a worker for 60 s, so the comparison's timeout now starts after that time. No test in the suite covers this wait.

@@ -14,7 +14,7 @@ An independent, model-run check found that a correction still billed a file agai
 
 In that order only the first stream was stored, so a later correction still billed rows again. Every stream is now stored, and the longest is used. See `IdAssignerTest.keepsTheLongerVersionOneStreamIfTheShorterFileIsSentFirst`.
 
-No fix is possible for a file of 0.1 that changes before this release has seen it: that release kept only a hash of the whole file and no originals, so the file equals a new one, and refusing every new file would stop plain use. `known-bugs/assigned_ids_of_earlier_release.py` shows it.
-The old `tally` with a copied `cluster.conf` is indistinguishable too, by reading: it sends the same frames as a program with the client of 0.1. `known-bugs/old_command_bills_file_again.py` posts its ids, and two rows are billed twice.
+No fix is possible for a file of 0.1 that changes before this release has seen it: that release kept only a hash of the whole file and no originals, so the file equals a new one, and refusing every new file would stop plain use. `regressions/assigned_ids_of_earlier_release.py` shows it.
+The old `tally` with a copied `cluster.conf` is indistinguishable too, by reading: it sends the same frames as a program with the client of 0.1. `regressions/old_command_bills_file_again.py` posts its ids, and two rows are billed twice.
 
-The unplanned file with a lost and an unreachable copy reproduces too: `known-bugs/assigned_ids_of_unplanned_file.py`. Distrusting restarted workers was tried again after [fences](bug-restart-beside-dead-worker.md) were added. The wait still never ended, in all four seeds of the test above, so it stays open.
+The unplanned file with a lost and an unreachable copy reproduces too: `regressions/assigned_ids_of_unplanned_file.py`. Distrusting restarted workers was tried again after [fences](bug-restart-beside-dead-worker.md) were added. The wait still never ended, in all four seeds of the test above, so it stays open.

@@ -12,7 +12,7 @@ Of 3 million rows in random order, 1,717,628 were therefore late. `send` now rep
 
 With that alone, 54,949 of 2 million rows that an independent, model-run test had ordered by user were still late: the final report released the watermark for the very batch that held the last rows. A finished source now counts for one more allocation. See `SourceBacklogsTest.releasesAWatermarkOnceEverySourceHasDeliveredWhatWaitedAtItsTime`.
 
-An independent, model-run check sent 7 million rows, of which 1% were hours old, to workers with heaps of 384 MiB. The hold kept every window open, and all input was refused. Ending it at `state_memory_low` failed: memory was full 1.6 s later, and two workers ran out of heap. The leader now answers each report with the state's memory usage, and `send` ends the hold, with a warning, once the state has taken a quarter of what was free. Rows can then be late again, which remains open (`known-bugs/unordered_file_exceeds_hold.py`). A complete sort would open a sequence gap for each displaced row.
+An independent, model-run check sent 7 million rows, of which 1% were hours old, to workers with heaps of 384 MiB. The hold kept every window open, and all input was refused. Ending it at `state_memory_low` failed: memory was full 1.6 s later, and two workers ran out of heap. The leader now answers each report with the state's memory usage, and `send` ends the hold, with a warning, once the state has taken a quarter of what was free. Rows can then be late again, which remains open (the former script `unordered_file_exceeds_hold.py`). A complete sort would open a sequence gap for each displaced row.
 
 Without the hold, 4,518,560 rows of that file were late, against 38,672 in the release that does not sort. No key exceeded the time of the same rank, so the first rows of each chunk got the times of its delayed rows, and were sent hours early. The keys now follow the longest ordered subsequence, and 50,590 rows were late. See `EventTimeSorterTest.frequentDelayedRowsDoNotReorderTheOthers`.
 
@@ -31,4 +31,4 @@ An independent, model-run test of the clients stopped two of three workers durin
 An independent, model-run check found three faults of the estimate. It counted rows that were billed already, so 100,000 rows appended to 3 million were refused. It now omits as many leading rows of each bucket as the cluster has ids of it, which is exact for one growing stream; listing the ids could take a request per row. It counted 8 bytes for a string key, so a file with keys of 81 bytes was accepted and had 45,338 rejects; it now adds each sampled key's length.
 And its advice to sort failed for rows with ids: each sorted row opened a sequence gap, and the file advanced by 28 rows per second, as it does under format version 2. The advice now names the two limits to raise first. With those, with more heap, and with a sorted file without ids, all 3 million rows were billed. See `HoldMemoryCheckTest`.
 
-Two limits of the hold remain open (`known-bugs/send_without_watermark_hold.py`). Of 3 million rows in random order, 1,544,174 were rejected with a `watermark_max_lag` of 1 s, and 2,802,486 when `send` reached only the workers. None was while the coordinator was down for the whole send. `send` cannot tell the last two cases apart, so waiting for a leader would refuse files during an outage, and a report through the workers needs a new message in the site protocol; neither was built. A hold beyond that option was tried: its case had no reject, but one stuck source then keeps every window open for ever, and `SourceBacklogsTest.waitsForAStuckSourceOnlyUpToTheLagLimit` failed. It was not kept.
+Two limits of the hold remain open (the former script `send_without_watermark_hold.py`). Of 3 million rows in random order, 1,544,174 were rejected with a `watermark_max_lag` of 1 s, and 2,802,486 when `send` reached only the workers. None was while the coordinator was down for the whole send. `send` cannot tell the last two cases apart, so waiting for a leader would refuse files during an outage, and a report through the workers needs a new message in the site protocol; neither was built. A hold beyond that option was tried: its case had no reject, but one stuck source then keeps every window open for ever, and `SourceBacklogsTest.waitsForAStuckSourceOnlyUpToTheLagLimit` failed. It was not kept.

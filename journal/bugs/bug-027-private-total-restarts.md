@@ -14,7 +14,7 @@ So the job must say which it is. A row's status records that private values were
 
 The cost: a latest-value job, such as the example `ThresholdAlertJob`, has some records rejected until it is upgraded to declare its outputs.
 
-**Still open.** A function that reads the output and then writes a larger restarted total looks like an addition, and so does `addLong(total, sum - total)`. A restarted total also goes unnoticed if it stays below a threshold and sets nothing, or if the output is 0. `known-bugs/private_total_restarts.py` shows these.
+**Still open.** A function that reads the output and then writes a larger restarted total looks like an addition, and so does `addLong(total, sum - total)`. A restarted total also goes unnoticed if it stays below a threshold and sets nothing, or if the output is 0. The former script `private_total_restarts.py` shows these.
 
 **A failed attempt.** The engine repeated such a call with other outputs and private values, to see what the result depended on. An independent, model-run check showed that these were states which a job cannot reach. With 2^40 in a remainder, a correct `while` loop stopped billing. Jobs that skip repeated reports took each repetition for a duplicate, and valid records were rejected. Three restarted totals still passed, so the attempt was undone.
 

@@ -16,6 +16,6 @@ It also accepted a static counter that a for-each loop reached, and five differe
 
 A counter in a `ThreadLocal`, which only records outside the sample use, published five different charges with no alarm. `ThreadCounterAnalysis` now refuses a number in one that the job adds to, never resets and computes a result from. Any use that it does not know counts as a reset, so that buffers and formatters stay accepted; `ThreadCounterAnalysisTest` has both kinds.
 
-**Still open.** It misses a collection in a `ThreadLocal` (`known-bugs/hidden_counter_publishes.py`), a counter that only selects a branch or is sometimes reset, and a `ThreadLocal` that is public or in no field. Whether code is deterministic cannot be decided in general, and two executions can agree by chance.
+**Still open.** It misses a collection in a `ThreadLocal` (`regressions/hidden_counter_publishes.py`), a counter that only selects a branch or is sometimes reset, and a `ThreadLocal` that is public or in no field. Whether code is deterministic cannot be decided in general, and two executions can agree by chance.
 
 `DeterminismScannerTest` shows each kind.

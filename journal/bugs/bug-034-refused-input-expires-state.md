@@ -12,6 +12,6 @@ A model-run check then showed that one request with a `Retry-After` of 1,437 s s
 
 After that bound, the waiting site's count of 60 still restarted. Plans now name the sites that wait while expiry time runs (`WaitingSites`). Their records see the keys as of the start of that wait, and other records as of now. The count then reached 61 (`WaitingSiteExpiryTest`, `WaitingSitesTest`). Meanwhile no expired key leaves the memory, [within a limit](bug-waiting-site-affects-others.md), and the shuffle carries site ids.
 
-**Still open** (`known-bugs/limited_site_shifts_expiry.py`). Up to the bound, a site that keeps retrying prolongs the others' sessions. After it, another site's record restarts a key for which the waiting site may hold records. No rule is right for both: whether a key was idle depends on records that the cluster has not seen, and holding the other sites' records would let one site stop all billing. A prolonged session counts every record, so it is preferred up to the bound. At `state_memory_low` the keys leave, for the same reason. Rejecting the site's records then was not built: a key that has left looks like a new one, so each new session would be rejected, and those rejects would limit the site again.
+**Still open** (the former script `limited_site_shifts_expiry.py`). Up to the bound, a site that keeps retrying prolongs the others' sessions. After it, another site's record restarts a key for which the waiting site may hold records. No rule is right for both: whether a key was idle depends on records that the cluster has not seen, and holding the other sites' records would let one site stop all billing. A prolonged session counts every record, so it is preferred up to the bound. At `state_memory_low` the keys leave, for the same reason. Rejecting the site's records then was not built: a key that has left looks like a new one, so each new session would be rejected, and those rejects would limit the site again.
 
 Tests: `RejectBudgetTest.stopsExpiryTimeWhileASiteIsRefused`, the two `stopsExpiryTime` cases of `UnreportedInputTest`, and that of `AdmissionTest`. Those of `UnreportedInputTest` passed without the fix while the cluster had input at the fault, because a block with one copy already counts as a backlog.

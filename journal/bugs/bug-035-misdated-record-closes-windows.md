@@ -6,7 +6,7 @@ A run carried only its latest event time. A future one was capped at plan time, 
 
 A block now also stores the span of each frame's event times, if any span exceeds 10 s. A run whose latest time is over 10 s ahead counts with its earliest, and one that is wholly ahead does not count. So that windows still close when every site's clock is ahead, the watermark follows plan time after an idle timeout of only such input. Idleness is judged at the previous allocation's expiry time.
 
-It costs block version 3, another pass over each frame's times, a few bytes per run in blocks with long frames, and one batch interval more before a stream is idle. A record that is misdated to the present still advances its stream, since it looks like a stream that has caught up: 60 of 80 records were late (`known-bugs/misdated_record_closes_windows.py`). If it is a stream's latest record, nothing can tell the two apart. Counting each frame with its earliest time would help where it is not, but a live stream with one delayed record per frame would then hold all windows open; that was not tried.
+It costs block version 3, another pass over each frame's times, a few bytes per run in blocks with long frames, and one batch interval more before a stream is idle. A record that is misdated to the present still advances its stream, since it looks like a stream that has caught up: 60 of 80 records were late (`regressions/misdated_record_closes_windows.py`). If it is a stream's latest record, nothing can tell the two apart. Counting each frame with its earliest time would help where it is not, but a live stream with one delayed record per frame would then hold all windows open; that was not tried.
 
 That first fix gave a site whose clock is over 10 s fast no stream at all. In an independent, model-run check of it, 16 of such a site's 40 ordered records were `late` after a short outage of its link. A run that is wholly ahead now keeps its stream active. A new stream starts at plan time, which its next current run replaces, and a stream follows plan time after an idle timeout of only such runs. Snapshots store that deadline. Such a stream delays windows by one idle timeout at its start.
 

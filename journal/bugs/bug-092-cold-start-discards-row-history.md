@@ -11,7 +11,7 @@ to a copy that was not seeded. A failover prefers such a copy too. The past rows
 
 At first, only the commit after a seed had that hash, and only the leader knew of the rebuild. The simulator answered 410 if the holder restarted before its first commit, or the leader changed before the handover. A replica now stores the view in which it was last rebuilt or seeded, and reports it.
 
-**Still open:** a copy that lacks released batches is seeded, and deletes its history (`known-bugs/lagging_copy_loses_row_history.py`). The rows of those batches were only on the lost disk, so a follower must start again from the totals in any case. A build whose seed kept the history still failed the script, and served the old rows only once the rebuilt holder was stopped.
+**Still open:** a copy that lacks released batches is seeded, and deletes its history (the former script `lagging_copy_loses_row_history.py`). The rows of those batches were only on the lost disk, so a follower must start again from the totals in any case. A build whose seed kept the history still failed the script, and served the old rows only once the rebuilt holder was stopped.
 It was undone. The stored index numbers its history backward from the published batch, so a gap needs a new format; by reading, it would otherwise give old rows a later batch's number.
 
 `LedgerFailoverTest.copyKeepsItsRowHistoryWhenBothStartAndTheHolderIsEmpty` and the four `lateCopyServesItsRowHistory*` tests show it.

@@ -1,6 +1,6 @@
 # A backfill that is sent stream by stream is late, and no fix is possible
 
-**How it shows.** In a job with windows, two streams with the same old minute are posted one after the other. Most records of the second are rejected as `late` (`known-bugs/backfill_by_stream_is_late.py`).
+**How it shows.** In a job with windows, two streams with the same old minute are posted one after the other. Most records of the second are rejected as `late` (`regressions/backfill_by_stream_is_late.py`).
 
 **Cause.** A stream holds the watermark only from its first record.
 

@@ -11,4 +11,4 @@ The cost: a quarantined reject has the reason `corrected_before_fork`, since ano
 
 The [limits for dismissed rejects](bug-resolution-changes-closed-rejects.md) apply here too. Open rejects of release 0.1 are left out, because they may be partly counted.
 
-**Still open:** that reason is untrue for an open reject. An independent, model-run check of a recorded history reported 27 of them (`known-bugs/fork_replaces_reject_reason.py`). No fix was tried, and the change stays because the double billing was worse.
+**Still open:** that reason is untrue for an open reject. An independent, model-run check of a recorded history reported 27 of them (`regressions/fork_replaces_reject_reason.py`). No fix was tried, and the change stays because the double billing was worse.

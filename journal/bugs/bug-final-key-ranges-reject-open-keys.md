@@ -11,7 +11,7 @@ Found by an independent, model-run test of users' jobs. A job keyed by `IMSI/YYY
 
 **Fix.** The ranges, the sample and the list are gone. A tombstone covers only keys that equal a final key in every field that the predicate read, so that predicate matches all of them. At the limit, the older half of the largest table is now dropped. Keeping the oldest instead would leave a job with short periods unprotected once it had filled them, and a lower threshold or a clock jump reopens the latest periods first.
 
-**Still open.** A key without a tombstone restarts once the predicate no longer matches it, as in 0.2.0: `known-bugs/reopened_key_restarts.py` and four expected failures in `FinalTotalsTest`, each with a lower bound on the keys that stay final. On real processes, lowering a threshold from 60,000 to 50,000 sessions let 926 of 1,000 sampled ones restart. The second attempt had passed its tests of those cases. No summary of the keys can fix this: a predicate can select any subset of n keys, and telling those apart takes n bits. Two designs that use other information were weighed, and neither was built:
+**Still open.** A key without a tombstone restarts once the predicate no longer matches it, as in 0.2.0: the former script `reopened_key_restarts.py` and four expected failures in `FinalTotalsTest`, each with a lower bound on the keys that stay final. On real processes, lowering a threshold from 60,000 to 50,000 sessions let 926 of 1,000 sampled ones restart. The second attempt had passed its tests of those cases. No summary of the keys can fix this: a predicate can select any subset of n keys, and telling those apart takes n bits. Two designs that use other information were weighed, and neither was built:
 
 | Design | Why not |
 |---|---|

@@ -4,4 +4,4 @@ An independent, model-run test of the operator's tools sent a record with rows f
 A resolution plans the stored blocks together, so the activation preceded the record, and the key had 200 bytes for 100.
 
 A resolution can quarantine a whole record, or make it miss windows, but cannot reject one partition's rows. That needs a new field in the resolution and the batch header, and so a new format.
-Quarantining the whole record would lose its counted parts. The bug is open, and no fix was tried; `known-bugs/partial_record_becomes_whole.py` shows it.
+Quarantining the whole record would lose its counted parts. The bug is open, and no fix was tried; `regressions/partial_record_becomes_whole.py` shows it.

@@ -10,7 +10,7 @@
 
 Letting a worker end the fence by itself would cost no availability, but a disk that is rolled back would hide that it did.
 
-**Cost.** If a fenced worker returns while no leader reaches it, and only one other domain is up, input is deferred. An independent, model-run check reproduced this with three workers, where 0.2.0 acknowledged the input: `known-bugs/fence_defers_input_without_leader.py`. It stays open, and the refusal now names the fence. The two workers cannot tell a dead leader from one that is cut off from them. If they acknowledged a block and the unfenced one then restarted on a rolled-back disk, a leader that cannot reach the fenced one would advance expiry past that block. Fencing only when a spare domain is live would keep input, but would bring this bug back for every cluster of three domains.
+**Cost.** If a fenced worker returns while no leader reaches it, and only one other domain is up, input is deferred. An independent, model-run check reproduced this with three workers, where 0.2.0 acknowledged the input: the former script `fence_defers_input_without_leader.py`. It stays open, and the refusal now names the fence. The two workers cannot tell a dead leader from one that is cut off from them. If they acknowledged a block and the unfenced one then restarted on a rolled-back disk, a leader that cannot reach the fenced one would advance expiry past that block. Fencing only when a spare domain is live would keep input, but would bring this bug back for every cluster of three domains.
 
 **What remains.** Time still waits if the second worker lost its disk, or failed before the fence was complete: the two may then really have had the only copies. On real processes, with and without a fence, a lost disk gave `input_unreported`, a removal that waited, and exact totals once the dead worker returned.
 

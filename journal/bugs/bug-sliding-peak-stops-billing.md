@@ -10,6 +10,6 @@
 
 **Fix.** A job with windows continues step by step while each worker's state, with the most that the next step may add, fits 60% of its heap. If the backlog is long only by its weights, the share is 70%. With 16 or more windows per row, blocks have 4,096 records, unless one frame has more. The peak was then billed, and the burst stopped with `state_memory_full` and no failure.
 
-**Cost.** Such a backlog may use the heap that is reserved for the loss of a failure domain. A loss at that time leaves partitions waiting for room. Input is refused at the same size as before. A peak beyond those shares still stops billing (`known-bugs/old_records_block_backlog.py`).
+**Cost.** Such a backlog may use the heap that is reserved for the loss of a failure domain. A loss at that time leaves partitions waiting for room. Input is refused at the same size as before. A peak beyond those shares still stops billing (`regressions/old_records_block_backlog.py`).
 
 **Test.** `LeaderFaultsTest.plansAWindowedBacklogBeyondTheStateLimitWhileAStepFitsTheHeaps`.

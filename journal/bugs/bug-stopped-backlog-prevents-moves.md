@@ -10,4 +10,4 @@
 
 **Test.** The row "backlog that waits for state memory" of `PartitionMovePolicyTest` fails without the fix. On real processes, both cases now bill every record.
 
-**What remains.** The backlog resumes as soon as a step fits, so the first workers stay near 60% of their heaps until the moves have finished. With heaps of 220 MiB, all three runs raised `job_error` for a while, and in two, workers ran out of heap and had to be started again (`known-bugs/added_workers_exhaust_heaps.py`).
+**What remains.** The backlog resumes as soon as a step fits, so the first workers stay near 60% of their heaps until the moves have finished. With heaps of 220 MiB, all three runs raised `job_error` for a while, and in two, workers ran out of heap and had to be started again (`regressions/added_workers_exhaust_heaps.py`).

@@ -10,4 +10,4 @@ An independent, model-run check got a false `job_error` with 60 MB of strings in
 
 **Fix.** `StringHeap` keeps strings in pages of up to 64 KiB, so growth copies none. A compaction must free a fifth of them, and the ledger writes a merged image chunk by chunk. With the same heaps, 192 MB were then published without an alarm, and the case with a waiting site passed. Reading a string costs one more array access, which was not measured. See `RowStoreTest.growsWithoutCopyingStrings` and `StringGrowthTest`; the writing in chunks has no test of its memory.
 
-**Still open** (`known-bugs/partition_exceeds_ledger_heap.py`). One partition must fit the ledger's heap, which no limit on state considers. By reading, it must fit three times to seed a copy or a worker.
+**Still open** (`regressions/partition_exceeds_ledger_heap.py`). One partition must fit the ledger's heap, which no limit on state considers. By reading, it must fit three times to seed a copy or a worker.

@@ -14,6 +14,6 @@ With more runs than the leader fetches (shown with a lowered `max_batch_runs`), 
 
 With an old record in each block of the last million, one step was too little. In the backlog of a job with windows, `BlockSelector` now plans such blocks as soon as the other blocks pass their time, while there is still room. All 10 million records were then billed. Other jobs keep their order, on which a keyed function may depend.
 
-**What remains.** The watermark passes a time only once every block with an earlier record is planned. Such a backlog may now [use the reserve for a lost failure domain](bug-sliding-peak-stops-billing.md), which billed all 10 million records with an old one in each block of the last 7.7 million. If those blocks alone exceed that too, no order of blocks drains the backlog, and it waits for more heap or workers (`known-bugs/old_records_block_backlog.py`). Passing them would make acknowledged records `late`, and a plan cannot name part of a block. Old blocks beyond the runs that the leader fetches are still found only during a shortage.
+**What remains.** The watermark passes a time only once every block with an earlier record is planned. Such a backlog may now [use the reserve for a lost failure domain](bug-sliding-peak-stops-billing.md), which billed all 10 million records with an old one in each block of the last 7.7 million. If those blocks alone exceed that too, no order of blocks drains the backlog, and it waits for more heap or workers (`regressions/old_records_block_backlog.py`). Passing them would make acknowledged records `late`, and a plan cannot name part of a block. Old blocks beyond the runs that the leader fetches are still found only during a shortage.
 
 **Tests.** `InputProgressTest.releasesWatermarkUpToEarliestRecordOfTheBacklog` and `BacklogGuardTest`.

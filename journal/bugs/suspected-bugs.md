@@ -9,7 +9,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | docs 13 | Expired keys with output stay, so key churn fills the heap | a limit | With 3 heaps of 176 MiB, `state_memory_full` refused input after 290,000 keys; all were billed and no worker failed. Larger heaps, one restart at a time, ended it, and the first key's total continued. Dropping the keys would restart totals |
 | docs 14 | A partition's output for one batch can exceed the heap | partly fixed, open | 100,000 computed strings that jump from 2 to 30,000 bytes stalled their batch under `job_error` for the 45 s observed, with no exit. [Fixed](bug-sudden-expansion.md) for `withString` outside the key; open for the others (known-bugs/sudden_expansion.py). Not reproduced for rejects: 513 million records of one key with invalid times, on 512 MiB heaps |
 | docs 15 | `manifest_invalid` stops publication for good | not reproduced | Runs and resends that end at sequence 2^63-1 were billed exactly, and ids out of range got 400. By reading, frames and `max_batch_records` keep each run within the check's bounds, so it takes a defect; `export-records` is the way out |
-| docs 16, bug 30 | Batches of a nondeterministic job are published if the scan and the sample miss it | partly fixed, open | A counter in a `ThreadLocal` is [now refused](bug-030-scan-misses-shared-state.md); a list in one is not (known-bugs/hidden_counter_publishes.py). Determinism is undecidable. The gate's three timeouts: by reading, unchanged |
+| docs 16, bug 30 | Batches of a nondeterministic job are published if the scan and the sample miss it | partly fixed, open | A counter in a `ThreadLocal` is [now refused](bug-030-scan-misses-shared-state.md); a list in one is not (regressions/hidden_counter_publishes.py). Determinism is undecidable. The gate's three timeouts: by reading, unchanged |
 | docs 18 | A resend whose original is gone cannot be verified | open | The causes within the retention are fixed ([bug 88](bug-088-equal-resends-unverified.md)). Beyond it, by reading: nothing is left to compare with on a finite disk; the record stays an open reject. |
 | docs 20, docs 49, journal 4 | Reject counter, conflict alarm, damage in a log's last group | partly fixed, open | [bug 96](bug-096-alarms-and-counters.md). Damage to the last write before a crash is still not counted |
 | docs 21 | `audit reconcile` keeps 0.1's wrong counts for a `flatMap` record that several partitions rejected | open | By reading, 0.1.0 stored only sums and deleted the rejects, so they [cannot be recounted](bug-keys-removed-by-earlier-releases.md). Totals are right. The command now explains a negative count; a low positive one cannot be recognized. `EarlierPlanVersionsTest` shows the sums |
@@ -57,7 +57,7 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | journal 31 | Health checks cannot see a hung compute pool | not tried | No way found to hang only the pool of an unchanged process. Three endless calls on two compute threads did not stop billing |
 | journal 32 | A site that picks two paused workers waits 30 s | limit | True, but a limit that docs/client.md states: 1 of 10 sends took 34 s with two of four workers paused, and all were acknowledged. client-failover.md shows the handshake storm that it prevents. The 8.8 s after a machine's loss was not tried |
 | journal 34 | Disks damaged in turn make resends unverified (seed 100600013) | fixed | By bug 88's repair; ReusedIdsTest fails without it. Simulator only. |
-| journal 36 | A backfill sent stream by stream goes late | open | known-bugs/backfill_by_stream_is_late.py: 47 late rejects; none in the control. [No fix is possible](bug-backfill-by-stream.md) |
+| journal 36 | A backfill sent stream by stream goes late | open | regressions/backfill_by_stream_is_late.py: 47 late rejects; none in the control. [No fix is possible](bug-backfill-by-stream.md) |
 | journal 37 | `audit record` cannot tell billed from filtered | refuted | By reading, as a wrong answer: it says `billed_or_filtered`. Its other two parts are docs 21 and bug 91 |
 | journal 39 | Lean workers do not relocate the class archive | limit | By reading, a [deliberate trade-off](../class-data-archive.md) that breaks no promise |
 | journal 40 | A flood of site ids starves honest sites | fixed | For sites that have sent before (GapRateLimiterTest; [entry](bug-site-ids-exhaust-ledger.md)). A site that never sent cannot be told from an invented one. |
@@ -77,18 +77,18 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | billing lead | Very many final rows in a partition crash the ledger | fixed | [entry](bug-final-rows-exhaust-ledger.md). With 400 MiB, the export ended the node at 10 million rows and it exited again at 12 million; now 24 million are exported. Not covered: the PostgreSQL sink, and a hot copy's seed still holds a partition's stored rows |
 | billing lead | `audit record` exceeds its read timeout | fixed | [entry](bug-audit-record-times-out.md). 150 million rejects on a slowed JVM: timeout before, the right answer after 121 s now |
 | bug 22 | A subscriber is billed while its cycle day is changed, deleted or added | fixed | [bug 22](bug-022-cycle-day-periods.md); also for closed periods, on real processes |
-| bug 34 | State expires while only one site is refused | partly fixed, open | The site's count was 1 instead of 121, and beyond `watermark_max_lag` 1 instead of 61; both are right now. Other sites' sessions are prolonged (known-bugs/limited_site_shifts_expiry.py), and a memory alarm still expires the keys. [bug 34](bug-034-refused-input-expires-state.md) |
+| bug 34 | State expires while only one site is refused | partly fixed, open | The site's count was 1 instead of 121, and beyond `watermark_max_lag` 1 instead of 61; both are right now. Other sites' sessions are prolonged (the former script `limited_site_shifts_expiry.py`), and a memory alarm still expires the keys. [bug 34](bug-034-refused-input-expires-state.md) |
 | bug 52 | A relocated copy's blocks are billed by the original | refuted | 0 connections, exact totals |
 | bug 54 | A revocation is lost if all data is restored and hosts/ is not installed again | open | by reading: no node then has it; both scripts of 54 pass |
 | bug 81 | Restart or stop acts on the wrong cluster, or hangs | refuted | its three scripts pass; the journal leaves nothing open; systemd not tried |
 | bug 88, storage lead | A lost worker's originals are not repaired at the retention limit; the capacity is 0 before the first maintenance | fixed | [bug 88](bug-088-equal-resends-unverified.md), in a unit test. The second is refuted by reading: the capacity starts at `retained_block_bytes`. One simulated copy right after a restart kept the originals |
 | bugs 89, 93, 97 and 99, remainders | A power loss resends acknowledged frames; imitated corrections; a first connection waits for its lookup; U+FFFD in CSV | limit | By reading: each is a resend, a delay or a refusal that names its cause |
 | bug 91, remainder | A returning copy whose later rejects differ may hold a carried reject twice | partly fixed | Reproduced on the simulated ledger. It is counted once, but still listed twice; [bug 91](bug-091-returning-copy-doubles-rejects.md) |
-| bug 92, remainder | A hot copy that starts late loses its row history to an emptied holder | partly fixed, open | Reproduced, then 200 on real processes; two narrower cases were fixed in the simulator. Open for a copy that lacks released batches: known-bugs/lagging_copy_loses_row_history.py. [bug 92](bug-092-cold-start-discards-row-history.md) |
+| bug 92, remainder | A hot copy that starts late loses its row history to an emptied holder | partly fixed, open | Reproduced, then 200 on real processes; two narrower cases were fixed in the simulator. Open for a copy that lacks released batches: the former script `lagging_copy_loses_row_history.py`. [bug 92](bug-092-cold-start-discards-row-history.md) |
 | bug-009 | HTTP uploads without an answer or length | refuted | The journal leaves nothing open; a JSON POST without a length got 411. |
 | bug-014 | A running client accepts another cluster at a learned address | fixed | Java and Python each sent a record there. [bug 14](bug-014-spool-sends-to-former-cluster.md). A restarted spool did so too in a simulator test, and now stores the id. Open for workers of earlier releases, which name no cluster. |
-| bug-035 | A record misdated to the present advances its stream | open | 60 of 80 were late (known-bugs/misdated_record_closes_windows.py). [Why it stays](bug-035-misdated-record-closes-windows.md) |
-| bug-013 | A `send` outlasts `watermark_max_lag` or reaches no leader | open | [Both reproduced](bug-013-send-makes-rows-late.md) (known-bugs/send_without_watermark_hold.py) |
+| bug-035 | A record misdated to the present advances its stream | open | 60 of 80 were late (regressions/misdated_record_closes_windows.py). [Why it stays](bug-035-misdated-record-closes-windows.md) |
+| bug-013 | A `send` outlasts `watermark_max_lag` or reaches no leader | open | [Both reproduced](bug-013-send-makes-rows-late.md) (the former script `send_without_watermark_hold.py`) |
 | bug-036 | The same wrong clock on every node at the first start | open | With clocks two days behind, all 2,000 records were `implausible_time`, with no alarm. [No fix is possible](bug-036-wrong-clocks-at-start.md) |
 | README | A new key is `key_finalized` in a large reopened period | open | Reproduced in a unit test. [Why it stays](bug-tombstones-reject-new-keys.md) |
 | engine lead | Tombstones fill the heap | fixed | The cause was the buffers of replaced versions. [entry](bug-replaced-versions-keep-buffers.md) |
@@ -132,9 +132,9 @@ Model-run readings of the manual and of this journal at cb435ba5 numbered what e
 | clients lead | `findCursor` from a logging thread ends the cursor's block | fixed | A unit test with a real spool [showed it](bug-repeated-send-and-passed-cursor.md) |
 | README, bug 37 | A former ledger node serves old totals | fixed | Reproduced with [coordinators on old disks](bug-037-replaced-ledger-node-returns.md#coordinators-on-old-disks). No stale read when it returns to its replacement, nor to two restarted, leaderless coordinators (one run each); a rebooted former machine not tried |
 | README, bug 44 | A restore of all but one stopped domain serves old totals | open | reproduced: known-bugs/volume_snapshot_beside_stopped_domain.py; proof in [bug 44](bug-044-reads-after-restore.md) |
-| README, bug-011, bug-012 | `send --assign-ids` misses edited files | partly fixed | Concatenation is refused, and so is an insertion into a file of cb435ba5 whose originals are retained ([bug 11](bug-011-assigned-ids-moved-rows.md)). Without originals nothing is left to compare with ([bug 12](bug-012-billed-twice-around-upgrade.md)): known-bugs/assigned_ids_of_earlier_release.py. An unplanned file with one copy lost and the other unreachable: not tried. |
-| README, bug-013 | A large unordered file gets late rows | partly fixed | 1,717,628 of 3 million late; now 0 of 1 million and of 4 million. A file whose windows cannot fit is refused. Open if they cannot be estimated, or other state leaves too little free: known-bugs/unordered_file_exceeds_hold.py. [bug 13](bug-013-send-makes-rows-late.md) |
-| README, bug-028 | A narrower finalizeWhen reopens a key | partly fixed, open | Fixed within 128 KiB of tombstones per partition. Beyond them [two attempts failed](bug-final-key-ranges-reject-open-keys.md): known-bugs/reopened_key_restarts.py. Keys that left before 0.3.0 left no trace on the workers, and [restart](bug-keys-removed-by-earlier-releases.md) in a unit test |
+| README, bug-011, bug-012 | `send --assign-ids` misses edited files | partly fixed | Concatenation is refused, and so is an insertion into a file of cb435ba5 whose originals are retained ([bug 11](bug-011-assigned-ids-moved-rows.md)). Without originals nothing is left to compare with ([bug 12](bug-012-billed-twice-around-upgrade.md)): regressions/assigned_ids_of_earlier_release.py. An unplanned file with one copy lost and the other unreachable: not tried. |
+| README, bug-013 | A large unordered file gets late rows | partly fixed | 1,717,628 of 3 million late; now 0 of 1 million and of 4 million. A file whose windows cannot fit is refused. Open if they cannot be estimated, or other state leaves too little free: the former script `unordered_file_exceeds_hold.py`. [bug 13](bug-013-send-makes-rows-late.md) |
+| README, bug-028 | A narrower finalizeWhen reopens a key | partly fixed, open | Fixed within 128 KiB of tombstones per partition. Beyond them [two attempts failed](bug-final-key-ranges-reject-open-keys.md): the former script `reopened_key_restarts.py`. Keys that left before 0.3.0 left no trace on the workers, and [restart](bug-keys-removed-by-earlier-releases.md) in a unit test |
 | reports lead | An export's name is not synced | fixed | [entry](bug-export-name-not-synced.md) |
 | reports lead | A client uses only a name's first address | fixed | [entry](bug-endpoint-with-several-addresses.md) |
 | reports lead | A ledger node whose every write fails raises no alarm | fixed | [entry](bug-failing-ledger-disk-has-no-alarm.md) |

@@ -1,0 +1,48 @@
+# Leads that were refuted or only read after 0.4.0
+
+Three independent, model-run tests examined commit 3a4347ac: one of the core, one of the clients, and one of the operator's tools. Each bug that they reproduced is in that bug's file.
+Their random fault campaigns had light loads, and found no wrong total. These are their other results.
+
+## Run
+
+| Test of | Lead | Result |
+|---|---|---|
+| the clients | An upgrade can lower a window's lateness. | Refuted: the upgrade is refused. |
+| the clients | A restore of an archive of 0.4.0 gives `session-totals` the option `state_version=2`. | Refuted |
+| the clients | A chain of two corrections is reversed wrongly. | Refuted |
+| the clients | Correction ids collide for sequences from 2^38. | No collision among 12 corrections; none was searched for. |
+| the clients | A subscriber id without its leading zeros is billed to another key; `ledger follow` restarted with `>` drops earlier rows; a delayed session update leaves a false alert. | Reproduced, as the manual describes them |
+| the clients | Kafka loses a delivery's cursor. | `deliver` exits and names the reset, which was not run. |
+| the tools | Removing a silent worker removes a block's only copy. | Not reproduced in one run: `remove-worker` waits with `input_unreported`. |
+| the tools | `resolve-fork` drops added workers, and their records. | No loss in one run, in which both workers ran during the command |
+| the tools | A former coordinator corrupts a restored membership. | Not reproduced in one run |
+
+## Seen without a script
+
+The test of the core saw these in its campaign:
+
+- During a rolling upgrade, `records reverse` exits with 1 for a job from a JAR while the leader runs 0.4.0.
+- `records reverse` twice exited with 2, apparently because a field was appended while it ran.
+- `add-ledger` took 65 s beside continuous scans, for which a handover waits.
+- After repeated restores, the resend time of `input_possibly_lost` stayed 3 minutes back, although the earlier losses were dismissed.
+
+## Only read
+
+Nothing was run for these, so they are unconfirmed.
+
+| Test of | Suspicion |
+|---|---|
+| the core | At a fork, a registered file with added ids may be billed again. That read of the registry has since been [guarded](bug-registry-read-at-fork.md). |
+| the core | `ReversedIds.lastReversalBatch` ignores reversals of plan version 4, so a stale retry across `finalize-upgrade` may credit twice. |
+| the core | The check for an unfinished replacement runs when a close is submitted, not when it is planned. |
+| the clients | `adopt --replaces --from-committed` bypasses the check of a mirror. Refuted by reading: the command refuses it. |
+| the clients | The Kafka source shares one `FieldNames` among all messages, so one message could have later valid ones rejected. |
+| the clients | `MirrorCheck` compares nothing for a partition without a billed message, as in a failback from an unread mirror. |
+| the clients | After a forced invoice of an earlier period, the next invoice can name a period that was invoiced without the log. |
+| the clients | The Python client takes `RefusedError` to mean that nothing is stored, even after an unanswered attempt. |
+| the clients | `SharedStateAnalysis` does not count `System.arraycopy`, `ByteBuffer.put` or `CRC32.update` as changes. |
+| the tools | The leader rechecks its archive position only after a failed request. After a store's silent failover to a lagging replica, it would publish past a missing manifest, and a restore's claim would not fence it. |
+| the tools | A move of the archive that `resolve-fork` drops leaves the cluster fenced by its own claim. |
+| the tools | If 0.4.0 replaces a file again beside an unfinished replacement, the advice to repeat that command bills the older content. |
+| the tools | A reversal that the workers skipped for an overflow counts as `reversed` in an export. |
+| the tools | During a rolling upgrade, `cluster scrub` succeeds without reading the ledger nodes of 0.4.0. The manual says so. |
