@@ -202,6 +202,11 @@ public final class Coordinator implements MetadataLog.StateMachine {
     return getLeader().map(current -> current.requestScrub(scrubId)).orElse(false);
   }
 
+  /** See {@link RaftMetadataLog#prepareExit}. */
+  public void prepareExit(Consumer<Boolean> onFinished) {
+    log.prepareExit(onFinished);
+  }
+
   /** See {@link MetadataLog#resumeWithout}. */
   public Optional<String> resumeWithout(List<String> coordinatorNames) {
     return log.resumeWithout(coordinatorNames);

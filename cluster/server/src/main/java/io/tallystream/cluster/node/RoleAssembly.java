@@ -68,6 +68,7 @@ final class RoleAssembly {
                 context.config().archiveUrl(), () -> JobFiles.readJars(context.config().job())));
     AuditReplicaHost.start(
         context.environment(), context.config().spec(), context.node().name(), context.messenger());
+    context.shutdownHook().setCoordinator(coordinator);
     CoordinatorMonitor.start(context, coordinator);
     DashboardAssets.addRoutes(context.routes());
     AcceptedIdsRoute.addRoutes(context, coordinator);

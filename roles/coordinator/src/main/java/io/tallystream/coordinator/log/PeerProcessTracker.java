@@ -49,6 +49,11 @@ final class PeerProcessTracker {
     return true;
   }
 
+  /** Returns whether every other process that was seen is known to precede {@code startNonce}. */
+  boolean isLatest(long startNonce) {
+    return admittedNonces.equals(Set.of(startNonce));
+  }
+
   /** Returns the nonce of the probe that the peer should receive now, if any. */
   OptionalLong findProbeNonce() {
     return challenge == null ? OptionalLong.empty() : OptionalLong.of(challenge.probeNonce());

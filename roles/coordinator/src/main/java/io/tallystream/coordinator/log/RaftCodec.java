@@ -184,6 +184,10 @@ final class RaftCodec {
       }
       case APPEND_REJECTED ->
           checkRange("last_index", message.getAppendRejected().getLastIndex(), 0, 1L << 62);
+      case FINAL_STATE -> {
+        checkRange("final term", message.getFinalState().getTerm(), 0, message.getTerm());
+        checkPosition(message.getFinalState().getLastEntry(), message.getTerm());
+      }
       case BODY_NOT_SET -> throw new MalformedDataException("Raft message has no known body");
       default -> {}
     }

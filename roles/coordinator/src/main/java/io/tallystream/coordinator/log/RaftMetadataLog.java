@@ -7,6 +7,7 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.membership.CopyDetector;
 import io.tallystream.protocol.proto.BusyNotice;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.RaftFinalState;
 import io.tallystream.protocol.proto.RaftLogOrigin;
 import io.tallystream.protocol.proto.RaftMessage;
 import io.tallystream.protocol.proto.RaftPong;
@@ -22,6 +23,7 @@ import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.ThrottledWarning;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,6 +47,7 @@ import org.slf4j.LoggerFactory;
 public final class RaftMetadataLog implements MetadataLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftMetadataLog.class);
   private static final int MIN_BULK_MESSAGE_BYTES = 64 << 10;
+  private static final int FINAL_STATE_LEVEL = 5;
   private static final long MAX_QUEUED_BYTES = 32 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 1024;
   private static final long UNREADABLE_LOG_TIMEOUT_MILLIS = 60_000;
@@ -64,6 +67,7 @@ public final class RaftMetadataLog implements MetadataLog {
   private final CopyDetector copies;
   private final ThrottledWarning replacedProcessWarning;
   private final Map<String, PeerProcessTracker> processesByPeer = new LinkedHashMap<>();
+  private final Map<String, FinalStateWitness> witnessesByPeer = new LinkedHashMap<>();
   private final RepeatFilter repeats = new RepeatFilter();
   private final Set<String> peersAwaitingBarrier = new HashSet<>();
 
@@ -86,6 +90,9 @@ public final class RaftMetadataLog implements MetadataLog {
 
   /** The latest term in which this member was a verified leader. */
   private long verifiedTerm = -1;
+
+  /** The latest term that this member has led since its start. */
+  private int ledTerm = -1;
 
   private long queuedBytes;
 
@@ -113,6 +120,8 @@ public final class RaftMetadataLog implements MetadataLog {
     origins = new LogOriginTracker(group);
     replacedProcessWarning = new ThrottledWarning(LOGGER, loop);
     group.listPeerNames().forEach(name -> processesByPeer.put(name, new PeerProcessTracker()));
+    processesByPeer.forEach(
+        (name, processes) -> witnessesByPeer.put(name, new FinalStateWitness(processes)));
     copies = new CopyDetector(environment);
   }
 
@@ -188,6 +197,46 @@ public final class RaftMetadataLog implements MetadataLog {
       LOGGER.warn("Resuming without {}, as the operator asked", peerNames);
     }
     return refusal;
+  }
+
+  /**
+   * Prepares the exit of the process. If its successor may need a {@link FinalStateWitness}, this
+   * member leaves Raft for good, and sends its final state.
+   *
+   * @param onFinished receives whether the state was sent
+   */
+  public void prepareExit(Consumer<Boolean> onFinished) {
+    Optional<String> witness = findWitness();
+    if (replica == null || witness.isEmpty()) {
+      onFinished.accept(false);
+      return;
+    }
+    replica.stop(
+        () -> {
+          RaftFinalState.Builder state =
+              RaftFinalState.newBuilder().setTerm(view.term()).setLastEntry(view.lastEntry());
+          sendMessage(witness.get(), createMessage().setFinalState(state).build());
+          onFinished.accept(true);
+        });
+  }
+
+  /** A leader with two current followers exits at once, so that they elect the next one sooner. */
+  private Optional<String> findWitness() {
+    if (group.memberNames().size() != 3
+        || !gate.isCaughtUp()
+        || environment.getFeatureLevel().getActiveLevel() < FINAL_STATE_LEVEL) {
+      return Optional.empty();
+    }
+    if (!view.isLedBy(group.localName())) {
+      return view.leader();
+    }
+    List<String> currentPeers = new ArrayList<>(group.listPeerNames());
+    currentPeers.removeAll(peerMonitor.listLaggingPeers(loop.getMonotonicMillis()));
+    return currentPeers.size() == 1 ? Optional.of(currentPeers.get(0)) : Optional.empty();
+  }
+
+  private FinalStateWitness getWitness(String peerName) {
+    return Objects.requireNonNull(witnessesByPeer.get(peerName));
   }
 
   @Override
@@ -394,6 +443,7 @@ public final class RaftMetadataLog implements MetadataLog {
         handleReplacedProcess(sender, message);
         return;
       }
+      getWitness(sender).recordMessage(message, loop.getMonotonicMillis());
       origins.recordMessage(sender, message);
       if (!getGuard().admitMessage(sender, message)) {
         return;
@@ -414,6 +464,7 @@ public final class RaftMetadataLog implements MetadataLog {
       case PROBE_RESPONSE -> handleProbeResponse(sender, message);
       case PING -> handlePing(sender, message);
       case PONG -> handlePong(sender, message);
+      case FINAL_STATE -> peerMonitor.markLagging(sender);
       case DEPOSITION ->
           earliestCandidacyMillis =
               loop.getMonotonicMillis() + DEPOSED_TIMEOUT_COUNT * group.leaderTimeoutMillis();
@@ -464,6 +515,12 @@ public final class RaftMetadataLog implements MetadataLog {
             .setBarrier(barrier)
             .setLogIntact(recoveredIntact || gate.isCaughtUp())
             .setPosition(position);
+    if (probe.getProbe().getBarrier() && gate.isCaughtUp() && response.getContainsMark()) {
+      getWitness(peerName)
+          .findPredecessor(
+              probe.getStartNonce(), view.lastEntry(), ledTerm, loop.getMonotonicMillis())
+          .ifPresent(response::setPredecessor);
+    }
     sendMessage(peerName, createMessage().setProbeResponse(response).build());
   }
 
@@ -472,6 +529,7 @@ public final class RaftMetadataLog implements MetadataLog {
     if (response.getProbeStartNonce() != getGuard().getStartNonce()) {
       return;
     }
+    getWitness(sender).recordResponse(message.getStartNonce());
     if (getGuard().handleResponse(sender, message, replica != null)
         && view.lastEntry().getIndex() > 0) {
       abandonLog(response.getHistoryNumber());
@@ -482,6 +540,10 @@ public final class RaftMetadataLog implements MetadataLog {
       if (!canDiscardUnreadableEntries()) {
         return;
       }
+    }
+    if (getGuard().hasLaterTimeline(sender) && view.lastEntry().getIndex() > 0) {
+      // Only the third member's response can decide whether this log is abandoned.
+      response = response.toBuilder().clearPredecessor().build();
     }
     boolean wasOpen = gate.isOpen();
     // A log that lacks this member's committed entries is behind it or of another timeline.
@@ -587,6 +649,9 @@ public final class RaftMetadataLog implements MetadataLog {
     @Override
     public void updateView(ReplicaView newView) {
       view = newView;
+      if (view.isLedBy(group.localName())) {
+        ledTerm = view.term();
+      }
       updateNotifier();
       gate.recordLastEntry(view.lastEntry());
     }

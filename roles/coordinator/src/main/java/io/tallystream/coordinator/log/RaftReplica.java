@@ -105,6 +105,7 @@ final class RaftReplica {
 
   private @Nullable ReplicaView publishedView;
   private int failedElectionCount;
+  private boolean stopped;
 
   /** Starts the replica with {@code termState}, which is durable before any message leaves. */
   RaftReplica(
@@ -266,6 +267,16 @@ final class RaftReplica {
         });
   }
 
+  /** Runs no further step. The listener has the final view when {@code onStopped} runs. */
+  void stop(Runnable onStopped) {
+    submitStep(
+        () -> {
+          stopped = true;
+          store.syncChanges();
+          immediateEffects.add(onStopped);
+        });
+  }
+
   private boolean isLeaderOf(int epoch) {
     return state.role() == RaftRole.LEADER && state.term() == epoch;
   }
@@ -312,6 +323,9 @@ final class RaftReplica {
   }
 
   private void runStep(Step step) {
+    if (stopped) {
+      return;
+    }
     for (Map.Entry<String, Integer> contact = contactTerms.pollFirstEntry();
         contact != null;
         contact = contactTerms.pollFirstEntry()) {

@@ -5,6 +5,7 @@ import io.tallystream.protocol.proto.RaftPosition;
 import io.tallystream.protocol.transport.LinkState;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Drops the repetition of a large message that is still in transit. MicroRaft resends on a timer,
@@ -18,6 +19,7 @@ final class RepeatFilter {
   private static final long MAX_TRANSFER_MILLIS = 30_000;
 
   private final Map<String, Map<Content, Long>> sendMillisByPeer = new HashMap<>();
+  private final Map<String, Integer> connectionNumbersByPeer = new HashMap<>();
 
   /** Returns whether {@code message}, an append or a chunk, should be sent on {@code link}. */
   boolean admitMessage(String peerName, RaftMessage message, LinkState link, long nowMillis) {
@@ -29,8 +31,14 @@ final class RepeatFilter {
             chunk ? message.getSnapshotChunk().getChunkIndex() : -1);
     Map<Content, Long> sendMillis =
         sendMillisByPeer.computeIfAbsent(peerName, name -> new HashMap<>());
-    boolean delivered = link.isDelivered();
-    sendMillis.values().removeIf(millis -> delivered || nowMillis - millis >= MAX_TRANSFER_MILLIS);
+    // A closed connection discards its messages, and a link without one reports no delivery.
+    int connectionNumber = link.getConnectionNumber();
+    boolean transferEnded =
+        !Objects.equals(connectionNumbersByPeer.put(peerName, connectionNumber), connectionNumber)
+            || link.isDelivered();
+    sendMillis
+        .values()
+        .removeIf(millis -> transferEnded || nowMillis - millis >= MAX_TRANSFER_MILLIS);
     return sendMillis.putIfAbsent(content, nowMillis) == null;
   }
 }

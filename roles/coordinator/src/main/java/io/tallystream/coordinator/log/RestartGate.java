@@ -70,6 +70,12 @@ final class RestartGate {
       completeRound(response.getPosition());
       return;
     }
+    if (!open && response.hasPredecessor()) {
+      // The previous process has stated what this one may have forgotten.
+      highestTerm = Math.max(highestTerm, response.getPredecessor().getTerm());
+      completeRound(response.getPredecessor().getLastEntry());
+      return;
+    }
     if (Positions.isBefore(roundMaximum, response.getPosition())) {
       roundMaximum = response.getPosition();
     }

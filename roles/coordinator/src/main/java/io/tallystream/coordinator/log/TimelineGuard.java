@@ -90,6 +90,10 @@ final class TimelineGuard {
     };
   }
 
+  boolean hasLaterTimeline(String peerName) {
+    return peersWithLaterTimeline.contains(peerName);
+  }
+
   void recordEntry(ByteSlice entry) {
     TimelineLink link = timeline.readLink(entry);
     entryCountsByBranch.merge(

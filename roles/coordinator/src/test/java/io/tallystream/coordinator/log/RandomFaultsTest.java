@@ -47,6 +47,23 @@ class RandomFaultsTest {
   }
 
   @Test
+  void keepsEveryCommittedEntryThroughOrderlyStops() {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 2; seed++) {
+      SimulatedGroup group = new SimulatedGroup(seed, 3, Map.of());
+      FaultInjector injector = new FaultInjector(group);
+      for (int faultIndex = 0; faultIndex < FAULTS_PER_SEED / 2; faultIndex++) {
+        group.simulator.runFor(group.simulator.drawLogUniform(20, 3000));
+        injector.injectFault();
+        group.simulator.runFor(group.simulator.drawLogUniform(20, 3000));
+        injector.stopMember();
+      }
+      group.simulator.runFor(FaultInjector.MAX_FAULT_MILLIS);
+      injector.endFaults();
+      group.waitForConvergence();
+    }
+  }
+
+  @Test
   void repeatsASeedExactly() {
     for (long seed = 1; seed <= 3; seed++) {
       assertThat(runSeed(seed).simulator.getTraceHash())
@@ -123,6 +140,14 @@ class RandomFaultsTest {
         }
         case 11 -> oldImages.put(host, host.getDisk().copyImage());
         default -> damageDisk(host);
+      }
+    }
+
+    /** Stops a member as SIGTERM does. It may restart on an old, empty or damaged disk. */
+    void stopMember() {
+      SimulatedHost host = drawHost();
+      if (host.isRunning()) {
+        group.stopMember(host, random.nextBoolean() ? () -> damageDisk(host) : () -> {});
       }
     }
 

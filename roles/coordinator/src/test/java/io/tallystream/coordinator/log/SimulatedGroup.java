@@ -5,6 +5,7 @@ import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.NetworkMessenger;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedHost;
@@ -22,6 +23,7 @@ final class SimulatedGroup {
   static final long LEADER_TIMEOUT_MILLIS =
       MetadataLogSettings.LEADER_TIMEOUT_MILLIS.defaultValue();
   private static final int APPEND_INTERVAL_MILLIS = 50;
+  private static final int EXIT_DELAY_MILLIS = 50;
   private static final int MAX_PENDING_APPENDS = 8;
   private static final long RECOVERY_TIMEOUT_MILLIS = 10_000;
 
@@ -33,6 +35,8 @@ final class SimulatedGroup {
   private final Map<String, Long> settings;
   private final Map<SimulatedHost, HistoryChecker.Member> membersByHost = new HashMap<>();
   private final List<NodeEnvironment> environments = new ArrayList<>();
+  private final Map<SimulatedHost, NodeEnvironment> environmentsByHost = new HashMap<>();
+  private final Map<SimulatedHost, RaftMetadataLog> logsByHost = new HashMap<>();
   private boolean appending = true;
 
   SimulatedGroup(long seed, int memberCount, Map<String, Long> settings) {
@@ -61,6 +65,27 @@ final class SimulatedGroup {
     nodes.set(index, createNodeSpec(nodes.get(index).name(), replacement));
     startMember(replacement);
     return replacement;
+  }
+
+  /** Stops the process of {@code host} as SIGTERM does, and then runs {@code onStopped}. */
+  void stopMember(SimulatedHost host, Runnable onStopped) {
+    NodeEnvironment environment = environmentsByHost.get(host);
+    RaftMetadataLog log = logsByHost.get(host);
+    environment.getFeatureLevel().raiseLevel(FeatureLevel.BUILD_LEVEL);
+    Runnable exit =
+        () -> {
+          if (logsByHost.get(host) == log) {
+            host.killProcess();
+            onStopped.run();
+          }
+        };
+    environment
+        .getEventLoop()
+        .execute(() -> log.prepareExit(sent -> simulator.schedule(EXIT_DELAY_MILLIS, exit)));
+  }
+
+  void startElection(SimulatedHost host) {
+    environmentsByHost.get(host).getEventLoop().execute(logsByHost.get(host)::startElection);
   }
 
   void setAppending(boolean newAppending) {
@@ -148,8 +173,10 @@ final class SimulatedGroup {
           if (name.equals(host.getName())) {
             messenger = messageFaults.wrapMessenger(host, messenger);
           }
-          HistoryChecker.Member member =
-              checker.new Member(new RaftMetadataLog(environment, spec, name, messenger));
+          RaftMetadataLog log = new RaftMetadataLog(environment, spec, name, messenger);
+          environmentsByHost.put(host, environment);
+          logsByHost.put(host, log);
+          HistoryChecker.Member member = checker.new Member(log);
           membersByHost.put(host, member);
           member.getLog().start(member);
           environment
