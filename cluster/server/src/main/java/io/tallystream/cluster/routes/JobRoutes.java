@@ -223,6 +223,10 @@ public final class JobRoutes {
     if (jobStall.isPresent() && !JobCommands.canReplan(command)) {
       return Optional.of(createStallRefusal(jobStall.get()));
     }
+    Optional<String> refusalReason = coordinator.getJobs().findRefusalReason(command);
+    if (refusalReason.isPresent()) {
+      return Optional.of(HttpResponse.createError(422, refusalReason.get()));
+    }
     if (JobCommands.closesPeriod(command)
         && new HoldView(coordinator.getMetadata()).isBillingHeld()) {
       return Optional.of(

@@ -280,7 +280,6 @@ public final class Metadata {
     time.writeSnapshot(snapshot);
     snapshot.setJobRegistry(jobRegistry.writeSnapshot());
     commands.writeSnapshot(snapshot);
-    reversedIds.writeSnapshot(snapshot);
     members.writeSnapshot(snapshot);
     disks.writeSnapshot(snapshot);
     placement.writeSnapshot(snapshot);
@@ -291,6 +290,7 @@ public final class Metadata {
       time.writeStreamTimes(snapshot);
       ids.writeSnapshot(snapshot, chunks);
       ExcludedRecords.encodePending(pending, chunks);
+      reversedIds.writeSnapshot(snapshot, chunks);
       snapshot.setSourceRegistry(sources.writeSnapshot(chunks));
       chunks.add(0, ByteSlice.wrap(snapshot.build().toByteArray()));
       return chunks;
@@ -305,10 +305,15 @@ public final class Metadata {
     return metadata;
   }
 
-  /** {@code chunks} are the plans, the accepted ids, the pending resends and the sources. */
+  /**
+   * {@code chunks} are the plans, the accepted ids, the pending resends, the reversed ids and the
+   * sources.
+   */
   private void readFeatures(MetadataSnapshot snapshot, List<ByteSlice> chunks) {
-    List<ByteSlice> remainingChunks =
-        plans.readSnapshot(snapshot, sources.readSnapshot(snapshot.getSourceRegistry(), chunks));
+    List<ByteSlice> leadingChunks =
+        reversedIds.readSnapshot(
+            snapshot, sources.readSnapshot(snapshot.getSourceRegistry(), chunks));
+    List<ByteSlice> remainingChunks = plans.readSnapshot(snapshot, leadingChunks);
     sources.applyFormatVersion(snapshot.getFormatVersion());
     List<ByteSlice> idChunks =
         excludedRecords.readSnapshot(snapshot.getExclusions(), remainingChunks);
@@ -320,7 +325,6 @@ public final class Metadata {
     time.readSnapshot(snapshot);
     jobRegistry.readSnapshot(snapshot.getJobRegistry());
     commands.readSnapshot(snapshot);
-    reversedIds.readSnapshot(snapshot);
     members.readSnapshot(snapshot);
     disks.readSnapshot(snapshot);
     placement.readSnapshot(snapshot);

@@ -4,6 +4,8 @@ import io.tallystream.coordinator.leader.Leader;
 import io.tallystream.coordinator.leader.jobs.EvictedKeyGuard;
 import io.tallystream.coordinator.leader.jobs.JobController;
 import io.tallystream.coordinator.leader.scheduling.MemoryGuard;
+import io.tallystream.coordinator.metadata.ids.ReversedIds;
+import io.tallystream.protocol.ReversalCommands;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.JobJar;
@@ -15,6 +17,8 @@ import java.util.function.Consumer;
 
 /** Accepts control commands, reports on the job, and sends its JAR files to the workers. */
 public final class JobService {
+  private static final int REVERSED_IDS_HEAP_DIVISOR = 8;
+
   private final ServiceContext context;
 
   public JobService(ServiceContext context) {
@@ -31,6 +35,23 @@ public final class JobService {
         .ifPresentOrElse(
             current -> current.submitCommand(command, onResult),
             () -> onResult.accept(OptionalLong.empty()));
+  }
+
+  /** Returns why {@code command} must not be submitted, if it is a reversal at the heap limit. */
+  public Optional<String> findRefusalReason(ControlCommand command) {
+    int formatVersion = context.getMetadata().getFormatVersion();
+    long byteCount = context.getMetadata().getReversedIds().estimateHeapBytes(formatVersion);
+    if (!ReversalCommands.isReversal(command)
+        || byteCount < context.environment().getMaxHeapBytes() / REVERSED_IDS_HEAP_DIVISOR) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "the ids of reversed records take %d bytes, an eighth of the leader's heap, so no further record is reversed; %sraise -Xmx in jvm_options.coordinator and restart the coordinators one at a time, and then repeat the command"
+            .formatted(
+                byteCount,
+                formatVersion < ReversedIds.PACKED_FORMAT_VERSION
+                    ? "run `tally cluster finalize-upgrade`, or "
+                    : ""));
   }
 
   /** Returns the silent workers that block {@code command}, which is then cancelled. */

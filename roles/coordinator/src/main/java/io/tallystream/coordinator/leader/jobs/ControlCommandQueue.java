@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.jobs;
 
+import io.tallystream.coordinator.leader.replication.PlanMemoryGuard;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.ControlCommand;
@@ -30,6 +31,7 @@ public final class ControlCommandQueue {
   private final LongSupplier planTimeMillis;
   private final LongSupplier monotonicMillis;
   private final SchemaBarrier schemaBarrier;
+  private final PlanMemoryGuard memoryGuard;
   private final List<Submission> submissions = new ArrayList<>();
 
   /** The commands that are in an appended entry, which may be committed after their deadline. */
@@ -39,7 +41,9 @@ public final class ControlCommandQueue {
       Metadata metadata,
       LongSupplier planTimeMillis,
       LongSupplier monotonicMillis,
-      SchemaBarrier schemaBarrier) {
+      SchemaBarrier schemaBarrier,
+      PlanMemoryGuard memoryGuard) {
+    this.memoryGuard = memoryGuard;
     this.monotonicMillis = monotonicMillis;
     this.schemaBarrier = schemaBarrier;
     this.metadata = metadata;
@@ -53,8 +57,12 @@ public final class ControlCommandQueue {
       // The retries of a waiting close must not fill the queue, which a repairing upgrade needs.
       cancelSubmissions(command.getId());
     }
-    if (submissions.size() >= MAX_COMMAND_COUNT) {
-      onResult.accept(OptionalLong.empty());
+    long queuedBytes =
+        submissions.stream().mapToLong(queued -> queued.command().getSerializedSize()).sum();
+    if (submissions.size() >= MAX_COMMAND_COUNT
+        || !memoryGuard.admitsCommand(command, queuedBytes)) {
+      // The retry of a planned command gets its batch; any other must be repeated.
+      onResult.accept(metadata.findCommandBatch(command.getId()));
       return;
     }
     submissions.add(

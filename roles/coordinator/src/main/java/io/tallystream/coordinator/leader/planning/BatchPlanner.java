@@ -159,8 +159,9 @@ public final class BatchPlanner {
     }
     BatchLimits limits = BatchLimits.computeLimits(state);
     EventSpaceGuard eventSpace = new EventSpaceGuard(context);
+    PlanMemoryGuard planMemory = new PlanMemoryGuard(context, state);
     long maxRecordCount =
-        new PlanMemoryGuard(context, state).checkPlanMemory() && eventSpace.allowsInput()
+        planMemory.checkPlanMemory() && eventSpace.allowsInput()
             ? Math.min(limits.recordCount(), admission.getMaxBatchRecords())
             : 0;
     long maxByteCount =
@@ -190,6 +191,7 @@ public final class BatchPlanner {
         && allocation.getComparisonResultsCount() == 0
         && !isEvictionDue(allocation.getTimes())
         && !eventSpace.isBatchDue()
+        && !planMemory.isBatchDue()
         && !timePlanner.hasWaitingSource()
         && !timePlanner.endsSourceBacklog(allocation)
         && !timePlanner.changesHeldJump(allocation)) {

@@ -7,6 +7,7 @@ import io.tallystream.protocol.proto.SourceEntry;
 import io.tallystream.protocol.proto.SourcePage;
 import io.tallystream.protocol.proto.SourceQuery;
 import io.tallystream.protocol.proto.SourceUpdate;
+import io.tallystream.protocol.sources.SourceCommands;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,12 @@ import java.util.function.LongSupplier;
 public final class SourceController {
   static final int MAX_PENDING_COUNT = 256;
 
+  /** Less than any new entry, and enough for the progress of a running sender or consumer. */
+  private static final int MAX_SMALL_GROWTH_BYTES = 128;
+
+  /** Small growth may exceed the limit by one part in this many. */
+  private static final int RESERVE_DIVISOR = 4;
+
   private record PendingResult(long batch, Consumer<Boolean> onCompletion) {}
 
   private final SourceRegistry registry;
@@ -33,6 +40,9 @@ public final class SourceController {
   private final BooleanSupplier logVerified;
   private final long maxRetainedBytes;
   private final List<PendingResult> pendingResults = new ArrayList<>();
+
+  /** The growth of the submitted updates that are not planned yet. */
+  private long queuedGrowthBytes;
 
   public SourceController(
       SourceRegistry registry,
@@ -60,12 +70,7 @@ public final class SourceController {
 
   /** Returns why {@code update} must not be submitted, if it would enlarge a full registry. */
   public Optional<String> findRefusalReason(SourceUpdate update) {
-    boolean addsEntries =
-        update.getNewFingerprintsCount() > 0
-            || update.getChangesList().stream()
-                .anyMatch(
-                    change -> change.getExpectedValue().isEmpty() && !change.getValue().isEmpty());
-    return addsEntries && registry.getRetainedBytes() >= maxRetainedBytes
+    return exceedsLimit(registry.getRetainedBytes(), registry.estimateGrowthBytes(update))
         ? Optional.of(
             "the source registry takes %d bytes, an eighth of the leader's heap; raise -Xmx in jvm_options.coordinator, and restart the coordinators one at a time"
                 .formatted(registry.getRetainedBytes()))
@@ -74,9 +79,18 @@ public final class SourceController {
 
   /** Passes true once the update is published, or false if one of its conditions does not hold. */
   public void submitUpdate(ControlCommand command, Consumer<Optional<Boolean>> onResult) {
+    long growthBytes =
+        Math.max(0, registry.estimateGrowthBytes(SourceCommands.parseUpdate(command)));
+    if (queuedGrowthBytes > 0
+        && exceedsLimit(registry.getRetainedBytes() + queuedGrowthBytes, growthBytes)) {
+      onResult.accept(Optional.empty());
+      return;
+    }
+    queuedGrowthBytes += growthBytes;
     submitCommand.accept(
         command,
         batch -> {
+          queuedGrowthBytes -= growthBytes;
           if (batch.isEmpty()) {
             onResult.accept(Optional.empty());
           } else if (batch.getAsLong() == JobCommands.REFUSED_BATCH) {
@@ -101,6 +115,12 @@ public final class SourceController {
     while (!pendingResults.isEmpty()) {
       failOldest();
     }
+  }
+
+  private boolean exceedsLimit(long retainedBytes, long growthBytes) {
+    long reserveBytes =
+        growthBytes <= MAX_SMALL_GROWTH_BYTES ? maxRetainedBytes / RESERVE_DIVISOR : 0;
+    return growthBytes > 0 && retainedBytes >= maxRetainedBytes + reserveBytes;
   }
 
   private <T> void completeAfterPublication(long batch, T result, Consumer<Optional<T>> onResult) {

@@ -9,6 +9,7 @@ import io.tallystream.protocol.proto.ArchiveMove;
 import io.tallystream.protocol.proto.ArchivePosition;
 import io.tallystream.protocol.proto.ArchiveSnapshot;
 import io.tallystream.protocol.proto.ArchivedBatch;
+import io.tallystream.protocol.proto.ArchivedBatchOrBuilder;
 import io.tallystream.protocol.proto.LogPage;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
  */
 public final class ArchiveState {
   private static final int MAX_MOVE_COUNT = 8;
+  private static final int ENTRY_OVERHEAD_BYTES = 16;
 
   private final PlanState plans;
   private final List<ArchiveMove> moves = new ArrayList<>();
@@ -100,6 +102,20 @@ public final class ArchiveState {
         .map(pending -> pending.toBuilder().setPlan(plans.getPlan(batch)));
   }
 
+  /** Returns the size of the entries of the batches that have an intent and await a manifest. */
+  public long measurePendingBytes() {
+    return pendingBatches.values().stream().mapToLong(ArchiveState::measureEntryBytes).sum();
+  }
+
+  /** Returns the size of the entries after the last intent, which only a further batch frees. */
+  public long measureNextBatchBytes() {
+    return measureEntryBytes(nextBatch);
+  }
+
+  public int getNextBatchEntryCount() {
+    return nextBatch.getEntriesCount();
+  }
+
   public void applyChange(ArchiveChange change) {
     switch (change.getBodyCase()) {
       case START -> applyStart(change.getStart());
@@ -162,6 +178,14 @@ public final class ArchiveState {
     firstBatch = snapshot.getFirstBatch();
     continuousBatch = snapshot.getContinuousBatch();
     moves.addAll(snapshot.getMovesList());
+  }
+
+  private static long measureEntryBytes(ArchivedBatchOrBuilder batch) {
+    long byteCount = 0;
+    for (int index = 0; index < batch.getEntriesCount(); index++) {
+      byteCount += ENTRY_OVERHEAD_BYTES + batch.getEntries(index).size();
+    }
+    return byteCount;
   }
 
   private void applyStart(ArchiveChange.Start start) {

@@ -64,6 +64,14 @@ public final class JobRegistry {
     return Optional.ofNullable(jarsByHash.get(jarHash));
   }
 
+  /** Returns the size of the JAR files of earlier versions, which a release frees. */
+  public long measureSupersededJarBytes() {
+    return jarsByHash.entrySet().stream()
+        .filter(jar -> !jar.getKey().equals(version.getJarHash()))
+        .mapToLong(jar -> jar.getValue().size())
+        .sum();
+  }
+
   public LookupTableState getTableState(String tableName) {
     return tablesByName.getOrDefault(
         tableName, LookupTableState.newBuilder().setTableName(tableName).build());

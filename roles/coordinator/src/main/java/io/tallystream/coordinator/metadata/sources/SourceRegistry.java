@@ -131,6 +131,29 @@ public final class SourceRegistry {
     return retainedBytes + (long) FINGERPRINT_BYTES * fingerprints.size();
   }
 
+  /**
+   * Returns about how much {@code update} adds to {@link #getRetainedBytes}; it may be negative.
+   */
+  public long estimateGrowthBytes(SourceUpdate update) {
+    long byteCount =
+        FINGERPRINT_BYTES
+            * update.getNewFingerprintsList().stream()
+                .filter(value -> !hasFingerprint(value))
+                .count();
+    for (SourceUpdate.Change change : update.getChangesList()) {
+      String key = change.getKey();
+      ByteString value = getValue(key);
+      if (!change.getValue().equals(value)) {
+        byteCount +=
+            (value.isEmpty() ? ENTRY_OVERHEAD_BYTES + key.length() : 0)
+                + change.getValue().size()
+                - value.size()
+                + estimateClosedRunBytes(key, change.getValue());
+      }
+    }
+    return byteCount;
+  }
+
   /** Returns whether a release without the registry has written to the metadata log. */
   public boolean isUpgraded() {
     return upgraded;
@@ -274,10 +297,16 @@ public final class SourceRegistry {
     kafkaAdmission.applyEntry(entry);
     if (key.startsWith(ClosedIds.KEY_PREFIX)) {
       closedIds.addRuns(entry.getValue());
-      retainedBytes += (long) CLOSED_RUN_BYTES * RunList.decodeRuns(entry.getValue()).getRunCount();
     }
+    retainedBytes += estimateClosedRunBytes(key, value);
     changeCount++;
     lastChangeBatch = Math.max(lastChangeBatch, batch);
+  }
+
+  private static long estimateClosedRunBytes(String key, ByteString value) {
+    return key.startsWith(ClosedIds.KEY_PREFIX)
+        ? (long) CLOSED_RUN_BYTES * RunList.sliceRows(value).rowCount()
+        : 0;
   }
 
   private static int estimateBytes(SourceEntry entry) {

@@ -22,6 +22,7 @@ class SourceControllerTest {
   private final SourceRegistry registry = new SourceRegistry(siteId -> new TreeMap<>());
   private final List<Optional<Boolean>> outcomes = new ArrayList<>();
   private final List<Optional<SourcePage>> pages = new ArrayList<>();
+  private boolean plansCommands = true;
   private long plannedBatch;
   private long publishedBatch;
   private final SourceController controller =
@@ -63,7 +64,7 @@ class SourceControllerTest {
   }
 
   @Test
-  void fullRegistryRefusesOnlyNewEntries() {
+  void fullRegistryRefusesNewEntriesButNoDeletion() {
     assertThat(controller.findRefusalReason(createUpdate("b", "", "1").build())).isEmpty();
     String value = "v".repeat(1_000);
     submitUpdate(createUpdate("a", "", value));
@@ -73,7 +74,36 @@ class SourceControllerTest {
     assertThat(controller.findRefusalReason(createUpdate("a", value, "").build())).isEmpty();
   }
 
+  @Test
+  void fullRegistryRefusesEnlargedEntriesApartFromAReserveForSmallGrowth() {
+    String value = "v".repeat(900);
+    submitUpdate(createUpdate("a", "", value));
+    assertThat(controller.findRefusalReason(createUpdate("a", value, value + value).build()))
+        .isPresent();
+    assertThat(controller.findRefusalReason(createUpdate("a", value, value + "v").build()))
+        .isEmpty();
+
+    String enlarged = "v".repeat(1_100);
+    submitUpdate(createUpdate("a", value, enlarged));
+    assertThat(controller.findRefusalReason(createUpdate("a", enlarged, enlarged + "v").build()))
+        .isPresent();
+    assertThat(controller.findRefusalReason(createUpdate("a", value, enlarged).build())).isEmpty();
+  }
+
+  @Test
+  void defersAnUpdateWhileQueuedOnesWouldFillTheRegistry() {
+    plansCommands = false;
+    submitUpdate(createUpdate("a", "", "v".repeat(1_000)));
+    assertThat(outcomes).isEmpty();
+
+    submitUpdate(createUpdate("b", "", "1"));
+    assertThat(outcomes).containsExactly(Optional.empty());
+  }
+
   private void planCommand(ControlCommand command, Consumer<OptionalLong> onResult) {
+    if (!plansCommands) {
+      return;
+    }
     boolean applied = registry.applyUpdate(SourceCommands.parseUpdate(command), ++plannedBatch);
     onResult.accept(OptionalLong.of(applied ? plannedBatch : JobCommands.REFUSED_BATCH));
   }
