@@ -8,4 +8,12 @@ On those JVMs, the job's class loaders now insert a check at the start of each m
 
 **Still open.** A loop wholly inside the JDK or a library of the node, such as a backtracking regular expression, has no check. Nor has a class with a method that the checks would grow past 64 KiB.
 
+**Why no fix was made.** These JVMs have no call that ends a thread, and `Thread.interrupt` does not affect a computation. The remaining ways are each worse than a busy core:
+
+- The worker could exit. A poison record runs on every worker before it is rejected, so one record would end them all.
+- Every task could run in a child process. A reduce task would then copy its partition's state twice per batch.
+- An agent could insert checks into the JDK's classes. It would slow the node's own code, could throw while a lock or a shared structure of the JDK is held, and would miss intrinsics such as those of `BigInteger`.
+
+A `CharSequence` that checks for a stop would end regular expressions only, and no other loop. None of these was built.
+
 `StopChecksTest` shows the checks on any JVM, and the regular expression as an expected failure. `ProcessSandboxTest.endlessCallEndsItsThread` failed on Java 25 without the fix.
