@@ -9,3 +9,6 @@ Found by an independent, model-run test of the fixes for clocks. After a jump of
 **Cost.** After a clock is corrected forwards, a certificate that expired in the skipped interval works for another hour. A node still does not start with a clock outside its certificate's validity.
 
 **Tests.** `TlsSessionTest`, and `regressions/clock_jump_stops_tls_cluster.py`, which failed before the fix.
+
+**One failure under load.** At load average 150 on 32 cores, the script once saw no alarm within its 20 s, although the leader had logged it at once. At that load one `cluster status` took 4 to 5 s, and it waits only 2 s for a TLS answer.
+That timeout is the likely cause; the run kept no output of those commands, and three further runs showed the alarm in all 18 calls. The script is unchanged.
