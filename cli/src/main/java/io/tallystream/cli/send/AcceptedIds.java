@@ -134,6 +134,46 @@ public final class AcceptedIds {
         .map(answer -> Json.convertJson(answer, AcceptedIdsRoute.Originals.class).runs());
   }
 
+  /**
+   * Returns whether the leader supports {@link #findOriginals}, which release 0.4 does not, or
+   * nothing if no leader answers in time.
+   */
+  Optional<Boolean> probeOriginalsRoute(Duration timeout) {
+    List<Boolean> answers = new ArrayList<>();
+    Polling.waitUntil(timeout, () -> probeOriginalsRoute().map(answers::add).isPresent());
+    return answers.stream().findFirst();
+  }
+
+  private Optional<Boolean> probeOriginalsRoute() {
+    byte[] body = encodeRanges(List.of());
+    // A follower of release 0.4 lacks the route too, so this first selects the leader.
+    if (askCoordinators(AcceptedIdsRoute.PATH, body).isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      HttpURLConnection request = sendRequest(AcceptedIdsRoute.ORIGINALS_PATH, body);
+      ResponseBody.openBodyOrError(request).close();
+      return switch (request.getResponseCode()) {
+        case HttpURLConnection.HTTP_OK -> Optional.of(true);
+        case HttpURLConnection.HTTP_NOT_FOUND -> Optional.of(false);
+        default -> Optional.empty();
+      };
+    } catch (IOException unreachable) {
+      return Optional.empty();
+    }
+  }
+
+  /** Sends a request to the first of {@link #coordinators}. */
+  private HttpURLConnection sendRequest(String path, byte @Nullable [] body) throws IOException {
+    HttpURLConnection request = httpClient.openRequest(coordinators.get(0), path);
+    if (body != null) {
+      request.setRequestProperty("Content-Type", "application/octet-stream");
+      request.setDoOutput(true);
+      request.getOutputStream().write(body);
+    }
+    return request;
+  }
+
   private static byte[] encodeRanges(List<IdRange> ranges) {
     RunList runs = new RunList();
     for (IdRange range : ranges) {
@@ -150,17 +190,9 @@ public final class AcceptedIds {
 
   private Optional<JsonNode> askCoordinators(String path, byte @Nullable [] body) {
     for (int attempt = 0; attempt < coordinators.size(); attempt++) {
-      try {
-        HttpURLConnection request = httpClient.openRequest(coordinators.get(0), path);
-        if (body != null) {
-          request.setRequestProperty("Content-Type", "application/octet-stream");
-          request.setDoOutput(true);
-          request.getOutputStream().write(body);
-        }
-        try (InputStream response = ResponseBody.openBody(request)) {
-          return Optional.of(
-              Json.parseJson(new String(response.readAllBytes(), StandardCharsets.UTF_8)));
-        }
+      try (InputStream response = ResponseBody.openBody(sendRequest(path, body))) {
+        return Optional.of(
+            Json.parseJson(new String(response.readAllBytes(), StandardCharsets.UTF_8)));
       } catch (IOException notLeadingOrUnreachable) {
         Collections.rotate(coordinators, -1);
       }

@@ -8,11 +8,11 @@ import io.tallystream.cluster.admin.Polling;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.recovery.TimelineClient;
 import io.tallystream.cluster.routes.AcceptedIdsRoute;
+import io.tallystream.coordinator.metadata.ids.CorrectionStreams;
 import io.tallystream.coordinator.metadata.ids.CorrectionStreams.CorrectedRun;
 import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.ledger.audit.RejectExport.AddedField;
 import io.tallystream.protocol.CorrectionIds;
-import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.TimelineStatus;
@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -36,28 +37,42 @@ final class BilledOriginalCheck {
   private final TimelineClient timelines;
   private final ChunkSpool spool;
   private final Duration timeout;
+  private final Consumer<String> onWarning;
 
   /** The corrections that were found before the send, and whose originals were billed then. */
   private RecordIdSet omittedIds = new RecordIdSet();
 
+  /** The originals that were rejects before the send. The ledger may delete a closed reject. */
+  private final RecordIdSet rejectedIds = new RecordIdSet();
+
   private boolean hasUnsentIds;
+  private boolean leaderSupportsCheck = true;
 
   BilledOriginalCheck(
       ClusterConfig config,
       AcceptedIds acceptedIds,
       NodeHttpClient client,
       ChunkSpool spool,
-      Duration timeout) {
+      Duration timeout,
+      Consumer<String> onWarning) {
     this.config = config;
     this.acceptedIds = acceptedIds;
     timelines = new TimelineClient(config, client);
     this.spool = spool;
     this.timeout = timeout;
+    this.onWarning = onWarning;
   }
 
   /** Leaves the corrections of billed originals out of the spool. */
   void omitCorrections() throws IOException, InterruptedException {
     if (!isNeeded()) {
+      return;
+    }
+    leaderSupportsCheck =
+        acceptedIds.probeOriginalsRoute(timeout).orElseThrow(this::createLeaderError);
+    if (!leaderSupportsCheck) {
+      onWarning.accept(
+          "The leader runs release 0.4, which cannot check whether the originals of these corrections were resent and billed after the restore.");
       return;
     }
     new ClusterIdStore(config, acceptedIds, timeout).waitForEarlierInput();
@@ -94,7 +109,8 @@ final class BilledOriginalCheck {
   }
 
   private boolean isNeeded() {
-    return spool.hasCorrections()
+    return leaderSupportsCheck
+        && spool.hasCorrections()
         && (config.spec().getSetting(ClusterSpec.RESTORED) == 1
             || timelines.readTimeline().filter(status -> status.historyNumber() > 0).isPresent());
   }
@@ -127,21 +143,16 @@ final class BilledOriginalCheck {
       throws IOException, InterruptedException {
     List<CorrectedRun> runs =
         acceptedIds.findOriginals(corrections, timeout).orElseThrow(this::createLeaderError);
-    if (runs.isEmpty()) {
+    RecordIdSet originalIds = CorrectionStreams.collectOriginalIds(runs);
+    RecordIdSet billedIds = originalIds.subtractIds(rejectedIds);
+    if (billedIds.isEmpty()) {
       return;
     }
-    RecordIdSet billedIds = new RecordIdSet();
-    runs.forEach(run -> billedIds.addIds(run.toOriginalRange()));
     new StoredRejects(config, timeout)
         .visitPages(billedIds, readPlannedBatch(), page -> removeRejects(page, billedIds));
+    rejectedIds.addAll(originalIds.subtractIds(billedIds));
     for (CorrectedRun run : runs) {
-      for (IntervalSet.Interval offsets :
-          billedIds.listOffsets(run.siteId(), run.streamId(), run.firstSequence(), run.count())) {
-        found.addIds(
-            new StreamKey(run.siteId(), run.correctionStreamId()),
-            run.firstCorrectionSequence() + offsets.start(),
-            offsets.end() - offsets.start());
-      }
+      run.selectOriginals(billedIds).forEach(part -> found.addIds(part.toCorrectionRange()));
     }
   }
 

@@ -35,6 +35,25 @@ public final class CorrectionStreams {
     public Range toOriginalRange() {
       return new Range(new StreamKey(siteId, streamId), firstSequence, count);
     }
+
+    public Range toCorrectionRange() {
+      return new Range(new StreamKey(siteId, correctionStreamId), firstCorrectionSequence, count);
+    }
+
+    /** Returns the parts of this run whose originals are in {@code ids}. */
+    public List<CorrectedRun> selectOriginals(RecordIdSet ids) {
+      return ids.listOffsets(siteId, streamId, firstSequence, count).stream()
+          .map(
+              offsets ->
+                  new CorrectedRun(
+                      siteId,
+                      streamId,
+                      firstSequence + offsets.start(),
+                      correctionStreamId,
+                      firstCorrectionSequence + offsets.start(),
+                      offsets.end() - offsets.start()))
+          .toList();
+    }
   }
 
   /** Maps the sequences of a stream to those of its corrections in {@code streamId}. */
@@ -76,8 +95,33 @@ public final class CorrectionStreams {
     return offsets.listIntervals();
   }
 
-  /** Returns the ids of {@code index} that {@code corrections} correct, directly or in turn. */
+  /**
+   * Returns the last accepted id in the chain that leads to each of {@code corrections}. The earlier
+   * ids of the chain are closed rejects, which the ledger may have deleted.
+   */
   static List<CorrectedRun> findOriginals(SequenceIndex index, List<Range> corrections) {
+    List<CorrectedRun> ancestors = findAncestors(index, corrections);
+    RecordIdSet ids = collectOriginalIds(ancestors);
+    List<Range> acceptedCorrections =
+        ids.listRanges().stream()
+            .filter(range -> CorrectionIds.isCorrectionStream(range.stream().streamId()))
+            .toList();
+    if (acceptedCorrections.isEmpty()) {
+      return ancestors;
+    }
+    RecordIdSet lastIds =
+        ids.subtractIds(collectOriginalIds(findAncestors(index, acceptedCorrections)));
+    return ancestors.stream().flatMap(run -> run.selectOriginals(lastIds).stream()).toList();
+  }
+
+  public static RecordIdSet collectOriginalIds(List<CorrectedRun> runs) {
+    RecordIdSet ids = new RecordIdSet();
+    runs.forEach(run -> ids.addIds(run.toOriginalRange()));
+    return ids;
+  }
+
+  /** Returns the ids of {@code index} that {@code corrections} correct, directly or in turn. */
+  private static List<CorrectedRun> findAncestors(SequenceIndex index, List<Range> corrections) {
     Map<StreamKey, List<Range>> rangesByStream =
         corrections.stream().collect(Collectors.groupingBy(Range::stream));
     CorrectionStreams streams = new CorrectionStreams();

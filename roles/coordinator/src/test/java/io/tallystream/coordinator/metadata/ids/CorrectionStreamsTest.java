@@ -37,6 +37,27 @@ class CorrectionStreamsTest {
   }
 
   @Test
+  void findsOnlyTheLastAcceptedIdOfAChain() {
+    AcceptedIdState state = new AcceptedIdState();
+    CorrectionIds.CorrectionId first = CorrectionIds.deriveId(31, 0, 5);
+    CorrectionIds.CorrectionId second =
+        CorrectionIds.deriveId(first.streamId(), first.sequence(), 5);
+    insertRun(state, 31, 0, 5);
+    insertRun(state, first.streamId(), first.sequence(), 3);
+
+    List<CorrectedRun> runs =
+        state.findOriginals(
+            List.of(
+                new RecordIdSet.Range(new StreamKey(1, second.streamId()), second.sequence(), 5)));
+
+    assertThat(runs)
+        .containsExactlyInAnyOrder(
+            new CorrectedRun(
+                1, first.streamId(), first.sequence(), second.streamId(), second.sequence(), 3),
+            new CorrectedRun(1, 31, 3, second.streamId(), second.sequence() + 3, 2));
+  }
+
+  @Test
   void matchesACompletionAndItsOriginalInBothDirections() {
     AcceptedIdState state = new AcceptedIdState();
     StreamKey completions = new StreamKey(1, CompletionIds.MIN_STREAM_ID + 1);

@@ -1,0 +1,13 @@
+# `tally send` left out a valid second correction
+
+An independent, model-run trial corrected a rejected correction in a restored cluster, after the ledger had deleted the first, closed reject. `send` called the original billed and left the correction out: 1 record was billed for 11.
+
+**Cause.** The [check for resent originals](bug-resent-original-billed-beside-correction.md) took every accepted id of the chain without a stored reject for billed, although only open rejects are kept.
+
+**Fix.** The leader returns only the last accepted id of a chain. The check after the publication skips the originals that were rejects before the send, since the send has closed them.
+
+**Tests.** `regressions/second_correction_is_left_out_after_restore.py`, which billed 1 without the fix, and `CorrectionStreamsTest.findsOnlyTheLastAcceptedIdOfAChain`.
+
+**Cost.** A second search of the index for a chain. `send` keeps the ids of the corrected rejects in memory. An original that was billed after its rejected correction, as at feature level 4, no longer stops a second correction.
+
+**Open, by reading.** The correction of a reject that was dismissed and then deleted is still left out, with the same message.
