@@ -19,6 +19,7 @@ public final class InputReporter {
 
   private boolean reconciled;
   private boolean restoreLossOpen;
+  private boolean polled;
 
   InputReporter(long randomId, TimelineStore timeline, CopyDetector copies) {
     this.copies = copies;
@@ -47,7 +48,13 @@ public final class InputReporter {
     return restoreLossOpen;
   }
 
+  /** Returns whether a leader has set {@link #isRestoreLossOpen} since this worker started. */
+  public boolean isRestoreLossKnown() {
+    return polled;
+  }
+
   public void handlePoll(WorkerPoll poll) {
+    polled = true;
     restoreLossOpen = poll.getRestoreLossOpen();
     reconciled |= poll.getReconciledInventoryId() == inventoryId;
     if (reconciled) {

@@ -39,6 +39,11 @@ record Deferral(int delayMillis, boolean switchReceiver, boolean limitsOneSite, 
           "the input has an unknown field or an invalid value, and no leader has confirmed that this worker's schema is the current one, or too few nodes answer");
   static final Deferral SCHEMA_MAY_LACK_FIELDS =
       new Deferral(1_000, false, SchemaVersions.LOST_UPGRADE_REASON);
+  static final Deferral RESTORE_LOSS_UNKNOWN =
+      new Deferral(
+          1_000,
+          true,
+          "the request has corrections, and no leader has told this worker since its start whether the loss of the cluster's restore is dismissed");
   static final Deferral TIMED_OUT =
       new Deferral(250, true, "replication timed out; the records may or may not be stored");
 

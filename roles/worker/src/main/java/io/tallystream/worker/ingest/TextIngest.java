@@ -8,6 +8,7 @@ import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RepeatedIdCheck;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.schema.SchemaVersions;
 import io.tallystream.runtime.Metrics.Metric;
@@ -166,9 +167,14 @@ public final class TextIngest {
     }
 
     void checkCorrections(ParsedRequest parsed) {
-      if (context.inputReporter().isRestoreLossOpen()
-          && parsed.frames().stream()
-              .anyMatch(frame -> CorrectionIds.isCorrectionStream(frame.streamId()))) {
+      boolean hasCorrections =
+          parsed.frames().stream()
+              .anyMatch(frame -> CorrectionIds.isCorrectionStream(frame.streamId()));
+      if (hasCorrections
+          && !context.inputReporter().isRestoreLossKnown()
+          && context.getSetting(ClusterSpec.RESTORED) == 1) {
+        deferRequest(Deferral.RESTORE_LOSS_UNKNOWN);
+      } else if (hasCorrections && context.inputReporter().isRestoreLossOpen()) {
         // After a deferral, a retry would succeed unchecked once the loss is dismissed.
         refusalCount.increment();
         finishRequest(

@@ -7,6 +7,9 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.config.ClusterSpec;
+import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.runtime.Principal;
 import io.tallystream.worker.TestRecords.StoredRow;
 import io.tallystream.worker.TestWorker;
@@ -104,6 +107,25 @@ class HttpIngestTest {
     assertThat(getText(postRecords("text/csv", csv, Principal.LOCAL)))
         .startsWith("503")
         .contains("more input than it can publish");
+  }
+
+  @Test
+  void defersCorrectionsUntilTheFirstPollOnlyInARestoredCluster() {
+    String csv = HEADER + "1,%d,0,01,0,5\n".formatted(CorrectionIds.toStreamId(1));
+    assertThat(postRecords("text/csv", csv, Principal.LOCAL).status()).isEqualTo(200);
+
+    cluster = new TestWorkers(1, "ab", Map.of(ClusterSpec.RESTORED, 1));
+    assertThat(getText(postRecords("text/csv", csv, Principal.LOCAL)))
+        .startsWith("503")
+        .contains("corrections");
+    assertThat(postRecords("text/csv", HEADER + "1,1,0,01,0,5\n", Principal.LOCAL).status())
+        .isEqualTo(200);
+
+    TestWorker worker = cluster.getWorker(0);
+    worker.inputReporter.handlePoll(WorkerPoll.newBuilder().setRestoreLossOpen(true).build());
+    assertThat(postRecords("text/csv", csv, Principal.LOCAL).status()).isEqualTo(400);
+    worker.inputReporter.handlePoll(WorkerPoll.getDefaultInstance());
+    assertThat(postRecords("text/csv", csv, Principal.LOCAL).status()).isEqualTo(200);
   }
 
   @Test
