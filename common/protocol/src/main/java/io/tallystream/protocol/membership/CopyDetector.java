@@ -21,6 +21,7 @@ public final class CopyDetector {
   private static final String PROBE_FILE_NAME = "copy-probe";
   private static final String TIME_FILE_NAME = "copy-probe-time";
   private static final int FEATURE_LEVEL = 5;
+  private static final long REFRESH_INTERVAL_MILLIS = 1_000;
 
   private final NodeEnvironment environment;
   private final boolean hasChangeTimes;
@@ -60,10 +61,30 @@ public final class CopyDetector {
         .getComputeExecutor()
         .submitTask(
             () -> writeProbe(environment.getDisk()),
-            time -> {},
+            this::scheduleRefresh,
             failure ->
                 LOGGER.warn(
                     "A copy of the data directory will not be detected: {}", failure.toString()));
+  }
+
+  /**
+   * A backup tool that resets access times or creates hard links updates the probe's change time.
+   * The directory of a running node is still the original, so the new time is stored.
+   */
+  private void scheduleRefresh(byte[] storedTime) {
+    environment.getEventLoop().schedule(REFRESH_INTERVAL_MILLIS, () -> refreshTime(storedTime));
+  }
+
+  private void refreshTime(byte[] storedTime) {
+    environment
+        .getComputeExecutor()
+        .submitTask(
+            () -> writeTimeIfChanged(environment.getDisk(), storedTime),
+            this::scheduleRefresh,
+            failure -> {
+              LOGGER.debug("Cannot refresh {}: {}", TIME_FILE_NAME, failure.toString());
+              scheduleRefresh(storedTime);
+            });
   }
 
   private static boolean isCopy(Disk disk) throws IOException {
@@ -80,8 +101,14 @@ public final class CopyDetector {
     disk.deleteFile(TIME_FILE_NAME);
     disk.syncDirectory();
     AtomicFiles.writeFile(disk, PROBE_FILE_NAME, ByteSlice.wrap(previousTime));
+    return writeTimeIfChanged(disk, new byte[0]);
+  }
+
+  private static byte[] writeTimeIfChanged(Disk disk, byte[] storedTime) throws IOException {
     byte[] time = encodeTime(disk);
-    AtomicFiles.writeFile(disk, TIME_FILE_NAME, ByteSlice.wrap(time));
+    if (!Arrays.equals(time, storedTime)) {
+      AtomicFiles.writeFile(disk, TIME_FILE_NAME, ByteSlice.wrap(time));
+    }
     return time;
   }
 
