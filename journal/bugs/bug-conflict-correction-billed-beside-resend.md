@@ -10,4 +10,4 @@ The later values were billed twice, the earlier ones became `sequence_conflict` 
 - Leaving out each conflict's correction that has no stored reject would drop usage whenever the site does not resend, since the export has only the correction.
 - Comparing the correction with the accepted records needs their values, which the index lacks. The export could name each correction's original id, but that changes its format.
 
-**Test.** `known-bugs/conflict_correction_is_billed_beside_resend.py`.
+**Test.** `known-bugs/conflict_correction_is_billed_beside_resend.py`. With the rescued records sent before the resend, it billed the expected totals.

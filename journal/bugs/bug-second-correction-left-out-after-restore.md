@@ -6,7 +6,7 @@ An independent, model-run trial corrected a rejected correction in a restored cl
 
 **Fix.** The leader returns only the last accepted id of a chain. The check after the publication skips the originals that were rejects before the send, since the send has closed them.
 
-**Tests.** `regressions/second_correction_is_left_out_after_restore.py`, which billed 1 without the fix, and `CorrectionStreamsTest.findsOnlyTheLastAcceptedIdOfAChain`.
+**Test.** `CorrectionStreamsTest.findsOnlyTheLastAcceptedIdOfAChain`, which also got the earlier ids without the fix. The trial's script bills 11 with it, but takes too long for `regressions/`.
 
 **Cost.** A second search of the index for a chain. `send` keeps the ids of the corrected rejects in memory. An original that was billed after its rejected correction, as at feature level 4, no longer stops a second correction.
 

@@ -305,7 +305,13 @@ public final class SendCommand implements Callable<Integer> {
     NodeHttpClient httpClient =
         new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential());
     BilledOriginalCheck originals =
-        new BilledOriginalCheck(config, acceptedIds, httpClient, spool, timeout, command.commandLine().getErr()::println);
+        new BilledOriginalCheck(
+            config,
+            acceptedIds,
+            httpClient,
+            spool,
+            timeout,
+            command.commandLine().getErr()::println);
     originals.omitCorrections();
     HoldPlan.Target target =
         new HoldPlan.Target(

@@ -33,13 +33,23 @@ class AcceptedIdsTest {
 
   @Test
   void detectsALeaderWithoutTheOriginalsRoute(@TempDir Path directory) throws IOException {
-    assertThat(probeRoute(directory, startCoordinator(503, 503), startCoordinator(200, 404), startCoordinator(503, 503)))
+    assertThat(
+            probeRoute(
+                directory,
+                startCoordinator(503, 503),
+                startCoordinator(200, 404),
+                startCoordinator(503, 503)))
         .contains(false);
   }
 
   @Test
   void ignoresAFollowerWithoutTheOriginalsRoute(@TempDir Path directory) throws IOException {
-    assertThat(probeRoute(directory, startCoordinator(503, 404), startCoordinator(200, 200), startCoordinator(503, 404)))
+    assertThat(
+            probeRoute(
+                directory,
+                startCoordinator(503, 404),
+                startCoordinator(200, 200),
+                startCoordinator(503, 404)))
         .contains(true);
   }
 

@@ -96,8 +96,8 @@ public final class CorrectionStreams {
   }
 
   /**
-   * Returns the last accepted id in the chain that leads to each of {@code corrections}. The earlier
-   * ids of the chain are closed rejects, which the ledger may have deleted.
+   * Returns the last accepted id in the chain that leads to each of {@code corrections}. The
+   * earlier ids of the chain are closed rejects, which the ledger may have deleted.
    */
   static List<CorrectedRun> findOriginals(SequenceIndex index, List<Range> corrections) {
     List<CorrectedRun> ancestors = findAncestors(index, corrections);
