@@ -1,0 +1,13 @@
+# A missing worker and a missing standby stop input after a power loss (open)
+
+An independent, model-run trial left one worker and one ledger node of different domains down after a power loss. The cluster raised `history_unverified` and refused input, which release 0.4 accepts.
+
+**Cause.** The leader [waits for one of them](bug-stale-side-hides-lost-coordinators.md), since they may have published later batches. Billing and reads need that, but input uses the same condition, and the leader's polls suppress `LeaderlessVerification`.
+The wait stays, because the former behaviour served stale totals and reused batch numbers.
+
+**Attempt.** A level 5 flag in `TimelineUpdate` let workers verify themselves as without a leader, if the leader waits for nothing else and finds the log's blocks and checkpoints.
+A new scenario for this fault and `ForkTest.answersNoReadFromStaleSideWithAllWorkerDomainsButOne` passed with it. It is not included, since neither the other fork scenarios nor random seeds were run to the end.
+
+**Cost.** No input until either node starts. Nothing is lost.
+
+**Test.** `known-bugs/restart_waits_for_worker_and_standby.py`.
