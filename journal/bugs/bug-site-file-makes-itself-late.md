@@ -11,3 +11,6 @@ The site's clock decides only if no coordinator answers, with a margin of a year
 **Tests.** `WindowOrderTest`, `EventTimeOrderTest`. Both use new interfaces, so only the finder's scripts ran without the fix, and failed.
 
 **Cost.** One frame for each stream and window slide, unless the allowed lateness spans several. An unordered file waits for the leader's answer before it is refused.
+
+**Frequent invalid times.** An independent, model-run trial gave two of three rows of a stream of 900,000 a reset clock, and up to 896,700 valid rows became `late`. `EventTimeSorter`, which orders a file of several chunks, followed the invalid times.
+It now sorts such a row like an adjacent valid row of its stream. `EventTimeSorterTest.frequentInvalidTimesDoNotReorderValidRows` uses a new method, so only the finder's script ran without the fix, and failed.

@@ -11,6 +11,7 @@ Giving each task a fresh `ThreadLocal` was not chosen: the job would charge the 
 The cost: new code that resets its buffer later, or only after use, is refused with the line and the remedy. Code that already runs is not checked again.
 
 The scan also refuses a compound assignment to the array that `get()` returns, and a void `add`, `put`, `remove`, `insert` or `append` on a shared object of a library. Both were accepted before.
+An independent, model-run trial found that the second rule refused a stateless helper that changes only its argument. It now applies only if every argument is a primitive, a string, or, as the last one, the result of a constructor without parameters (`acceptsALibraryMethodThatMayChangeOnlyItsArgument`, which failed with that refusal). A library collection that receives another object passes again.
 
 **Still open:** other state in a byte array or a library. An attempt that counted every array of a `ThreadLocal` and every instance call into a library as shared state refused all known cases, but also the valid buffer of `acceptsABufferInAThreadLocal`, and by its rule every call of an immutable library object. It was not kept. Whether a call's result depends on earlier calls is undecidable, so a scan must either accept some state or refuse some valid jobs.
 

@@ -117,6 +117,13 @@ final class MapTask implements OperatorContext {
   }
 
   @Override
+  public boolean isRecomputation(int origin) {
+    return program.nextStage != null
+        && program.shufflesCorrectionCodes(getPlanRules())
+        && program.completesLaterStage(reader.getCorrectionCode(origin));
+  }
+
+  @Override
   public boolean deferOrigins(int firstOrigin) {
     firstDeferredOrigin = Math.min(firstDeferredOrigin, firstOrigin);
     return true;

@@ -281,6 +281,11 @@ final class ReduceTask {
     }
 
     @Override
+    public boolean isRecomputation(int origin) {
+      return program.completesLaterStage(getCompletionStreamId(origin));
+    }
+
+    @Override
     public int getMissedWindowCount(int origin) {
       return header.getLateRecordsCount() == 0
           ? 0

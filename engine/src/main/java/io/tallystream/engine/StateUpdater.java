@@ -16,7 +16,6 @@ import io.tallystream.engine.operator.PlanRules;
 import io.tallystream.engine.operator.Rejections;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.engine.operator.RowDigest;
-import io.tallystream.protocol.CompletionIds;
 import io.tallystream.table.RowHashTable;
 import io.tallystream.table.RowStore;
 import java.util.Arrays;
@@ -52,7 +51,6 @@ final class StateUpdater {
   private final BatchChanges changes;
   private final FieldResets fieldResets;
   private final SortedRows sortedRows;
-  private final int stageIndex;
   private final int rowWidth;
   private final long[] cellsBeforeCall;
   private final boolean hasBuiltIns;
@@ -69,7 +67,6 @@ final class StateUpdater {
   StateUpdater(Program program, RowBatch input, BatchChanges changes, FieldResets fieldResets) {
     layout = program.layout;
     pipeline = program.pipeline;
-    stageIndex = program.stageIndex;
     this.input = input;
     this.changes = changes;
     sortedRows = new SortedRows(changes.getChangedOutput());
@@ -208,7 +205,8 @@ final class StateUpdater {
     }
     for (int start = end; start < rowCount; start = end) {
       end = input.findOriginEnd(start);
-      if (hasNewlyFinalRow(start, end)) {
+      boolean isRecomputation = context.isRecomputation(origins[start]);
+      if (!isRecomputation && hasNewlyFinalRow(start, end)) {
         rejections.rejectOrigin(origins[start], Rejections.KEY_FINALIZED);
         continue;
       }
@@ -216,7 +214,7 @@ final class StateUpdater {
       saveRows(start, end);
       long completionStreamId = context.getCompletionStreamId(origins[start]);
       try {
-        if (forwarded != null && CompletionIds.getStageIndex(completionStreamId) > stageIndex) {
+        if (forwarded != null && isRecomputation) {
           recomputeForwardedRows(start, end, forwarded);
           forwarded.acceptPending(context.getRecordKey(origins[start]), completionStreamId);
           restoreRows(start, end, resetCount);
@@ -253,7 +251,7 @@ final class StateUpdater {
       resetRow(rowIndexes[index]);
     }
     for (int index = start; index < end; index++) {
-      updateRow(index);
+      applyRow(index);
     }
     buffer.checkPending();
     if (!buffer.hasPendingRows()) {
@@ -276,12 +274,20 @@ final class StateUpdater {
   }
 
   private void updateRow(int index) {
+    if (isFinalRow(rowIndexes[index])) {
+      throw new RecordRejectedException(Rejections.KEY_FINALIZED);
+    }
+    applyRow(index);
+  }
+
+  /** Like {@link #updateRow}, but also for a key that was final before the batch. */
+  private void applyRow(int index) {
     int rowIndex = rowIndexes[index];
     long[] page = rows.getPage(rowIndex);
     int offset = rows.getOffset(rowIndex);
     boolean outputFinal =
         layout.hasStatus && StateLayout.isOutputFinal(page[offset + layout.statusField]);
-    if ((outputFinal && hasBuiltIns) || isFinalRow(rowIndex)) {
+    if (outputFinal && hasBuiltIns) {
       throw new RecordRejectedException(Rejections.KEY_FINALIZED);
     }
     builtIns.updateRow(page, offset, index);

@@ -47,6 +47,9 @@ class StageCompletionTest {
           JobCompiler.compileJob(parameters -> pipeline, PARTITION_COUNT), PARTITION_COUNT);
   private Forwarding forwarding = Forwarding.BYTES;
   private int refusingStageIndex = -1;
+  private int filteringStageIndex = -1;
+  private long finalTotal = Long.MAX_VALUE;
+  private boolean isKeyFinal;
   private int planVersion = 5;
   private int batch;
 
@@ -92,6 +95,41 @@ class StageCompletionTest {
     assertThat(totalsByStage).containsExactly(200, 0, 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void rejectsCompletionThatAnEarlierStageFilters(int stageIndex) {
+    long completions = refuseRecord(2, ORIGINALS);
+
+    filteringStageIndex = stageIndex;
+    assertThat(runBatch(completions)).containsExactly("forwarded_rows_differ");
+    filteringStageIndex = -1;
+    assertThat(runBatch(completions)).isEmpty();
+    assertThat(totalsByStage).containsExactly(100, 100, 100);
+  }
+
+  @Test
+  void letsTheRefusingStageFilterACompletion() {
+    long completions = refuseRecord(1, ORIGINALS);
+    filteringStageIndex = 1;
+
+    assertThat(runBatch(completions)).isEmpty();
+    assertThat(totalsByStage).containsExactly(100, 0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesRecordWhoseKeyIsFinalInEarlierStages(boolean isFinalByKey) {
+    finalTotal = isFinalByKey ? Long.MAX_VALUE : 100;
+    long completions = refuseRecord(2, ORIGINALS);
+    isKeyFinal = isFinalByKey;
+    runBatch();
+
+    assertThat(runBatch(ORIGINALS, completions, ORIGINALS))
+        .containsExactly("key_finalized", "key_finalized");
+    assertThat(runBatch(ORIGINALS)).containsExactly("key_finalized");
+    assertThat(totalsByStage).containsExactly(100, 100, 100);
+  }
+
   @Test
   void keepsReasonOfPlanVersion4() {
     planVersion = 4;
@@ -110,7 +148,7 @@ class StageCompletionTest {
   }
 
   private RecordStream readRows(int stageIndex) {
-    return Pipeline.readFrom(SCHEMA).rejectIf(row -> stageIndex == refusingStageIndex, "refused");
+    return Pipeline.readFrom(SCHEMA).filter(row -> stageIndex != filteringStageIndex).rejectIf(row -> stageIndex == refusingStageIndex, "refused");
   }
 
   private Pipeline defineForwardingStage(int stageIndex) {
@@ -129,6 +167,7 @@ class StageCompletionTest {
                     .setLong(BYTES, mode == Forwarding.RUNNING_TOTAL ? total : row.getLong(BYTES));
               }
             })
+        .finalizeWhen(row -> isKeyFinal ? row.getLong(KEY) == 0 : row.getLong(TOTAL) >= finalTotal)
         .nameOutput("stage_" + stageIndex);
   }
 

@@ -101,12 +101,17 @@ final class LedgerRejectsCommand extends ReadCommand {
     return notes;
   }
 
+  /** The correction of a rejected completion has the same stream id, and another sequence. */
+  static boolean hasOwnId(Columns page, int row) {
+    return page.getLong(1, row) == page.getLong(AddedField.STREAM_ID.getIndex(page), row)
+        && page.getLong(2, row) == page.getLong(AddedField.SEQUENCE.getIndex(page), row);
+  }
+
   /** Drops the repeats of a record, which one correction resolves together with the first. */
   private Columns selectNewRows(Columns page) {
     long[] hashes = new long[page.getRowCount()];
     int reasonField = AddedField.BATCH.getIndex(page) - 1;
     KeyHash.hashRows(page, reasonField, 0, hashes.length, 0, hashes);
-    int ownStreamField = AddedField.STREAM_ID.getIndex(page);
     Columns selected = new Columns(page.getSchema(), hashes.length);
     for (int row = 0; row < hashes.length; row++) {
       RowKey key =
@@ -116,7 +121,7 @@ final class LedgerRejectsCommand extends ReadCommand {
           writtenRows.add(key);
         }
         selected.appendRow(page, row);
-        ownIdCount += key.streamId() == page.getLong(ownStreamField, row) ? 1 : 0;
+        ownIdCount += hasOwnId(page, row) ? 1 : 0;
       }
     }
     return selected;

@@ -1,6 +1,5 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.api.data.Columns;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
 /**
@@ -45,6 +45,8 @@ final class EventTimeSorter implements Closeable {
   private final long nowMillis;
   private final NavigableMap<Integer, Long> minTimesByBucket = new TreeMap<>();
   private int remainingExtraRunCount = MAX_EXTRA_RUN_COUNT;
+  private long firstOrderedMillis = Long.MIN_VALUE;
+  private long lastOrderedMillis = Long.MAX_VALUE;
 
   /** The schema of {@code source} must have an event time. */
   EventTimeSorter(ChunkSpool source, int bucketRowCount, long minValidMillis, long nowMillis)
@@ -55,6 +57,15 @@ final class EventTimeSorter implements Closeable {
     this.nowMillis = nowMillis;
     timeField = source.getSchema().findEventTimeIndex();
     buckets = new ChunkBuckets(source.getSchema(), bucketRowCount);
+  }
+
+  /**
+   * Sorts a row whose time is outside the valid times of {@code order}, and breaks the order of its
+   * stream, like an adjacent valid row. Call it before {@link #distributeRecords}.
+   */
+  void setOrder(EventTimeOrder order) {
+    firstOrderedMillis = order.minMillis();
+    lastOrderedMillis = order.minMillis() + order.spanMillis();
   }
 
   /** Reads all of the source. Call it once, before {@link #readChunk}. */
@@ -105,10 +116,9 @@ final class EventTimeSorter implements Closeable {
     LongArrayList samples = new LongArrayList();
     source.restartReading();
     while (source.hasNextChunk()) {
-      Columns records = source.readChunk().records();
-      for (int row = 0; row < records.getRowCount(); row++) {
+      for (long timeMillis : mapStreamTimes(source.readChunk(), times -> times)) {
         if (random.nextInt(sampleInterval) == 0) {
-          samples.add(Math.min(records.getLong(timeField, row), nowMillis));
+          samples.add(Math.min(timeMillis, nowMillis));
         }
       }
     }
@@ -153,6 +163,11 @@ final class EventTimeSorter implements Closeable {
 
   /** Returns the time at which to send each row. Rows in the future go last. */
   private long[] computeSortKeys(Chunk chunk, long[] boundaries) {
+    return mapStreamTimes(chunk, times -> selectStreamKeys(times, boundaries));
+  }
+
+  /** Applies {@code mapper} to the times of each stream, and returns its results by row. */
+  private long[] mapStreamTimes(Chunk chunk, UnaryOperator<long[]> mapper) {
     long[] times = chunk.records().getColumn(timeField);
     long[] keys = new long[chunk.records().getRowCount()];
     List<Run> runs = chunk.runs();
@@ -166,11 +181,29 @@ final class EventTimeSorter implements Closeable {
       }
       int firstRow = runs.get(firstRunIndex).firstRow();
       long[] streamTimes = Arrays.copyOfRange(times, firstRow, run.firstRow() + run.rowCount());
-      long[] streamKeys = selectStreamKeys(streamTimes, boundaries);
+      replaceInvalidTimes(streamTimes);
+      long[] streamKeys = mapper.apply(streamTimes);
       System.arraycopy(streamKeys, 0, keys, firstRow, streamKeys.length);
       firstRunIndex = runIndex + 1;
     }
     return keys;
+  }
+
+  /** Early times at the start and late ones at the end stay, since the cluster may accept them. */
+  private void replaceInvalidTimes(long[] times) {
+    long nextMillis = Long.MAX_VALUE;
+    for (int row = times.length - 1; row >= 0; row--) {
+      if (times[row] > lastOrderedMillis) {
+        times[row] = Math.min(times[row], nextMillis);
+      } else if (times[row] >= firstOrderedMillis) {
+        nextMillis = times[row];
+      }
+    }
+    for (int row = 1; row < times.length; row++) {
+      if (times[row] < firstOrderedMillis && times[row - 1] >= firstOrderedMillis) {
+        times[row] = times[row - 1];
+      }
+    }
   }
 
   /**

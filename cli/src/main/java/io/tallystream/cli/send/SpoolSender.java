@@ -106,6 +106,7 @@ final class SpoolSender implements AutoCloseable {
     if (hasWindows && spool.getRecordCount() > bucketRowCount) {
       try (EventTimeSorter sorter =
           new EventTimeSorter(spool, bucketRowCount, minValidMillis, nowMillis)) {
+        windowOrder.map(WindowOrder::order).ifPresent(sorter::setOrder);
         sorter.distributeRecords();
         while (sorter.hasNextChunk()) {
           onProgress.accept(sorter.findMinRemainingMillis());

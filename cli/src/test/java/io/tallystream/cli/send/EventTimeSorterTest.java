@@ -12,7 +12,9 @@ import io.tallystream.formats.TextFormat;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -86,8 +88,39 @@ class EventTimeSorterTest {
     assertThat(chunks.stream().mapToInt(chunk -> chunk.runs().size()).sum()).isLessThan(150);
   }
 
-  /** Sorts 3,000 rows, in which the sites follow each other. */
+  /** The valid times are 10,000 to 11,499. Two of three rows of the second site have another. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 1_000_000})
+  void frequentInvalidTimesDoNotReorderValidRows(int invalidMillis) throws IOException {
+    List<Chunk> chunks =
+        sortRows(
+            1_500,
+            index -> index >= 1_500 && index % 3 > 0 ? invalidMillis : 10_000 + index % 1_500,
+            Long.MAX_VALUE,
+            sorter -> sorter.setOrder(new EventTimeOrder(10_000, 1_499, 0, 2)));
+
+    long watermarkMillis = 0;
+    for (Chunk chunk : chunks) {
+      long[] validTimes =
+          Arrays.stream(chunk.records().getColumn(0), 0, chunk.records().getRowCount())
+              .filter(timeMillis -> timeMillis != invalidMillis)
+              .sorted()
+              .toArray();
+      for (long timeMillis : validTimes) {
+        assertThat(timeMillis).isGreaterThanOrEqualTo(watermarkMillis);
+        watermarkMillis = timeMillis;
+      }
+    }
+  }
+
   private static List<Chunk> sortRows(int rowsPerSite, IntUnaryOperator timeByIndex)
+      throws IOException {
+    return sortRows(rowsPerSite, timeByIndex, 2_000, sorter -> {});
+  }
+
+  /** Sorts 3,000 rows, in which the sites follow each other. */
+  private static List<Chunk> sortRows(
+      int rowsPerSite, IntUnaryOperator timeByIndex, long nowMillis, Consumer<EventTimeSorter> configurer)
       throws IOException {
     StringBuilder file = new StringBuilder("site_id,stream_id,sequence,time,index\n");
     for (int index = 0; index < 3_000; index++) {
@@ -101,10 +134,11 @@ class EventTimeSorterTest {
             TextFormat.CSV, new ByteArrayInputStream(file.toString().getBytes(UTF_8)), SCHEMA);
     List<Chunk> chunks = new ArrayList<>();
     try (ChunkSpool spool = new ChunkSpool(SCHEMA);
-        EventTimeSorter sorter = new EventTimeSorter(spool, 200, 0, 2_000)) {
+        EventTimeSorter sorter = new EventTimeSorter(spool, 200, 0, nowMillis)) {
       while (spool.getRecordCount() < 3_000) {
         spool.writeChunk(reader.readChunk(700, 50));
       }
+      configurer.accept(sorter);
       sorter.distributeRecords();
       while (sorter.hasNextChunk()) {
         chunks.add(sorter.readChunk());

@@ -30,7 +30,7 @@ final class FinalKeyGuard extends Operator {
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       inputRow.moveTo(rowIndex);
       try {
-        if (isFinalKey(rowIndex)) {
+        if (isFinalKey(rowIndex) && !context.isRecomputation(origins[rowIndex])) {
           rejections.rejectOrigin(origins[rowIndex], Rejections.KEY_FINALIZED);
         }
       } catch (Error error) {

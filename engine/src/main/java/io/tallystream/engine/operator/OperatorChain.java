@@ -125,7 +125,17 @@ public final class OperatorChain {
       }
     }
     if (dropsRows) {
-      reportFilteredOrigins(inputCount, rejections, filteredOrigins);
+      reportFilteredOrigins(
+          inputCount,
+          rejections,
+          origin -> {
+            if (context.isRecomputation(origin)) {
+              // A filtered completion would close its reject without reaching the refusing stage.
+              rejections.rejectOrigin(origin, Rejections.FORWARDED_ROWS_DIFFER);
+            } else {
+              filteredOrigins.accept(origin);
+            }
+          });
     }
   }
 

@@ -55,6 +55,14 @@ public interface OperatorContext {
     return 0;
   }
 
+  /**
+   * Returns whether the record at {@code origin} is a completion of a later stage. This stage has
+   * counted it, and only computes its forwarded rows again.
+   */
+  default boolean isRecomputation(int origin) {
+    return false;
+  }
+
   /** Returns how many of its earliest windows a record missed in an abandoned batch. */
   default int getMissedWindowCount(int origin) {
     return 0;

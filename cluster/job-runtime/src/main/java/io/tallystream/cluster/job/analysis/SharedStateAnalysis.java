@@ -50,7 +50,7 @@ final class SharedStateAnalysis extends MethodAnalysis {
               "java/util/(Arrays|Collections)\\.(fill|sort|reverse|rotate|swap|shuffle|addAll)",
               "java/lang/StringBu(ilder|ffer)\\.(append|insert|delete\\w*|set\\w+|replace|reverse)"));
 
-  /** The void methods of other libraries that are taken to change their receiver. */
+  /** The void methods of other libraries that change their receiver, if not an argument. */
   private static final Pattern CHANGES_LIBRARY_OBJECT =
       Pattern.compile(
           "(?!java/|io/tallystream/api/).*\\.(add|put|remove|insert|append)([A-Z]\\w*)?");
@@ -265,7 +265,20 @@ final class SharedStateAnalysis extends MethodAnalysis {
     return call.getOpcode() != Opcodes.INVOKESTATIC
         && Type.getReturnType(call.desc).equals(Type.VOID_TYPE)
         && CHANGES_LIBRARY_OBJECT.matcher(name).matches()
-        && graph.listCallees(call).isEmpty();
+        && graph.listCallees(call).isEmpty()
+        && !mayChangeArgument(call);
+  }
+
+  /** Returns whether {@code call} has an argument through which its caller could see a change. */
+  private boolean mayChangeArgument(MethodInsnNode call) {
+    Type[] types = Type.getArgumentTypes(call.desc);
+    boolean endsWithNewObject =
+        findPreviousInstruction(call) instanceof MethodInsnNode previous
+            && previous.name.equals("<init>")
+            && previous.desc.equals("()V");
+    return Stream.of(types)
+        .limit(Math.max(0, types.length - (endsWithNewObject ? 1 : 0)))
+        .anyMatch(type -> type.getSort() >= Type.ARRAY && !type.equals(Type.getType(String.class)));
   }
 
   /** A function's captures are all shared; its other parameters only if a caller's argument is. */

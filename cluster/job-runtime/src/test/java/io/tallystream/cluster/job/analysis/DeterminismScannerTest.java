@@ -22,6 +22,7 @@ import io.tallystream.metering.UsageTotalsJob;
 import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
+import io.tallystream.cluster.job.library.NumberAppender;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -1277,6 +1278,21 @@ class DeterminismScannerTest {
           @Override
           boolean keepRow(Row row) {
             return ++COUNT.get()[0] > 7;
+          }
+        });
+  }
+
+  @Test
+  void acceptsALibraryMethodThatMayChangeOnlyItsArgument() {
+    assertAccepted(
+        new FilterJob() {
+          private static final NumberAppender FORMAT = new NumberAppender(16);
+
+          @Override
+          boolean keepRow(Row row) {
+            StringBuilder text = new StringBuilder();
+            FORMAT.appendValue(text, row.getLong(KEY));
+            return text.length() > 7;
           }
         });
   }
