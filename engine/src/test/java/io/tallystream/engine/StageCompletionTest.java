@@ -148,7 +148,9 @@ class StageCompletionTest {
   }
 
   private RecordStream readRows(int stageIndex) {
-    return Pipeline.readFrom(SCHEMA).filter(row -> stageIndex != filteringStageIndex).rejectIf(row -> stageIndex == refusingStageIndex, "refused");
+    return Pipeline.readFrom(SCHEMA)
+        .filter(row -> stageIndex != filteringStageIndex)
+        .rejectIf(row -> stageIndex == refusingStageIndex, "refused");
   }
 
   private Pipeline defineForwardingStage(int stageIndex) {

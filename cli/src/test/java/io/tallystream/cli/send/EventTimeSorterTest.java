@@ -120,7 +120,10 @@ class EventTimeSorterTest {
 
   /** Sorts 3,000 rows, in which the sites follow each other. */
   private static List<Chunk> sortRows(
-      int rowsPerSite, IntUnaryOperator timeByIndex, long nowMillis, Consumer<EventTimeSorter> configurer)
+      int rowsPerSite,
+      IntUnaryOperator timeByIndex,
+      long nowMillis,
+      Consumer<EventTimeSorter> configurer)
       throws IOException {
     StringBuilder file = new StringBuilder("site_id,stream_id,sequence,time,index\n");
     for (int index = 0; index < 3_000; index++) {

@@ -16,7 +16,6 @@ import java.util.OptionalLong;
  */
 public final class CompletionIds {
   public static final long MIN_STREAM_ID = 0x7E57_EC01_0000_0000L;
-  public static final long MAX_STREAM_ID = MIN_STREAM_ID | 0xFFFF_FFFFL;
 
   private static final long TAG = MIN_STREAM_ID;
   private static final long TAG_MASK = -1L << 32;

@@ -22,7 +22,8 @@ final class ClosedKeyGuard extends Operator {
   void processRows(int rowCount, int[] origins, OperatorContext context, Rejections rejections) {
     long[] values = input.getColumns().getColumn(fieldIndex);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      if (keyMapper.mapCell(stateFieldIndex, values[rowIndex]) <= lastClosedValue && !context.isRecomputation(origins[rowIndex])) {
+      if (keyMapper.mapCell(stateFieldIndex, values[rowIndex]) <= lastClosedValue
+          && !context.isRecomputation(origins[rowIndex])) {
         rejections.rejectOrigin(origins[rowIndex], Rejections.KEY_FINALIZED);
       }
     }

@@ -96,6 +96,7 @@ public final class AcceptedIdState {
     while (indexPages.hasNext()) {
       sequenceIndex.importIntervals(RunList.decodeRuns(ByteStrings.wrapSlice(indexPages.next())));
     }
+    sequenceIndex.getCorrectionStreams().indexNewStreams(sequenceIndex);
     updateIndexSize();
   }
 }

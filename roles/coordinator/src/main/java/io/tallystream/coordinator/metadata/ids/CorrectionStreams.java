@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.metadata.ids;
 
+import io.tallystream.coordinator.metadata.ids.CompletionIndex.BlockKey;
 import io.tallystream.protocol.CompletionIds;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.CorrectionIds.CorrectionId;
@@ -14,15 +15,19 @@ import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A set of correction streams, which is searched by the stream of the corrected records. */
 public final class CorrectionStreams {
   /** A correction may be rejected and corrected in turn. This many such steps are followed. */
-  private static final int MAX_CORRECTION_DEPTH = 4;
+  static final int MAX_CORRECTION_DEPTH = 4;
 
   /** {@code count} consecutive originals, and their consecutive corrections. */
   public record CorrectedRun(
@@ -70,8 +75,49 @@ public final class CorrectionStreams {
   private final Long2ObjectMap<LongSortedSet> streamIdsBySite =
       new Long2ObjectLinkedOpenHashMap<>();
 
+  /** The completion streams of this set whose ids {@link #completions} lacks. */
+  private final List<StreamKey> unindexedStreams = new ArrayList<>();
+
+  /** Derived from the sequence index, so no snapshot has it. Null until the first completion. */
+  private @Nullable CompletionIndex completions;
+
+  /** The ids of a completion stream are searched after the next {@link #indexNewStreams}. */
   public void addStream(long siteId, long streamId) {
-    streamIdsBySite.computeIfAbsent(siteId, absent -> new LongAVLTreeSet()).add(streamId);
+    if (streamIdsBySite.computeIfAbsent(siteId, absent -> new LongAVLTreeSet()).add(streamId)
+        && CompletionIds.isCompletionStream(streamId)) {
+      unindexedStreams.add(new StreamKey(siteId, streamId));
+    }
+  }
+
+  /** Indexes the ids of new completion streams. Call it while {@code index} inserts no run. */
+  void indexNewStreams(SequenceIndex index) {
+    for (StreamKey stream : unindexedStreams) {
+      for (IntervalSet.Interval ids :
+          index
+              .findOverlaps(stream.siteId(), stream.streamId(), 0, Long.MAX_VALUE)
+              .listIntervals()) {
+        addCompletions(new Range(stream, ids.start() + 1, ids.end() - ids.start()));
+      }
+    }
+    unindexedStreams.clear();
+  }
+
+  /**
+   * Indexes a range of completions that {@code index} has inserted, if its stream is in this set.
+   */
+  void indexCompletions(SequenceIndex index, Range range) {
+    indexNewStreams(index);
+    LongSortedSet streamIds = streamIdsBySite.get(range.stream().siteId());
+    if (streamIds != null && streamIds.contains(range.stream().streamId())) {
+      addCompletions(range);
+    }
+  }
+
+  private void addCompletions(Range range) {
+    if (completions == null) {
+      completions = new CompletionIndex();
+    }
+    completions.addCompletions(range);
   }
 
   /** Returns the offsets of the ids in a run whose corrections {@code index} has in this set. */
@@ -81,15 +127,19 @@ public final class CorrectionStreams {
       return List.of();
     }
     IntervalSet offsets = new IntervalSet();
-    for (Mapping mapping : listMappings(siteId, streamId)) {
-      for (IntervalSet.Interval interval :
-          listMappedOffsets(
-              index,
-              new StreamKey(siteId, mapping.streamId()),
-              mapping::mapSequence,
-              firstSequence,
-              count)) {
-        offsets.addInterval(interval.start(), interval.end());
+    BiConsumer<SequenceIndex, Mapping> addOffsets =
+        (target, mapping) ->
+            listMappedOffsets(
+                    target,
+                    new StreamKey(siteId, mapping.streamId()),
+                    mapping::mapSequence,
+                    firstSequence,
+                    count)
+                .forEach(interval -> offsets.addInterval(interval.start(), interval.end()));
+    listMappings(siteId, streamId).forEach(mapping -> addOffsets.accept(index, mapping));
+    if (completions != null) {
+      for (Mapping mapping : listCompletionMappings(streamId)) {
+        addOffsets.accept(completions.getFirstCompletions(), mapping);
       }
     }
     return offsets.listIntervals();
@@ -147,7 +197,56 @@ public final class CorrectionStreams {
             }
           }
         });
+    addCompletedOriginals(index, streams.streamIdsBySite.keySet(), corrections, runs);
     return runs;
+  }
+
+  /**
+   * Joins the streams of {@code siteIds} with the completions among {@code corrections} by block.
+   */
+  private static void addCompletedOriginals(
+      SequenceIndex index, Set<Long> siteIds, List<Range> corrections, List<CorrectedRun> runs) {
+    Map<BlockKey, List<Range>> rangesByBlock = CompletionIndex.groupByBlock(corrections);
+    if (rangesByBlock.isEmpty()) {
+      return;
+    }
+    Set<StreamKey> streams = new LinkedHashSet<>();
+    index.visitStreams(siteIds, streams::add);
+    for (StreamKey stream : streams) {
+      List<Long> blockStarts = CompletionIndex.listBlockStarts(index, stream);
+      for (Mapping first : listCompletionMappings(stream.streamId())) {
+        long repeatCount = first.streamId();
+        Set<Range> candidates = new LinkedHashSet<>();
+        for (long start : blockStarts) {
+          for (long end : List.of(start, start + CorrectionIds.CONSECUTIVE_SEQUENCE_COUNT - 1)) {
+            BlockKey key =
+                BlockKey.fromSequence(stream.siteId(), repeatCount, first.mapSequence(end));
+            candidates.addAll(rangesByBlock.getOrDefault(key, List.of()));
+          }
+        }
+        for (Range range : candidates) {
+          long completionId = range.stream().streamId();
+          long addend =
+              first.addend() + CompletionIndex.computeRepeatOffset(completionId, repeatCount);
+          addOriginals(
+              index, stream, new Mapping(completionId, first.xorMask(), addend), range, runs);
+        }
+      }
+    }
+  }
+
+  /** Returns the mappings of {@code streamId} into {@link CompletionIndex#getFirstCompletions}. */
+  private static List<Mapping> listCompletionMappings(long streamId) {
+    List<Mapping> mappings = new ArrayList<>();
+    CorrectionId id = new CorrectionId(streamId, 0);
+    for (int depth = 0; depth < MAX_CORRECTION_DEPTH; depth++) {
+      long addend = CompletionIds.deriveSequence(id.streamId(), 0);
+      for (int repeatCount = 0; depth + repeatCount < MAX_CORRECTION_DEPTH; repeatCount++) {
+        mappings.add(new Mapping(repeatCount, id.sequence(), addend));
+      }
+      id = CorrectionIds.deriveId(id.streamId(), id.sequence(), /* planVersion= */ 2);
+    }
+    return mappings;
   }
 
   private static void addOriginals(
@@ -204,7 +303,7 @@ public final class CorrectionStreams {
     return offsets;
   }
 
-  /** Returns the streams of this set that can correct {@code streamId}. */
+  /** Returns the streams of this set that can correct {@code streamId}, except completions. */
   private List<Mapping> listMappings(long siteId, long streamId) {
     LongSortedSet streamIds = streamIdsBySite.get(siteId);
     List<Mapping> mappings = new ArrayList<>();
@@ -215,14 +314,6 @@ public final class CorrectionStreams {
       for (long partialId :
           streamIds.subSet(lastPartialId - CorrectionIds.MISSED_WINDOW_MASK, lastPartialId + 1)) {
         mappings.add(new Mapping(partialId, partial.sequence(), 0));
-      }
-      for (long completionId :
-          streamIds.subSet(CompletionIds.MIN_STREAM_ID, CompletionIds.MAX_STREAM_ID + 1)) {
-        long addend = CompletionIds.deriveSequence(id.streamId(), 0);
-        for (int step = depth; step < MAX_CORRECTION_DEPTH; step++) {
-          mappings.add(new Mapping(completionId, id.sequence(), addend));
-          addend = CompletionIds.deriveSequence(completionId, addend);
-        }
       }
       id = CorrectionIds.deriveId(id.streamId(), id.sequence(), /* planVersion= */ 2);
       if (streamIds.contains(id.streamId())) {

@@ -1,9 +1,11 @@
 package io.tallystream.coordinator.metadata.ids;
 
 import io.tallystream.coordinator.metadata.ids.StreamTable.Column;
+import io.tallystream.protocol.CompletionIds;
 import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.IntervalSet;
 import io.tallystream.protocol.PackedIdSet;
+import io.tallystream.protocol.RecordIdSet.Range;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.StreamKey;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -109,6 +111,14 @@ public final class SequenceIndex {
     Interval run = readInterval(runs, runIndex);
     long siteId = runs.getSiteId(runIndex);
     long streamId = runs.getStreamId(runIndex);
+    insertInterval(siteId, streamId, run, visitor);
+    if (CompletionIds.isCompletionStream(streamId)) {
+      correctionStreams.indexCompletions(
+          this, new Range(new StreamKey(siteId, streamId), run.first(), runs.getCount(runIndex)));
+    }
+  }
+
+  private void insertInterval(long siteId, long streamId, Interval run, RunVisitor visitor) {
     int row = streams.findRow(siteId, streamId);
     long packedLast = findPackedLast(row, siteId, streamId);
     if (run.first() > packedLast) {

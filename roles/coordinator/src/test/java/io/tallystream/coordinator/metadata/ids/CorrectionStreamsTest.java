@@ -70,6 +70,7 @@ class CorrectionStreamsTest {
     insertRun(state, completions.streamId(), sequence, 1);
     SequenceIndex index = state.getSequenceIndex();
     index.getCorrectionStreams().addStream(1, completions.streamId());
+    index.getCorrectionStreams().indexNewStreams(index);
     assertThat(index.getCorrectionStreams().listCorrectedOffsets(index, 1, 31, 5, 10))
         .containsExactly(new IntervalSet.Interval(2, 3));
   }
