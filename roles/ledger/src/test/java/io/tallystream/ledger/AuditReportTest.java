@@ -8,6 +8,7 @@ import io.tallystream.ledger.read.AuditReader;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowQuery;
+import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.SplitOutcomes;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,40 @@ class AuditReportTest {
             .map(answer -> answer.value().orElseThrow().rows().getString(5, 0))
             .toList();
     assertThat(outcomes).containsExactly("billed_or_filtered", "billed");
+  }
+
+  @Test
+  void findsAReversalBeforeLaterOnesAndStopsAtTheRetention() {
+    LedgerFixture ledger =
+        new LedgerFixture(2, 1, Map.of(LedgerSettings.AUDIT_BYTES.name(), 4000L));
+    int lastBatch = 2 * BATCH_COUNT;
+    ledger.publishThrough(1);
+    for (long batch = 2; batch <= lastBatch; batch++) {
+      List<Long> recordId = getBilledRecordId(ledger, batch - 1);
+      RunList reversed = new RunList();
+      reversed.addRun(recordId.get(0), recordId.get(1), recordId.get(2), 1, 0);
+      ledger.commitOutput(
+          ledger.job.getOutput(batch, 0).toBuilder()
+              .setReversedRuns(reversed.encodeRuns())
+              .build());
+      ledger.publishSlowly(batch);
+    }
+
+    List<String> outcomes =
+        LongStream.rangeClosed(1, lastBatch)
+            .mapToObj(batch -> readRecord(ledger, getBilledRecordId(ledger, batch)))
+            .map(
+                answer ->
+                    answer
+                        .value()
+                        .map(table -> table.rows().getString(5, 0))
+                        .orElseGet(() -> answer.failure().orElseThrow().kind().name()))
+            .toList();
+    assertThat(String.join(" ", outcomes)).matches("(GONE )+(reversed ){3,}billed");
+  }
+
+  private static List<Long> getBilledRecordId(LedgerFixture ledger, long batch) {
+    return parseValues(ledger.job.getRuns(batch).get(1)).subList(0, 3);
   }
 
   @Test

@@ -13,7 +13,6 @@ import io.tallystream.ledger.store.EncodedRowsCodec;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.IntervalSet;
-import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.RowCodec;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.StreamKey;
@@ -75,7 +74,6 @@ final class AuditState {
 
   private final LongSet correctingSites = new LongOpenHashSet();
   private final List<RejectFilter> dismissals = new ArrayList<>();
-  private final RecordIdSet reversedIds = new RecordIdSet();
   private StreamDictionary dictionary;
   private @Nullable Set<StreamKey> sharedCorrectionStreams;
   private @Nullable DerivedStreams derivedStreams;
@@ -84,6 +82,7 @@ final class AuditState {
   private long processedCount;
   private long unverifiedCount;
   private long lastResolutionBatch;
+  private long lastReversalBatch;
   private long summaryBytesSinceCheckpoint;
 
   /** At least the recent streams' intervals, which saves most batches a count. */
@@ -137,7 +136,7 @@ final class AuditState {
       BatchSummary sums =
           ByteStrings.parseMessage(BatchSummary.parser(), input.readSlice(input.getRemaining()));
       state.dismissals.addAll(sums.getDismissalsList());
-      state.reversedIds.addAll(RecordIdSet.decodeRuns(sums.getReversedRuns()));
+      state.lastReversalBatch = sums.getPreviousReversalBatch();
       state.unverifiedCount = sums.getUnverifiedCount();
     }
     return state;
@@ -179,8 +178,7 @@ final class AuditState {
             BatchSummary.newBuilder()
                 .addAllDismissals(dismissals)
                 .setUnverifiedCount(unverifiedCount)
-                .setReversedRuns(
-                    reversedIds.isEmpty() ? ByteString.EMPTY : reversedIds.encodeRuns())
+                .setPreviousReversalBatch(lastReversalBatch)
                 .build()
                 .toByteArray()));
     return output.asSlice();
@@ -341,17 +339,19 @@ final class AuditState {
       }
     }
     processedCount += summary.getTotals().getProcessed();
-    reversedIds.addAll(RecordIdSet.decodeRuns(summary.getReversedRuns()));
     unverifiedCount += summary.getUnverifiedCount();
     batch++;
+    if (!summary.getReversedRuns().isEmpty()) {
+      lastReversalBatch = batch;
+    }
     if (dismissals.addAll(summary.getDismissalsList())) {
       lastResolutionBatch = batch;
     }
   }
 
-  /** Returns whether a batch has subtracted the record from a partition of this shard. */
-  boolean isReversed(long siteId, long streamId, long sequence) {
-    return reversedIds.containsId(new StreamKey(siteId, streamId), sequence);
+  /** Returns the latest batch that has subtracted a record from this shard, or 0. */
+  long getLastReversalBatch() {
+    return lastReversalBatch;
   }
 
   boolean containsRecord(long siteId, long streamId, long sequence) {

@@ -7,6 +7,8 @@ import io.tallystream.api.sink.Sink;
 import io.tallystream.api.sink.SinkSpec;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.RowCodec;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.AuditItem;
 import io.tallystream.protocol.proto.AuditPosition;
 import io.tallystream.protocol.proto.BatchSummary;
@@ -233,11 +235,11 @@ public final class AuditTrail {
       }
       case RECORD_BATCH -> {
         result.setSiteReusedIds(getState(batch).hasReusedIds(query.getRecordId(0)));
-        result.setReversed(
-            getState(batch)
-                .isReversed(query.getRecordId(0), query.getRecordId(1), query.getRecordId(2)));
+        long lastReversalBatch = getState(batch).getLastReversalBatch();
         long recordBatch = findRecordBatch(batch, query.getRecordIdList());
         result.setBatch(recordBatch);
+        result.setReversed(
+            recordBatch > 0 && isReversed(query.getRecordIdList(), recordBatch, lastReversalBatch));
         if (recordBatch > store.getFirstBatch()) {
           result
               .setSummary(readSummary(store, recordBatch).toBuilder().clearCompactedRuns())
@@ -337,6 +339,24 @@ public final class AuditTrail {
       batch++;
     }
     return batch;
+  }
+
+  /**
+   * Searches the linked list of summaries with reversals, from {@code lastReversalBatch} back to
+   * {@code recordBatch} or the first retained batch. Only one summary is in the heap at a time.
+   */
+  private boolean isReversed(List<Long> recordId, long recordBatch, long lastReversalBatch)
+      throws IOException {
+    StreamKey stream = new StreamKey(recordId.get(0), recordId.get(1));
+    long batch = lastReversalBatch;
+    while (batch >= recordBatch && batch > store.getFirstBatch()) {
+      BatchSummary summary = readSummary(store, batch);
+      if (RecordIdSet.decodeRuns(summary.getReversedRuns()).containsId(stream, recordId.get(2))) {
+        return true;
+      }
+      batch = summary.getPreviousReversalBatch();
+    }
+    return false;
   }
 
   private boolean containsRecord(long batch, List<Long> recordId) throws IOException {

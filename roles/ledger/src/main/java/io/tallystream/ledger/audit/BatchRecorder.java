@@ -154,7 +154,9 @@ final class BatchRecorder {
             appendValues(siteCounts, siteId, counts[0], counts[1], counts[2], counts[3]));
     BatchSummary.Builder summary = BatchSummary.newBuilder();
     if (!reversedIds.isEmpty()) {
-      summary.setReversedRuns(reversedIds.encodeRuns());
+      summary
+          .setReversedRuns(reversedIds.encodeRuns())
+          .setPreviousReversalBatch(previous.getLastReversalBatch());
     }
     if (manifest.getHeader().hasConsumedEventBatch()) {
       summary.setConsumedEventBatch(manifest.getHeader().getConsumedEventBatch());

@@ -297,16 +297,17 @@ class AuditStateTest {
   }
 
   @Test
-  void keepsReversedIdsInACheckpoint() throws IOException {
+  void keepsOnlyTheLastReversalBatchInACheckpoint() throws IOException {
     AuditState state = new AuditState(1);
     RunList reversed = new RunList();
-    reversed.addRun(1, 2, 5, 2, 0);
+    LongStream.range(0, 10_000).forEach(index -> reversed.addRun(1, 2, 2 * index, 1, 0));
     state.applySummary(
         BatchSummary.newBuilder().setReversedRuns(reversed.encodeRuns()).build(), decoded);
+    state.applySummary(BatchSummary.getDefaultInstance(), decoded);
 
+    assertThat(state.encodeCheckpoint().length()).isLessThan(100);
     AuditState restored = restoreCheckpoint(state);
-    assertThat(LongStream.range(0, 10).filter(sequence -> restored.isReversed(1, 2, sequence)))
-        .containsExactly(5L, 6L);
+    assertThat(restored.getLastReversalBatch()).isEqualTo(1);
     assertThat(restored.encodeCheckpoint().toByteArray())
         .isEqualTo(state.encodeCheckpoint().toByteArray());
   }
