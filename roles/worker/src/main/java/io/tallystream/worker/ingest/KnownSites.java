@@ -26,6 +26,9 @@ final class KnownSites implements GapRateLimiter.NewSiteLimit {
   /** Up to this many admitted sites stay unconfirmed without a lookup. */
   private static final int MAX_UNCHECKED_COUNT = 1 << 10;
 
+  /** Several lookups fit into the lifetime of an answer, since some ledger nodes may be down. */
+  private static final long REFRESH_INTERVAL_MILLIS = NewSiteQuota.ANSWER_EXPIRY_MILLIS / 5;
+
   private static final int SITE_QUOTA_LEVEL = 5;
 
   private final WorkerContext context;
@@ -33,6 +36,7 @@ final class KnownSites implements GapRateLimiter.NewSiteLimit {
   private final Set<Long> knownIds = new LinkedHashSet<>();
   private final Set<Long> queuedIds = new LinkedHashSet<>();
   private boolean lookingUp;
+  private boolean refreshStarted;
   private int lookupCount;
 
   KnownSites(WorkerContext context) {
@@ -50,16 +54,33 @@ final class KnownSites implements GapRateLimiter.NewSiteLimit {
       return null;
     }
     List<Long> unknownIds = lookUpSites(siteIds);
-    return quota.hasRoomFor(unknownIds, nowMillis)
-        ? null
-        : Deferral.createSiteLimit(
-            (int) Timeouts.RETRY_MILLIS,
-            "site_id=%d is one of %d sites that the ledger has not confirmed; this worker has admitted %d of at most %d such sites, its share of the ledger's free site ids"
-                .formatted(
-                    unknownIds.get(0),
-                    unknownIds.size(),
-                    quota.getUnconfirmedCount(),
-                    quota.computeQuota(nowMillis)));
+    if (quota.hasRoomFor(unknownIds, nowMillis)) {
+      return null;
+    }
+    if (!refreshStarted) {
+      refreshStarted = true;
+      refreshFreeCount();
+    }
+    return Deferral.createSiteLimit(
+        (int) Timeouts.RETRY_MILLIS,
+        "site_id=%d is one of %d sites that the ledger has not confirmed; this worker has admitted %d of at most %d such sites, %s"
+            .formatted(
+                unknownIds.get(0),
+                unknownIds.size(),
+                quota.getUnconfirmedCount(),
+                quota.computeQuota(nowMillis),
+                quota.hasRecentAnswer(nowMillis)
+                    ? "its share of the ledger's free site ids"
+                    : "its limit until a ledger node reports the free site ids"));
+  }
+
+  /** Runs periodically from the first deferral on, so that a retry after any delay has an answer. */
+  private void refreshFreeCount() {
+    if (!lookingUp) {
+      lookingUp = true;
+      sendLookup();
+    }
+    context.getEventLoop().schedule(REFRESH_INTERVAL_MILLIS, this::refreshFreeCount);
   }
 
   @Override

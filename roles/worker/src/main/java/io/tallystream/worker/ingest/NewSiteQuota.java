@@ -19,7 +19,7 @@ final class NewSiteQuota {
   private static final int MAX_QUOTA = 1 << 19;
 
   /** After this time, other workers may have used the free ids of an answer. */
-  private static final long ANSWER_EXPIRY_MILLIS = 10_000;
+  static final long ANSWER_EXPIRY_MILLIS = 10_000;
 
   private final IntSupplier workerCount;
 
@@ -35,11 +35,15 @@ final class NewSiteQuota {
     this.hashSalt = hashSalt;
   }
 
+  boolean hasRecentAnswer(long nowMillis) {
+    return nowMillis < answerExpiryMillis;
+  }
+
   long computeQuota(long nowMillis) {
     int count = Math.max(1, workerCount.getAsInt());
     return Math.min(
         freeCount / count,
-        nowMillis < answerExpiryMillis
+        hasRecentAnswer(nowMillis)
             ? MAX_QUOTA
             : Math.max(MIN_DEFAULT_QUOTA, DEFAULT_FREE_COUNT / count));
   }
