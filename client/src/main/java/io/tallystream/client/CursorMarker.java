@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -79,8 +80,21 @@ final class CursorMarker {
     return Stream.of(
             System.getenv().getOrDefault("XDG_STATE_HOME", ""),
             System.getProperty("user.home", "?") + "/.local/state")
-        .map(Path::of)
+        .flatMap(text -> parsePath(text).stream())
         .filter(Path::isAbsolute)
         .findFirst();
+  }
+
+  /** Returns empty if {@code text} is no path, as with non-ASCII characters in the POSIX locale. */
+  private static Optional<Path> parsePath(String text) {
+    try {
+      return Optional.of(Path.of(text));
+    } catch (InvalidPathException failure) {
+      LOG.warn(
+          "Cannot use the state directory {}; set XDG_STATE_HOME to an ASCII path, or a lost spool may pass for a new one: {}",
+          text,
+          failure.getReason());
+      return Optional.empty();
+    }
   }
 }
