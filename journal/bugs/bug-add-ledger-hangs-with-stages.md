@@ -9,4 +9,4 @@ A node whose file omits the option now takes it from its stored membership, or a
 `add-ledger` and `add-worker` also fail with the cause while `configuration_mismatch` names their node.
 
 `regressions/add_ledger_hangs_with_stages.py` shows it; without the fix, `add-ledger` timed out.
-Cost: one HTTP request at the first start of such a node. If no coordinator answers it, the node is refused when one returns, and must be started again.
+Cost: one HTTP request at the first start of such a node. [Another entry](bug-empty-node-misses-state-version.md) covers a start without a coordinator.

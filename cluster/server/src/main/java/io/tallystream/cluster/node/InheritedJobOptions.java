@@ -18,11 +18,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,7 +43,9 @@ final class InheritedJobOptions {
   private static final Logger LOGGER = LoggerFactory.getLogger(InheritedJobOptions.class);
   private static final String PATH = "/v1/inherited-job-options";
   private static final int TIMEOUT_MILLIS = 5_000;
+  private static final int RETRY_INTERVAL_MILLIS = 1_000;
   private static final int MAX_RESPONSE_BYTES = 4096;
+  private static final JsonNode NO_ENTRIES = Json.convertToTree(Map.of());
 
   private InheritedJobOptions() {}
 
@@ -63,7 +71,7 @@ final class InheritedJobOptions {
    * coordinator if the node has not joined yet.
    */
   static ClusterConfig completeConfig(
-      ClusterConfig config, Membership stored, @Nullable Credential credential) {
+      ClusterConfig config, Role role, Membership stored, @Nullable Credential credential) {
     JobConfig job = config.job();
     Set<String> names = listNames(job);
     if (job.options().keySet().containsAll(names)) {
@@ -72,7 +80,7 @@ final class InheritedJobOptions {
     JsonNode definition =
         Members.isLogged(stored)
             ? Json.convertToTree(stored.getDefinitionMap())
-            : fetchEntries(config, credential);
+            : waitForEntries(config, role, credential);
     Map<String, String> options = new TreeMap<>(job.options());
     for (String name : names) {
       JsonNode value = definition.path(JobConfig.getDefinitionKey(name));
@@ -87,8 +95,27 @@ final class InheritedJobOptions {
     return BuiltInJobs.completeNewOptions(job.name(), Map.of()).keySet();
   }
 
-  /** Returns the first coordinator's answer, or an empty object if none answers. */
-  private static JsonNode fetchEntries(ClusterConfig config, @Nullable Credential credential) {
+  /**
+   * Retries until a coordinator is reachable. A coordinator tries once, because those of a new
+   * cluster would wait for each other.
+   */
+  private static JsonNode waitForEntries(
+      ClusterConfig config, Role role, @Nullable Credential credential) {
+    Optional<JsonNode> entries = fetchEntries(config, credential);
+    while (entries.isEmpty() && role != Role.COORDINATOR) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_INTERVAL_MILLIS));
+      entries = fetchEntries(config, credential);
+    }
+    return entries.orElse(NO_ENTRIES);
+  }
+
+  /**
+   * Returns the first coordinator's answer, or empty if none is reachable. An error response, such
+   * as the 404 of release 0.4, counts as an answer without entries.
+   */
+  private static Optional<JsonNode> fetchEntries(
+      ClusterConfig config, @Nullable Credential credential) {
+    boolean reachable = false;
     for (NodeSpec coordinator : config.spec().getNodes(Role.COORDINATOR)) {
       try {
         HttpURLConnection request =
@@ -104,14 +131,21 @@ final class InheritedJobOptions {
         request.setRequestProperty("Connection", "close");
         request.setRequestProperty(HttpRoutes.CLUSTER_HEADER, config.spec().clusterId());
         try (InputStream body = request.getInputStream()) {
-          return Json.parseJson(
-              new String(body.readNBytes(MAX_RESPONSE_BYTES), StandardCharsets.UTF_8));
+          return Optional.of(
+              Json.parseJson(
+                  new String(body.readNBytes(MAX_RESPONSE_BYTES), StandardCharsets.UTF_8)));
         }
+      } catch (SocketException | SocketTimeoutException | UnknownHostException failure) {
+        LOGGER.info(
+            "Cannot reach {} to read the omitted job options: {}",
+            coordinator.name(),
+            failure.toString());
       } catch (IOException failure) {
+        reachable = true;
         LOGGER.info(
             "Cannot read the job options of {}: {}", coordinator.name(), failure.toString());
       }
     }
-    return Json.convertToTree(Map.of());
+    return reachable ? Optional.of(NO_ENTRIES) : Optional.empty();
   }
 }

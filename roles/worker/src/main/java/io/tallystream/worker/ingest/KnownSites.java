@@ -74,7 +74,9 @@ final class KnownSites implements GapRateLimiter.NewSiteLimit {
                     : "its limit until a ledger node reports the free site ids"));
   }
 
-  /** Runs periodically from the first deferral on, so that a retry after any delay has an answer. */
+  /**
+   * Runs periodically from the first deferral on, so that a retry after any delay has an answer.
+   */
   private void refreshFreeCount() {
     if (!lookingUp) {
       lookingUp = true;
