@@ -106,7 +106,8 @@ def run_case(work_directory):
         cluster.install_host(host)
     early_finish = cluster.rotate_authority("finish", check=False)
     actual["finish_waits_for_the_site"] = early_finish.returncode == 1 and "(site 2)" in early_finish.stderr
-    cluster.run_tally("credentials", "rotate-authority", "finish", "--lock-out-clients", check=True)
+    require_condition(wait_until(lambda: cluster.post_request(2, 0) == 200, 30), "site 2 cannot use its new file")
+    cluster.rotate_authority("finish")
     cluster.install_clients()
     for host in HOSTS:
         cluster.install_host(host)

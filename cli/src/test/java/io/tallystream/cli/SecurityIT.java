@@ -292,6 +292,28 @@ class SecurityIT {
   }
 
   @Test
+  void keepsTheCredentialOfAWorkerThatHasNotConfirmedItsRemoval(@TempDir Path parent)
+      throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(parent.resolve("cluster"))) {
+      cluster.createTlsCluster();
+      cluster.openCluster().stopNode("worker-2");
+
+      Tally.Result result = cluster.runClusterCommand("remove-worker", "worker-2", "--accept-loss");
+
+      result.requireSuccess();
+      CredentialStore store = cluster.openCluster().getConfig().getCredentialStore();
+      Principal removed = new Principal(Principal.Kind.WORKER, "worker-2");
+      assertThat(
+              store
+                  .readRevocations(store.readCredential(removed))
+                  .isRevoked(new Identity(removed, 0)))
+          .isFalse();
+      assertThat(result.output() + result.errors())
+          .contains("tally credentials revoke --node worker-2");
+    }
+  }
+
+  @Test
   void revokesTheCredentialOfARemovedWorker(@TempDir Path parent) throws Exception {
     try (ClusterFixture cluster = new ClusterFixture(parent.resolve("cluster"))) {
       cluster.createTlsCluster();

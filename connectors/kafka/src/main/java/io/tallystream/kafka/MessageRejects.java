@@ -3,6 +3,7 @@ package io.tallystream.kafka;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.client.Frame;
+import io.tallystream.protocol.sources.kafka.OverflowStreams;
 import io.tallystream.protocol.sources.kafka.UndecodableReasons;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +23,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 final class MessageRejects {
   private static final int MAX_ERROR_LENGTH = 250;
   private static final Pattern CONTROL_CHARACTERS = Pattern.compile("\\p{Cc}");
-
-  /** Clears the high bits that mark a stream of corrections. */
-  private static final int STREAM_ID_SHIFT = 3;
 
   /** Bounds the empty ids before a message's overflow ids. A longer gap stays open. */
   private static final int MAX_EMPTY_ID_COUNT = 4096;
@@ -101,9 +99,7 @@ final class MessageRejects {
     // The topic's own site keeps few streams, because the registry lists all of them.
     long siteId = cursor.getSiteId() ^ 1;
     long streamId =
-        KeyHash.combineHash(
-                KeyHash.combineHash(1, cursor.getStreamId(message.leaderEpoch())), bitCount)
-            >>> STREAM_ID_SHIFT;
+        OverflowStreams.deriveStreamId(cursor.getStreamId(message.leaderEpoch()), bitCount);
     long sequence = message.offset() << bitCount;
     long unusedCount =
         cursor.takeOverflowSequences(bitCount, streamId, sequence, overflowReasons.size());

@@ -10,6 +10,7 @@ import io.tallystream.api.data.Schema;
 import io.tallystream.client.Frame;
 import io.tallystream.kafka.EpochVerifier.ComparisonResult;
 import io.tallystream.protocol.site.Placeholder;
+import io.tallystream.protocol.sources.kafka.OverflowStreams;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -175,7 +176,9 @@ class FrameEncoderTest {
     addMessage(0, 3, (RECORD + "\n").repeat(4));
     List<Frame> frames = takeOverflowFrames();
 
-    assertThat(frames.stream().map(Frame::streamId).distinct()).hasSize(1);
+    assertThat(frames.stream().map(Frame::streamId).distinct())
+        .hasSize(1)
+        .allMatch(OverflowStreams::isOverflowStream);
     assertThat(frames.stream().map(frame -> describeFrame(frame).split(" ", 2)[1]))
         .containsExactly(
             "0+1 reject",

@@ -1,7 +1,9 @@
 package io.tallystream.ledger.audit;
 
+import io.tallystream.protocol.CompletionIds;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.HashedSites;
+import io.tallystream.protocol.sources.kafka.OverflowStreams;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -12,7 +14,8 @@ import java.util.function.LongConsumer;
 
 /**
  * Tells the streams of corrections, whose gaps are no loss, from those that a site has chosen with
- * the same tag. The former derive from another stream of their site. Valid for one batch.
+ * the same tag. The former derive from another stream of their site. The gaps of completions and of
+ * Kafka's overflow rejects are no loss either. Valid for one batch.
  */
 final class DerivedStreams {
   private final List<StreamCoverage> recent;
@@ -29,6 +32,13 @@ final class DerivedStreams {
 
   /** {@code siteRow} is the site's row in the {@link AuditState}. */
   boolean isDerived(long siteId, int siteRow, long streamId) {
+    // A completion's stream id names the missing part, and no stream of its site.
+    if (CompletionIds.isCompletionStream(streamId)) {
+      return true;
+    }
+    if (OverflowStreams.isOverflowStream(streamId)) {
+      return HashedSites.isHashedSite(siteId, streamId);
+    }
     // The markers of release 0.3 have the tag too, under the site ids of files.
     return CorrectionIds.isCorrectionStream(streamId)
         && (HashedSites.isHashedSite(siteId, 0)

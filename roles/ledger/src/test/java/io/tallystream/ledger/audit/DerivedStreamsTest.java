@@ -3,9 +3,11 @@ package io.tallystream.ledger.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.Columns;
+import io.tallystream.protocol.CompletionIds;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.BatchSummary;
+import io.tallystream.protocol.sources.kafka.OverflowStreams;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,15 +30,44 @@ class DerivedStreamsTest {
       acceptRecords(state, 1, streamId, 0, 10);
     }
 
+    Columns gaps = listGaps(state);
+
+    assertThat(gaps.getRowCount()).isOne();
+    assertThat(IntStream.range(0, 4).mapToObj(field -> gaps.getLong(field, 0)))
+        .containsExactly(2L, correctionStreamId, 1L, 9L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void omitsGapsOfCompletions(int maxRecentCount) {
+    AuditState state = new AuditState(1, maxRecentCount);
+    acceptRecords(state, 1, CompletionIds.MIN_STREAM_ID + 1, 0, 10);
+    acceptRecords(state, 1, 5, 0, 1);
+
+    assertThat(listGaps(state).getRowCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void omitsGapsOfOverflowStreamOnlyUnderHashedSite(int maxRecentCount) {
+    AuditState state = new AuditState(1, maxRecentCount);
+    long streamId = OverflowStreams.deriveStreamId(0, 0);
+    acceptRecords(state, 1L << 50, streamId, 0, 5001);
+    acceptRecords(state, 1, streamId, 0, 10);
+
+    Columns gaps = listGaps(state);
+
+    assertThat(gaps.getRowCount()).isOne();
+    assertThat(gaps.getLong(0, 0)).isOne();
+  }
+
+  private static Columns listGaps(AuditState state) {
     Columns gaps = new Columns(AuditSchemas.RUNS, 0);
     int position = 0;
     do {
       position = state.listGaps(position, 100, gaps);
     } while (position != 0);
-
-    assertThat(gaps.getRowCount()).isOne();
-    assertThat(IntStream.range(0, 4).mapToObj(field -> gaps.getLong(field, 0)))
-        .containsExactly(2L, correctionStreamId, 1L, 9L);
+    return gaps;
   }
 
   private static void acceptRecords(

@@ -23,6 +23,9 @@ public final class WorkerMembership {
   public static final String UNCONFIRMED =
       "this worker's membership is not confirmed yet; that needs a majority of the coordinators, or running workers of two failure domains";
 
+  public static final String DRAINING_REASON = "this worker is leaving the cluster";
+  public static final String REMOVED_REASON = "this worker was removed from the cluster";
+
   private final ClusterSpec cluster;
   private final NodeSpec ownNode;
   private final MembershipTracker tracker;
@@ -134,9 +137,7 @@ public final class WorkerMembership {
   private @Nullable String describeReleaseStall() {
     WorkerMember own = workersByName.get(ownNode.name());
     if (own != null && own.getState() != State.ACTIVE) {
-      return own.getState() == State.DRAINING
-          ? "this worker is leaving the cluster"
-          : "this worker was removed from the cluster";
+      return own.getState() == State.DRAINING ? DRAINING_REASON : REMOVED_REASON;
     }
     if (!tracker.isConfirmed()) {
       return UNCONFIRMED;

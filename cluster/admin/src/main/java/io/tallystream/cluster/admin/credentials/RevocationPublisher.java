@@ -37,18 +37,25 @@ public final class RevocationPublisher {
   }
 
   /**
-   * Revokes the credential of a node that has left the cluster, if this directory has the
-   * authority. Returns what remains for the operator to do.
+   * Revokes the credential of a node that has left the cluster, if it {@code isRevocable} and this
+   * directory has the authority. Returns what remains for the operator to do.
    */
-  public static Optional<String> revokeRemovedNode(ClusterConfig config, Principal removed)
-      throws IOException {
+  public static Optional<String> revokeRemovedNode(
+      ClusterConfig config, Principal removed, boolean isRevocable) throws IOException {
     CredentialStore store = config.getCredentialStore();
+    if (store.hasAuthority()) {
+      store.recordRemoval(removed);
+    }
+    if (!isRevocable) {
+      return Optional.of(
+          "The credential of %s was not revoked, because that worker has not confirmed its removal. Once it is stopped for good and its records are billed or lost, run in the directory that has authority.pem: tally credentials revoke --node %s"
+              .formatted(removed.name(), removed.name()));
+    }
     if (!store.hasAuthority()) {
       return Optional.of(
           "The credential of %s is still valid. In the directory that has authority.pem, run: tally credentials revoke --node %s"
               .formatted(removed.name(), removed.name()));
     }
-    store.recordRemoval(removed);
     List<String> unconfirmedNodes =
         revokePrincipals(config, List.of(removed)).unconfirmedNodes().stream()
             .filter(name -> !name.equals(removed.name()))

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
+import io.tallystream.cluster.admin.Polling;
 import io.tallystream.cluster.admin.credentials.RevocationPublisher;
 import io.tallystream.cluster.admin.credentials.SecureClusterSetup;
 import io.tallystream.cluster.config.ClusterConfig;
@@ -20,9 +21,11 @@ import io.tallystream.protocol.config.Role;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.OwnerOnlyFiles;
+import io.tallystream.worker.context.WorkerMembership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * repeated.
  */
 public final class ClusterResizer {
+  private static final Duration REMOVAL_CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
 
   private final Path directory;
 
@@ -196,7 +200,7 @@ public final class ClusterResizer {
             onProgress.accept("Waiting until every shard is current on the other ledger nodes.");
           }
         });
-    deleteNode(cluster, new Principal(Principal.Kind.LEDGER, name), onProgress);
+    deleteNode(cluster, new Principal(Principal.Kind.LEDGER, name), true, onProgress);
   }
 
   /**
@@ -223,11 +227,35 @@ public final class ClusterResizer {
             listWaitReasons(cluster.getStatus(), name).stream()
                 .filter(reportedReasons::add)
                 .forEach(onProgress));
-    deleteNode(cluster, new Principal(Principal.Kind.WORKER, name), onProgress);
+    boolean isRevocable =
+        config.credentialsDirectory() != null && !acceptLoss && waitForInputRefusal(config, name);
+    deleteNode(cluster, new Principal(Principal.Kind.WORKER, name), isRevocable, onProgress);
+  }
+
+  /**
+   * Returns whether the worker confirms that it refuses input because of its removal. Any other
+   * worker needs its credential to learn of the removal, and to deliver the records that it holds.
+   */
+  private static boolean waitForInputRefusal(ClusterConfig config, String name) {
+    NodeSpec node = config.spec().findNode(name).orElse(null);
+    NodeHttpClient client = new NodeHttpClient(config, Principal.Kind.ADMIN);
+    return node != null
+        && Polling.waitUntil(
+            REMOVAL_CONFIRMATION_TIMEOUT,
+            () ->
+                client
+                    .fetchResponse(node, "/ready")
+                    .map(NodeHttpClient.Response::body)
+                    .filter(
+                        body ->
+                            body.contains(WorkerMembership.REMOVED_REASON)
+                                || body.contains(WorkerMembership.DRAINING_REASON))
+                    .isPresent());
   }
 
   private static void deleteNode(
-      LocalCluster cluster, Principal removed, Consumer<String> onProgress) throws IOException {
+      LocalCluster cluster, Principal removed, boolean isRevocable, Consumer<String> onProgress)
+      throws IOException {
     ClusterConfig config = cluster.getConfig();
     String name = removed.name();
     if (config.spec().findNode(name).isPresent()) {
@@ -237,7 +265,7 @@ public final class ClusterResizer {
       }
     }
     if (config.credentialsDirectory() != null) {
-      RevocationPublisher.revokeRemovedNode(config, removed).ifPresent(onProgress);
+      RevocationPublisher.revokeRemovedNode(config, removed, isRevocable).ifPresent(onProgress);
     }
   }
 
