@@ -225,7 +225,6 @@ class ArchitectureTest {
             "BatchPlanner",
             "CommandExecutor",
             "Coordinator",
-            "EventSpaceGuard",
             "ForkDetector",
             "ForkResolver",
             "HealthTracker",

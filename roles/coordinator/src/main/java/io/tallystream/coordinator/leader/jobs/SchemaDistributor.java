@@ -1,6 +1,7 @@
 package io.tallystream.coordinator.leader.jobs;
 
-import io.tallystream.coordinator.leader.context.LeaderContext;
+import io.tallystream.coordinator.logcopy.CommittedLog;
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.proto.WorkerPoll;
 import java.util.Optional;
@@ -12,7 +13,8 @@ import java.util.function.LongPredicate;
  * schema, because its stored records may need the later one.
  */
 public final class SchemaDistributor {
-  private final LeaderContext context;
+  private final Metadata metadata;
+  private final CommittedLog committedLog;
   private final LongPredicate hasCopiedEntries;
   private SchemaVersion copied = SchemaVersion.getDefaultInstance();
   private SchemaVersion logged = SchemaVersion.getDefaultInstance();
@@ -21,8 +23,10 @@ public final class SchemaDistributor {
   private long loggedEntryCount;
 
   /** {@code hasCopiedEntries} tells whether the log copies have a number of entries. */
-  public SchemaDistributor(LeaderContext context, LongPredicate hasCopiedEntries) {
-    this.context = context;
+  public SchemaDistributor(
+      Metadata metadata, CommittedLog committedLog, LongPredicate hasCopiedEntries) {
+    this.metadata = metadata;
+    this.committedLog = committedLog;
     this.hasCopiedEntries = hasCopiedEntries;
   }
 
@@ -41,19 +45,19 @@ public final class SchemaDistributor {
   }
 
   private void updateSchemas() {
-    SchemaVersion latest = context.metadata.getJobRegistry().getSchemas(Long.MAX_VALUE);
+    SchemaVersion latest = metadata.getJobRegistry().getSchemas(Long.MAX_VALUE);
     if (latest.getNumber() == copied.getNumber()) {
       return;
     }
     if (latest.getNumber() != logged.getNumber()) {
       logged = latest;
-      loggedEntryCount = context.committedLog.getEnd().getTotalEntryCount();
+      loggedEntryCount = committedLog.getEnd().getTotalEntryCount();
     }
     // The shards have committed a batch with a publish intent, so they have received its schema.
     SchemaVersion next =
         hasCopiedEntries.test(loggedEntryCount)
             ? logged
-            : context.metadata.getJobRegistry().getSchemas(context.metadata.getIntentBatch());
+            : metadata.getJobRegistry().getSchemas(metadata.getIntentBatch());
     if (next.getNumber() > copied.getNumber()) {
       copied = next;
     }

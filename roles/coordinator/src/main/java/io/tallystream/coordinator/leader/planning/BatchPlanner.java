@@ -158,7 +158,7 @@ public final class BatchPlanner {
       return;
     }
     BatchLimits limits = BatchLimits.computeLimits(state);
-    EventSpaceGuard eventSpace = new EventSpaceGuard(context);
+    EventSpaceGuard eventSpace = new EventSpaceGuard(context.metadata, context.alarms);
     PlanMemoryGuard planMemory = new PlanMemoryGuard(context, state);
     long maxRecordCount =
         planMemory.checkPlanMemory() && eventSpace.allowsInput()
