@@ -14,3 +14,7 @@ Independent, model-run tests read each group of fixes and ran it on real process
 
 Several fixes write optional fields and objects before `finalize-upgrade`; [formats.md](../../docs/formats.md#additions-at-level-4) lists them. Rolling upgrades with a rollback to 0.4.0 kept exact totals.
 0.4.0 has read a moved archive and this release's Parquet files, but no run is known to have included the further columns.
+
+## Revoking a running worker
+
+By reading, two running workers that an operator revokes by hand cannot learn of a removal, and could acknowledge records with each other. That was not run; [security.md](../../docs/security.md) says to stop a worker first.

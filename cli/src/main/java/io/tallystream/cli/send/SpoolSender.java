@@ -182,7 +182,9 @@ final class SpoolSender implements AutoCloseable {
         List<IdRange> ranges = new ArrayList<>(queriedIds.listRanges());
         if (awaitsEarlierInput && !ranges.isEmpty()) {
           // The client's own stream is unused, and an absent id waits for all earlier input.
-          ranges.add(new IdRange(ranges.get(0).siteId(), client.getStreamId(), 0, 1));
+          ranges.add(
+              new IdRange(
+                  ranges.get(0).siteId(), client.getStreamId(), IdRange.BARRIER_SEQUENCE, 1));
         }
         client.findMissingIds(ranges).get(answerTimeout.toMillis(), TimeUnit.MILLISECONDS).stream()
             .filter(range -> range.streamId() != client.getStreamId())

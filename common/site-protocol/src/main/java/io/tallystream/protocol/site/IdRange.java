@@ -14,6 +14,9 @@ public record IdRange(long siteId, long streamId, long firstSequence, long count
   public static final String VALIDITY_RULE =
       " must have at least one id, and only ids from 0 to 2^63-1";
 
+  /** A query for this sequence of an unused stream only waits for all earlier input. */
+  public static final long BARRIER_SEQUENCE = 1L << 62;
+
   public boolean isValid() {
     return count > 0 && (siteId | streamId | firstSequence | getLastSequence()) >= 0;
   }

@@ -245,6 +245,7 @@ public final class SiteServer {
               "Queried ids that no batch had, and that their sites were told to resend.")
           .add(
               answer.missingRanges().stream()
+                  .filter(range -> range.firstSequence() != IdRange.BARRIER_SEQUENCE)
                   .mapToLong(range -> Math.min(range.count(), Integer.MAX_VALUE))
                   .sum());
       sendAnswer(answer);
