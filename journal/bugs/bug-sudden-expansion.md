@@ -8,6 +8,6 @@ From plan version 3, reducers compute a `withString` field, 256 rows at a time, 
 
 **Failed attempt.** With a limit of 512 MiB for every range, no record of the `flatMap` was rejected, but its batch stalled under `job_error`, and none of the 100,000 was billed in 45 s. The rejects can be sent again, so the limit stays.
 
-**Still open.** Rows of a `flatMap`, and other strings, such as those of `map` or of the key (`known-bugs/sudden_expansion.py`). They need a streaming shuffle or a replan that divides a batch, and neither was tried. Nothing is lost. [Sizing batches by the reducers' output](bug-emitted-rows-exhaust-heaps.md) does not help: the script then still billed only 26,136 and 5,000 of 105,000 records.
+**Still open.** Rows of a `flatMap`, and other strings, such as those of `map` or of the key (`known-bugs/sudden_expansion.py`). They need a streaming shuffle or a replan that divides a batch, and neither was tried. Nothing is lost.
 
 `MapOutputTest.computesAStringOutsideTheKeyAfterTheShuffleFromPlanVersion3` shows the fix.

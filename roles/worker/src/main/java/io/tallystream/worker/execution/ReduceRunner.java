@@ -48,9 +48,6 @@ final class ReduceRunner {
   /** Beyond this fraction of the heap in outputs, an attempt waits for each commit. */
   private static final int OUTPUT_HEAP_DIVISOR = 8;
 
-  /** Assumed for the batches of a task, whose outputs are unknown: each row may be rejected. */
-  private static final int OUTPUT_BYTES_PER_INPUT_BYTE = 128;
-
   /** Consecutive batches for one attempt. Its task fills {@code forwardedBlocks}. */
   private record Work(
       PartitionAttempt attempt,
@@ -264,13 +261,11 @@ final class ReduceRunner {
   private @Nullable Work takeWork(PartitionAttempt attempt, long freeOutputBytes) {
     JobSandbox.Limit workLimit = null;
     List<BatchInput> inputs = new ArrayList<>();
-    long inputBytes = 0;
     for (long batch = attempt.getAppliedBatch() + 1;
         batch <= attempt.getCommittedBatch() + (isolatesBatches() ? 1 : MAX_PENDING_OUTPUTS);
         batch++) {
       if (batch > attempt.getCommittedBatch() + 1
-          && ((inputs.size() + 1) * attempt.getMaxOutputBytes() > freeOutputBytes
-              || inputBytes * OUTPUT_BYTES_PER_INPUT_BYTE > freeOutputBytes)) {
+          && (inputs.size() + 1) * attempt.getMaxOutputBytes() > freeOutputBytes) {
         break;
       }
       BatchInput input =
@@ -288,7 +283,6 @@ final class ReduceRunner {
       workLimit = limit;
       inbox.removeInput(attempt.partition, batch);
       inputs.add(input);
-      inputBytes += input.byteCount();
       attempt.recordInput(input.byteCount());
     }
     return workLimit == null
@@ -346,16 +340,13 @@ final class ReduceRunner {
         work.addForwardedBlocks(
             input.header(), state.replayBatch(input.header(), input.shuffleBlocks()));
       } else {
-        long previousStateBytes = state.getRetainedBytes();
         ReduceResult result =
             work.attempt().spec.getSendsChangelog()
                 ? state.applyBatchWithChanges(
                     input.header(), input.shuffleBlocks(), work.minOmittedRowCount())
                 : state.applyBatch(input.header(), input.shuffleBlocks());
         work.addForwardedBlocks(input.header(), result.getForwardedBlocks());
-        outputs.add(
-            new UncommittedOutput(
-                input.header(), result, state.getRetainedBytes() - previousStateBytes));
+        outputs.add(new UncommittedOutput(input.header(), result));
       }
     }
     return outputs;

@@ -4,7 +4,6 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.ReduceResult;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.PartitionOutput;
-import io.tallystream.protocol.proto.ReduceSizes;
 import io.tallystream.protocol.proto.SchemaVersion;
 import java.util.Map;
 import java.util.SortedMap;
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class UncommittedOutput {
   final long batch;
   final long retainedBytes;
-  final ReduceSizes sizes;
 
   /** When the commit or the lookup of rejected records is next sent. */
   long dueMillis = Long.MIN_VALUE;
@@ -30,18 +28,12 @@ final class UncommittedOutput {
   private final Map<Integer, ByteSlice> recordsByRange = new TreeMap<>();
   private @Nullable PartitionOutput output;
 
-  UncommittedOutput(BatchHeader header, ReduceResult result, long stateGrowthBytes) {
+  UncommittedOutput(BatchHeader header, ReduceResult result) {
     batch = header.getBatch();
     planHash = header.getPlanHash();
     previousPlanHash = header.getPreviousPlanHash();
     this.result = result;
     retainedBytes = result.getRetainedBytes();
-    sizes =
-        ReduceSizes.newBuilder()
-            .setBatch(batch)
-            .setEmittedBytes(result.estimateEmittedBytes())
-            .setStateGrowthBytes(Math.max(0, stateGrowthBytes))
-            .build();
     missingRecords = new TreeMap<>(result.getRejectedRecordIndexes());
     if (missingRecords.isEmpty()) {
       setOutput(buildOutput());
