@@ -45,6 +45,10 @@
       <artifactId>netty-tcnative-boringssl-static</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+    </dependency>
     <!-- Only CertificateAuthority needs it, so the client library does not inherit it. -->
     <dependency>
       <groupId>org.bouncycastle</groupId>

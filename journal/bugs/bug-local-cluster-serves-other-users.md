@@ -8,7 +8,7 @@ Other users may monitor, and need the secret for other HTTP requests. The site p
 | Rejected | Why |
 |---|---|
 | A token on the HTTP and site ports | It breaks every program of the cluster's owner, the README's `curl` too, and changes the site protocol. |
-| One `sock_diag` query per connection | It is exact and fast, but Java 17 cannot open a netlink socket without native code of our own. |
+| One `sock_diag` query per connection | It is exact and fast, but Java 17 cannot open a netlink socket by itself. It was [adopted later](bug-peer-check-stalls-large-local-cluster.md), through JNA. |
 
 Cost: the kernel walks its whole hash table for each read. `cat` took 35 ms for both tables on a busy machine with 125 GB. The first protected request of each connection to a local cluster waits for such a read.
 One read serves all waiting connections, on a thread of its own. Clusters with TLS are unaffected. Senders that run as another user must move to TLS.

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells whether the peer of an accepted loopback connection runs as root or as this process's user,
- * the two that can read its data directory. One read of the socket tables, on a thread of its own,
- * serves all waiting connections, whose number the limit of open files bounds.
+ * the two that can read its data directory. One call of {@link SocketOwners}, on a thread of its
+ * own, serves all waiting connections, whose number the limit of open files bounds.
  */
 public final class PeerUserCheck {
   private static final Logger LOG = LoggerFactory.getLogger(PeerUserCheck.class);

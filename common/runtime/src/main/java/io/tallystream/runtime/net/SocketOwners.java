@@ -15,7 +15,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Reads from Linux's socket tables which user owns a TCP socket of this network namespace. */
+/**
+ * Finds which user owns a TCP socket of this network namespace: with {@link SocketDiagnostics}, or
+ * where that is unavailable, from Linux's socket tables.
+ */
 public final class SocketOwners {
   private static final int IPV4_BYTES = 4;
   private static final int IPV6_BYTES = 16;
@@ -40,12 +43,14 @@ public final class SocketOwners {
   private volatile List<Table> tables;
 
   private final Path processDirectory;
+  private final boolean usesDiagnostics;
 
   public SocketOwners() {
-    this(Path.of("/proc/self"));
+    this(Path.of("/proc/self"), /* usesDiagnostics= */ true);
   }
 
-  SocketOwners(Path processDirectory) {
+  SocketOwners(Path processDirectory, boolean usesDiagnostics) {
+    this.usesDiagnostics = usesDiagnostics;
     this.processDirectory = processDirectory;
     tables =
         List.of(
@@ -55,7 +60,7 @@ public final class SocketOwners {
 
   /**
    * Maps each of {@code sockets} that a process has open to whether it belongs to root or to this
-   * process's user. A socket can be missed while others open or close.
+   * process's user. The tables can miss a socket while others open or close.
    */
   public Map<Socket, Boolean> readTrust(Collection<Socket> sockets) throws IOException {
     return readTrust(sockets, readOwnUserId());
@@ -64,23 +69,43 @@ public final class SocketOwners {
   /** As {@link #readTrust(Collection)}, with {@code trustedUserId} for this process's user. */
   public Map<Socket, Boolean> readTrust(Collection<Socket> sockets, long trustedUserId)
       throws IOException {
-    Set<Socket> remaining = new HashSet<>(sockets);
     Map<Socket, Boolean> trustBySocket = new HashMap<>();
+    findOwners(sockets)
+        .forEach(
+            (socket, userId) ->
+                trustBySocket.put(socket, userId == trustedUserId || userId == ROOT_USER_ID));
+    return trustBySocket;
+  }
+
+  private Map<Socket, Long> findOwners(Collection<Socket> sockets) throws IOException {
+    if (!usesDiagnostics || SocketDiagnostics.INSTANCE.isEmpty()) {
+      return readTables(sockets);
+    }
+    Map<Socket, Long> ownersBySocket = new HashMap<>();
+    for (Socket socket : sockets) {
+      SocketDiagnostics.INSTANCE
+          .get()
+          .findOwner(socket)
+          .ifPresent(userId -> ownersBySocket.put(socket, userId));
+    }
+    return ownersBySocket;
+  }
+
+  private Map<Socket, Long> readTables(Collection<Socket> sockets) throws IOException {
+    Set<Socket> remaining = new HashSet<>(sockets);
+    Map<Socket, Long> ownersBySocket = new HashMap<>();
     List<Table> orderedTables = tables;
     for (Table table : orderedTables) {
       // A kernel without IPv6 has no table for it.
       if (!remaining.isEmpty() && Files.exists(table.file())) {
-        readOwners(table, remaining)
-            .forEach(
-                (socket, userId) ->
-                    trustBySocket.put(socket, userId == trustedUserId || userId == ROOT_USER_ID));
-        remaining.removeAll(trustBySocket.keySet());
+        ownersBySocket.putAll(readOwners(table, remaining));
+        remaining.removeAll(ownersBySocket.keySet());
       }
-      if (trustBySocket.isEmpty()) {
+      if (ownersBySocket.isEmpty()) {
         tables = List.of(orderedTables.get(1), orderedTables.get(0));
       }
     }
-    return trustBySocket;
+    return ownersBySocket;
   }
 
   /** The line has the real, effective, saved and file system ids. A socket gets the last. */

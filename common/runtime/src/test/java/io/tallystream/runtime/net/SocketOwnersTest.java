@@ -35,7 +35,7 @@ class SocketOwnersTest {
       client.connect(serverAddress);
       Socket peer = new Socket((InetSocketAddress) client.getLocalAddress(), serverAddress);
       Socket listener = Socket.createListener(serverAddress);
-      SocketOwners owners = new SocketOwners();
+      SocketOwners owners = new SocketOwners(Path.of("/proc/self"), false);
       Map<Socket, Boolean> trustBySocket = new HashMap<>();
 
       // Other processes' sockets can make one read miss a row.
@@ -44,6 +44,33 @@ class SocketOwnersTest {
       }
 
       assertThat(trustBySocket).isEqualTo(Map.of(peer, true, listener, true));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void findsOnlyOpenSocketsWithoutReadingTables(boolean ipv4Only, @TempDir Path directory)
+      throws IOException {
+    Files.copy(Path.of("/proc/self/status"), directory.resolve("status"));
+    SocketOwners owners = new SocketOwners(directory, true);
+    try (ServerSocketChannel server =
+        ServerSocketChannel.open()
+            .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      InetSocketAddress serverAddress = (InetSocketAddress) server.getLocalAddress();
+      Socket listener = Socket.createListener(serverAddress);
+      Socket absentConnectionAtListener = new Socket(serverAddress, SERVER);
+      Socket peer;
+      try (SocketChannel client =
+          ipv4Only ? SocketChannel.open(StandardProtocolFamily.INET) : SocketChannel.open()) {
+        client.connect(serverAddress);
+        peer = new Socket((InetSocketAddress) client.getLocalAddress(), serverAddress);
+
+        assertThat(
+                owners.readTrust(
+                    List.of(peer, listener, absentConnectionAtListener, createPeer(1))))
+            .isEqualTo(Map.of(peer, true, listener, true));
+      }
+      assertThat(owners.readTrust(List.of(peer))).isEmpty();
     }
   }
 
@@ -59,7 +86,7 @@ class SocketOwnersTest {
             + formatRow(4, 0, 0));
 
     assertThat(
-            new SocketOwners(directory)
+            new SocketOwners(directory, false)
                 .readTrust(
                     List.of(
                         createPeer(1), createPeer(2), createPeer(3), createPeer(4), createPeer(5))))
