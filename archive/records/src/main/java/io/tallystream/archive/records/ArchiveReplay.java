@@ -220,9 +220,8 @@ final class ArchiveReplay {
     ReplicatedMetadata.replayPages(catalog.readLogPages(backup))
         .getMetadata()
         .getJobRegistry()
-        .writeSnapshot()
-        .getJarsList()
-        .forEach(jar -> addJar(ByteStrings.toSlice(jar.getContent())));
+        .listJars()
+        .forEach(jar -> addJar(ByteStrings.toSlice(jar)));
     skippedBatch = Math.max(skippedBatch, Collections.max(backup.getCheckpointBatchesList()));
   }
 

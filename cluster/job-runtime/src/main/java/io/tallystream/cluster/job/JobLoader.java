@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * ConfigurationException} for a job that cannot be loaded or whose pipeline is invalid.
  */
 public final class JobLoader implements JobResolver {
-  private static final int MAX_CACHED_LOADER_COUNT = 4;
+  /** The current version and an upgrade's. Each loader keeps its JAR in the heap. */
+  private static final int MAX_CACHED_LOADER_COUNT = 2;
 
   private final JobConfig config;
 

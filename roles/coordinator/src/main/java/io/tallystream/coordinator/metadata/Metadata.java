@@ -278,7 +278,8 @@ public final class Metadata {
     plans.writeSnapshot(snapshot, chunks);
     snapshot.setExclusions(excludedRecords.writeSnapshot());
     time.writeSnapshot(snapshot);
-    snapshot.setJobRegistry(jobRegistry.writeSnapshot());
+    List<ByteSlice> jarChunks = new ArrayList<>();
+    snapshot.setJobRegistry(jobRegistry.writeSnapshot(getFormatVersion(), jarChunks));
     commands.writeSnapshot(snapshot);
     members.writeSnapshot(snapshot);
     disks.writeSnapshot(snapshot);
@@ -292,6 +293,7 @@ public final class Metadata {
       ExcludedRecords.encodePending(pending, chunks);
       reversedIds.writeSnapshot(snapshot, chunks);
       snapshot.setSourceRegistry(sources.writeSnapshot(chunks));
+      chunks.addAll(jarChunks);
       chunks.add(0, ByteSlice.wrap(snapshot.build().toByteArray()));
       return chunks;
     };
@@ -306,13 +308,14 @@ public final class Metadata {
   }
 
   /**
-   * {@code chunks} are the plans, the accepted ids, the pending resends, the reversed ids and the
-   * sources.
+   * {@code chunks} are the plans, the accepted ids, the pending resends, the reversed ids, the
+   * sources and the JAR files.
    */
   private void readFeatures(MetadataSnapshot snapshot, List<ByteSlice> chunks) {
+    List<ByteSlice> chunksBeforeJars = jobRegistry.readSnapshot(snapshot.getJobRegistry(), chunks);
     List<ByteSlice> leadingChunks =
         reversedIds.readSnapshot(
-            snapshot, sources.readSnapshot(snapshot.getSourceRegistry(), chunks));
+            snapshot, sources.readSnapshot(snapshot.getSourceRegistry(), chunksBeforeJars));
     List<ByteSlice> remainingChunks = plans.readSnapshot(snapshot, leadingChunks);
     sources.applyFormatVersion(snapshot.getFormatVersion());
     List<ByteSlice> idChunks =
@@ -323,7 +326,6 @@ public final class Metadata {
     }
     ids.readSnapshot(snapshot, idChunks);
     time.readSnapshot(snapshot);
-    jobRegistry.readSnapshot(snapshot.getJobRegistry());
     commands.readSnapshot(snapshot);
     members.readSnapshot(snapshot);
     disks.readSnapshot(snapshot);

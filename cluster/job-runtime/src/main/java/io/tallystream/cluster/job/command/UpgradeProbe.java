@@ -1,5 +1,7 @@
 package io.tallystream.cluster.job.command;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.config.JobConfig;
@@ -7,12 +9,12 @@ import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.process.ChildJvm;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.cluster.process.JvmDefaults;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobVersion;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,15 +30,8 @@ public final class UpgradeProbe {
   /** Enough to decode a request with two JARs of the largest size. */
   private static final long MIN_HEAP_BYTES = 192L << 20;
 
-  /** The child's standard input: the configured job and the arguments of the validation. */
-  @SuppressWarnings("ArrayRecordComponent") // Only serialized.
-  record Request(
-      String jobName,
-      Map<String, String> options,
-      List<String> classpath,
-      byte[] command,
-      byte[] version,
-      byte[] jar) {}
+  /** The first part of the child's standard input. The arguments of the validation follow. */
+  record ConfiguredJob(String name, Map<String, String> options, List<String> classpath) {}
 
   private final JobConfig job;
   private final Duration timeout;
@@ -60,24 +55,23 @@ public final class UpgradeProbe {
         ProcessHandle.current()
             .parent()
             .map(coordinator -> coordinator.onExit().thenRun(() -> Runtime.getRuntime().halt(1)));
-    Request request =
-        Json.convertJson(
-            Json.parseJson(new String(System.in.readAllBytes(), StandardCharsets.UTF_8)),
-            Request.class);
+    CodedInputStream input = CodedInputStream.newInstance(System.in);
+    ConfiguredJob job = Json.convertJson(Json.parseJson(input.readString()), ConfiguredJob.class);
+    ControlCommand command = ControlCommand.parseFrom(input.readBytes());
+    JobVersion version = JobVersion.parseFrom(input.readBytes());
+    ByteSlice jar = ByteSlice.wrap(input.readByteArray());
     JobLoader loader =
         new JobLoader(
             new JobConfig(
-                request.jobName(),
-                request.options(),
-                request.classpath().stream().map(Path::of).toList()));
+                job.name(), job.options(), job.classpath().stream().map(Path::of).toList()));
     try {
+      // The child knows no loaded tables, and would stop at one to drop.
+      ControlCommand upgrade =
+          JobCommands.createUpgrade(
+              command.getId(),
+              JobCommands.parseUpgrade(command).toBuilder().clearDroppedTableNames().build());
       new CommandValidator(loader, 1)
-          .validateCommand(
-              ControlCommand.parseFrom(request.command()),
-              JobVersion.parseFrom(request.version()),
-              ByteSlice.wrap(request.jar()),
-              List.of(),
-              System.currentTimeMillis());
+          .validateCommand(upgrade, version, jar, List.of(), System.currentTimeMillis());
     } catch (RuntimeException invalid) {
       // The coordinator's own validation reports it.
     }
@@ -91,20 +85,7 @@ public final class UpgradeProbe {
   public void checkUpgrade(ControlCommand command, JobVersion version, ByteSlice jar)
       throws IOException, InterruptedException {
     if (!command.getId().equals(lastCommandId)) {
-      // The child knows no loaded tables, and would stop at one to drop.
-      ControlCommand upgrade =
-          JobCommands.createUpgrade(
-              command.getId(),
-              JobCommands.parseUpgrade(command).toBuilder().clearDroppedTableNames().build());
-      lastProblem =
-          runChild(
-              new Request(
-                  job.name(),
-                  job.options(),
-                  job.classpath().stream().map(Path::toString).toList(),
-                  upgrade.toByteArray(),
-                  version.toByteArray(),
-                  jar.toByteArray()));
+      lastProblem = runChild(command, version, jar);
       lastCommandId = command.getId();
     }
     if (lastProblem.isPresent()) {
@@ -114,15 +95,15 @@ public final class UpgradeProbe {
     }
   }
 
-  private Optional<String> runChild(Request request) throws IOException, InterruptedException {
-
+  private Optional<String> runChild(ControlCommand command, JobVersion version, ByteSlice jar)
+      throws IOException, InterruptedException {
     Process child =
         ChildJvm.createCommand(UpgradeProbe.class, heapMebibytes << 20)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .start();
     try {
       try (OutputStream input = child.getOutputStream()) {
-        input.write(Json.formatJson(request).getBytes(StandardCharsets.UTF_8));
+        writeRequest(CodedOutputStream.newInstance(input), command, version, jar);
       }
       if (!child.waitFor(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
         return Optional.of("did not return within %d s".formatted(timeout.toSeconds()));
@@ -135,5 +116,19 @@ public final class UpgradeProbe {
     } finally {
       child.destroyForcibly();
     }
+  }
+
+  /** Writes length-prefixed parts, so that neither JAR is copied in the coordinator's heap. */
+  private void writeRequest(
+      CodedOutputStream output, ControlCommand command, JobVersion version, ByteSlice jar)
+      throws IOException {
+    output.writeStringNoTag(
+        Json.formatJson(
+            new ConfiguredJob(
+                job.name(), job.options(), job.classpath().stream().map(Path::toString).toList())));
+    output.writeMessageNoTag(command);
+    output.writeMessageNoTag(version);
+    output.writeBytesNoTag(ByteStrings.wrapSlice(jar));
+    output.flush();
   }
 }

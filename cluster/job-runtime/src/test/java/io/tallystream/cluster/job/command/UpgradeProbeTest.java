@@ -1,7 +1,10 @@
 package io.tallystream.cluster.job.command;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.job.Job;
 import io.tallystream.api.job.JobParameters;
@@ -10,8 +13,10 @@ import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.metering.UsageTotalsJob;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +45,26 @@ class UpgradeProbeTest {
         .hasMessageContaining("exhausted a heap");
     assertThatThrownBy(() -> checkUpgrade(Map.of("defect", "loop"), Duration.ofSeconds(3)))
         .hasMessageContaining("did not return within 3 s");
+  }
+
+  @Test
+  void sendsBothJarsWithoutCopyingThem() throws Exception {
+    int jarBytes = 8 << 20;
+    ControlCommand command =
+        JobCommands.createUpgrade(
+            "upgrade",
+            JobUpgrade.newBuilder().setJar(ByteString.copyFrom(new byte[jarBytes])).build());
+    ByteSlice currentJar = ByteSlice.wrap(new byte[jarBytes]);
+    UpgradeProbe probe =
+        new UpgradeProbe(
+            new JobConfig("usage-totals", Map.of(), List.of()), Duration.ofMinutes(5), 0);
+    checkUpgrade(Map.of(), Duration.ofMinutes(5)); // Loads the classes.
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    probe.checkUpgrade(command, JobVersion.getDefaultInstance(), currentJar);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(jarBytes);
   }
 
   private static void checkUpgrade(Map<String, String> options, Duration timeout) throws Exception {

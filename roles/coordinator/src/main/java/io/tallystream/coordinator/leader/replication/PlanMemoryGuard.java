@@ -21,8 +21,8 @@ public record PlanMemoryGuard(LeaderContext context, ClusterState state) {
   private static final int HEAP_DIVISOR = 8;
 
   /**
-   * JAR files and archive entries are copied into each snapshot's first chunk. The heap holds them,
-   * two snapshots and a write buffer at once.
+   * Archive entries, and JAR files below feature level 5, are copied into each snapshot's first
+   * chunk. The heap holds them, two snapshots and a write buffer at once.
    */
   private static final int INLINE_COPY_COUNT = 4;
 

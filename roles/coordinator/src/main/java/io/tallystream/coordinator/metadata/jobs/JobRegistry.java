@@ -1,6 +1,9 @@
 package io.tallystream.coordinator.metadata.jobs;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteSlice;
+import io.tallystream.api.data.MalformedDataException;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ControlCommand;
@@ -11,6 +14,7 @@ import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.LookupTableState;
 import io.tallystream.protocol.proto.SchemaVersion;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +29,8 @@ import java.util.TreeMap;
  * order, whether it still follows the state that it was validated against.
  */
 public final class JobRegistry {
+  private static final int JAR_CHUNK_FORMAT_VERSION = 5;
+
   private final SortedMap<String, ByteString> jarsByHash = new TreeMap<>();
   private final NavigableMap<String, LookupTableState> tablesByName = new TreeMap<>();
 
@@ -64,6 +70,10 @@ public final class JobRegistry {
     return Optional.ofNullable(jarsByHash.get(jarHash));
   }
 
+  public List<ByteString> listJars() {
+    return List.copyOf(jarsByHash.values());
+  }
+
   /** Returns the size of the JAR files of earlier versions, which a release frees. */
   public long measureSupersededJarBytes() {
     return jarsByHash.entrySet().stream()
@@ -90,7 +100,8 @@ public final class JobRegistry {
   /** Returns the version that the batch of {@code header} gets if it has {@code commands}. */
   public JobVersion predictVersion(List<ControlCommand> commands, BatchHeader.Builder header) {
     JobRegistry copy = new JobRegistry();
-    copy.readSnapshot(writeSnapshot());
+    List<ByteSlice> chunks = new ArrayList<>();
+    copy.readSnapshot(writeSnapshot(JAR_CHUNK_FORMAT_VERSION, chunks), chunks);
     commands.forEach(command -> copy.planCommand(command, header));
     return copy.version;
   }
@@ -168,7 +179,8 @@ public final class JobRegistry {
     jarsByHash.keySet().retainAll(retainedHashes);
   }
 
-  public JobRegistrySnapshot writeSnapshot() {
+  /** From format 5, appends each JAR to {@code chunks}, so that all snapshots share its array. */
+  public JobRegistrySnapshot writeSnapshot(int formatVersion, List<ByteSlice> chunks) {
     JobRegistrySnapshot.Builder snapshot =
         JobRegistrySnapshot.newBuilder()
             .setVersion(version)
@@ -177,18 +189,37 @@ public final class JobRegistry {
             .addAllTables(tablesByName.values());
     findSchemas().ifPresent(snapshot::setSchemas);
     jarsByHash.forEach(
-        (hash, content) ->
-            snapshot.addJars(JobJar.newBuilder().setJarHash(hash).setContent(content)));
+        (hash, content) -> {
+          if (formatVersion >= JAR_CHUNK_FORMAT_VERSION) {
+            snapshot.addChunkJarHashes(hash);
+            chunks.add(ByteStrings.toSlice(content));
+          } else {
+            snapshot.addJars(JobJar.newBuilder().setJarHash(hash).setContent(content));
+          }
+        });
     return snapshot.build();
   }
 
-  public void readSnapshot(JobRegistrySnapshot snapshot) {
+  /** Reads the JAR files from the end of {@code chunks}, and returns the chunks before them. */
+  public List<ByteSlice> readSnapshot(JobRegistrySnapshot snapshot, List<ByteSlice> chunks) {
+    int jarCount = snapshot.getChunkJarHashesCount();
+    if (jarCount > chunks.size()) {
+      throw new MalformedDataException(
+          "job registry has jarCount=%d but chunkCount=%d".formatted(jarCount, chunks.size()));
+    }
+    int firstJarIndex = chunks.size() - jarCount;
+    for (int index = 0; index < jarCount; index++) {
+      jarsByHash.put(
+          snapshot.getChunkJarHashes(index),
+          ByteStrings.wrapSlice(chunks.get(firstJarIndex + index)));
+    }
     version = snapshot.getVersion();
     schemas = snapshot.getSchemas();
     firstBatch = snapshot.getFirstBatch();
     periodCloseBatch = snapshot.getPeriodCloseBatch();
     snapshot.getJarsList().forEach(jar -> jarsByHash.put(jar.getJarHash(), jar.getContent()));
     snapshot.getTablesList().forEach(table -> tablesByName.put(table.getTableName(), table));
+    return chunks.subList(0, firstJarIndex);
   }
 
   /** A batch takes one upgrade, so that workers see every version and drop tables as it does. */

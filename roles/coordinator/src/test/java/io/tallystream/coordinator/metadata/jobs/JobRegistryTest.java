@@ -3,17 +3,21 @@ package io.tallystream.coordinator.metadata.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.proto.JobRegistrySnapshot;
 import io.tallystream.protocol.proto.JobUpgrade;
 import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.LookupChunk;
 import io.tallystream.protocol.proto.LookupTableState;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.Release;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +43,24 @@ class JobRegistryTest {
     releaseBatch(2);
     assertThat(metadata.getJobRegistry().findJar("a")).isEmpty();
     assertThat(metadata.getJobRegistry().findJar("b")).contains(ByteString.copyFromUtf8("b"));
+  }
+
+  @Test
+  void sharesAJarWithSnapshotsFromFormatVersion5() {
+    planCommands(createUpgrade("a", 1));
+    ByteString jar = metadata.getJobRegistry().findJar("a").orElseThrow();
+    List<ByteSlice> chunks = new ArrayList<>(List.of(ByteSlice.EMPTY));
+    assertThat(metadata.getJobRegistry().writeSnapshot(4, chunks).getChunkJarHashesList())
+        .isEmpty();
+    assertThat(chunks).hasSize(1);
+
+    JobRegistrySnapshot snapshot = metadata.getJobRegistry().writeSnapshot(5, chunks);
+
+    assertThat(snapshot.getJarsList()).isEmpty();
+    assertThat(chunks.get(1).array()).isSameAs(ByteStrings.toSlice(jar).array());
+    JobRegistry restored = new JobRegistry();
+    assertThat(restored.readSnapshot(snapshot, chunks)).containsExactly(ByteSlice.EMPTY);
+    assertThat(restored.findJar("a")).contains(jar);
   }
 
   @Test
