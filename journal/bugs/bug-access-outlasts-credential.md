@@ -7,7 +7,7 @@ Found by independent, model-run tests of the archive and of security.
 | After a restore, `revoke` succeeded and the credential stayed valid. | The restored list's version was below the credential's generation. | A revocation's version is at least the current time in milliseconds. Unlike a jump at the restore, that also covers an old copy of the directory. | `SavedCredentialsTest` |
 | A worker that missed a revocation billed the revoked site while no coordinator ran. | It asked only coordinators, and served before an answer. | It also asks up to 8 other nodes, and serves clients after their answers. | `RevocationServiceTest` |
 | An open connection outlasted its certificate and its authority. | `TlsSession` checked only revocations again. | It also checks expiry and issuer. HTTP closes the connection, because a 401 would fail a client that has a renewed file. | `TlsSessionTest` |
-| A restore trusted a retired authority. | Nothing archived recorded the retirement. | `finish` adds an entry for it to the revocation list, which is archived. Release 0.4 keeps unknown entries, so the format is unchanged. | `SavedCredentialsTest` |
+| A restore trusted a retired authority. | Nothing archived recorded the retirement. | `finish` adds an entry for it to the revocation list, which is archived. That [waits for feature level 5](bug-additions-at-level-4.md). | `SavedCredentialsTest` |
 | A removed node kept its credential. | The removal did not revoke it. | It does now, [unless a worker has not confirmed its removal](bug-removal-revokes-unaware-worker.md). A marker file lets `cluster init` serve a later node of that name. | `SecurityIT` |
 | `records get` needed a credential that can send usage. | The schema's route was for senders only. | Readers may use it. | `SecurityIT` |
 | `revoke` of a mistyped name succeeded. | No check. | A name without a file is refused, unless `--unknown-holder` is given. Site ids are only reported, since a range may include unused ones. | `SecurityIT` |

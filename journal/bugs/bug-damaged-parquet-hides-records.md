@@ -10,4 +10,4 @@
 
 **Tests.** `RecordFileDamageTest`.
 
-**Cost.** Release 0.4.0 ignores the new field. The first export after the upgrade reads every file once, and keyed lookups scan those files until then. It cannot detect damage that a file's statistics or page indexes already have, which would hide rows from `records get`, but not from a reversal.
+**Cost.** The fix [waits for feature level 5](bug-additions-at-level-4.md). The first export after the upgrade reads every file once, and keyed lookups scan those files until then. It cannot detect damage that a file's statistics or page indexes already have, which would hide rows from `records get`, but not from a reversal.

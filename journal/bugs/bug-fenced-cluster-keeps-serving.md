@@ -9,4 +9,4 @@ Two independent, model-run tests restored a cluster whose former nodes kept runn
 | HTTP and PostgreSQL reads returned the old totals as current. | The leader kept fencing the shards as usual. | It sends the fence of a fork, which ends reads and the lease. |
 
 `archive pause`, the documented way back from a mistaken claim, ends all three. `ArchiveFenceTest` shows them. The cost: a fenced cluster answers no read, and
-`cluster start` ends with its alarm. Release 0.4 ignores the two new fields.
+`cluster start` ends with its alarm. The first fix [waits for feature level 5](bug-additions-at-level-4.md).

@@ -14,4 +14,4 @@
 - **Cause.** A replacement that only added rows kept its name, so the name showed no repetition. After an unknown column had become a field, the file's hash matched none of its registered versions.
 - **Fix.** A replacement that sends under the name that it was given logs its version, and the refusal offers the next name. The file is also hashed without the columns that its entry ignored.
 - **Tests.** `regressions/repeated_appending_replacement_drops_rows.py`, `regressions/repeated_replacement_drops_rows_after_appended_field.py`.
-- **Cost.** One registry key for such a name, which release 0.4.0 ignores, and one more pass over the file.
+- **Cost.** One registry key for such a name, from feature level 5, and one more pass over the file.

@@ -11,4 +11,4 @@ Independent, model-run tests of storage and of the operator's tools found three 
 **What remains:** damage between two passes is not detected before the next. If another domain's disks fail meanwhile, two domains are damaged at once. A shorter pause only narrows that window.
 The requested scrub does not cover the metadata log, whose snapshots are verified every 120 s, its copies on the ledger nodes, or PostgreSQL.
 
-Cost: the command takes as long as reading the audit trail, and a restarted worker reads its earlier files from the device. Release 0.4.0 ignores the new fields.
+Cost: the command takes as long as reading the audit trail, and a restarted worker reads its earlier files from the device. The first fix [waits for feature level 5](bug-additions-at-level-4.md).

@@ -15,7 +15,7 @@ Totals went backward, batch numbers were reused, and `resolve-fork` refused. `cl
 
 **Tests.** `ForkTest.answersNoReadFromStaleSideThatEmptiedCoordinatorsJoin`, `...ThatRolledBackCoordinatorsJoin` and `refusesResumeBesideEmptiedCoordinator`.
 
-**Cost.** After a restart of most coordinators, billing waits while a ledger node and workers of two domains are down. Release 0.4 ignores the two new fields of a Raft message, and counts as recovered.
+**Cost.** After a restart of most coordinators, billing waits while a ledger node and workers of two domains are down. The fix [waits for feature level 5](bug-additions-at-level-4.md).
 
 ## A side with one worker domain
 

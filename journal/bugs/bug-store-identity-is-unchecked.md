@@ -10,7 +10,7 @@ Three independent, model-run tests found one case each.
 
 A logged random id would not tell a copy from its original, and neither would the chain's position while the copy is current. The uploaded file does.
 
-`ArchiveIdentityTest` shows all three. The costs: one small read for each batch and ledger node, and three additions that release 0.4 ignores, `log_mark`,
+`ArchiveIdentityTest` shows all three. The costs: one small read for each batch and ledger node, and three additions at [feature level 5](bug-additions-at-level-4.md), `log_mark`,
 `moves/` and the snapshot's `moves`. A former store that never answers a leader gets no marker.
 
 ## Two gaps in the first fix of moves
@@ -24,7 +24,7 @@ An independent, model-run test of the fixes found both.
 
 `ArchiveIdentityTest` and three scripts in `regressions/` cover them: `restore_accepts_store_left_after_fence.py`, `rolled_back_cluster_continues_in_left_store.py` and `restore_ignores_move.py`.
 
-A cluster that has not moved makes no further request. Release 0.4 takes the new claim for a restore's. If a fenced cluster moves while the restored one keeps the store, the next restore
+A cluster that has not moved makes no further request. If a fenced cluster moves while the restored one keeps the store, the next restore
 from that store needs `--ignore-move`, since the store cannot show which cluster the operator kept.
 
 ## Open: a former store that has not answered since the move

@@ -13,4 +13,4 @@
 
 **Tests.** `StoredColumnsTest`, `RowWriterTest` and `regressions/reversal_compares_file_with_terms.py`.
 
-**Cost.** A job with a `map` gets further columns in its Parquet files, which release 0.4.0 ignores. That release's files have no copies: a file is compared with their terms, and their ids are refused only if the job does not call `withRecordId`.
+**Cost.** A job with a `map` gets further columns in its Parquet files, from feature level 5. Earlier files have no copies: a file is compared with their terms, and their ids are refused only if the job does not call `withRecordId`.

@@ -12,8 +12,7 @@ Independent, model-run tests read each group of fixes and ran it on real process
 
 ## Formats at level 4
 
-Several fixes write optional fields and objects before `finalize-upgrade`; [formats.md](../../docs/formats.md#additions-at-level-4) lists them. Rolling upgrades with a rollback to 0.4.0 kept exact totals.
-0.4.0 has read a moved archive and this release's Parquet files, but no run is known to have included the further columns.
+The fields and objects that several fixes wrote before `finalize-upgrade` [now wait for level 5](bug-additions-at-level-4.md). [Four exceptions](../../docs/formats.md#exceptions-at-level-4) remain.
 
 ## Revoking a running worker
 

@@ -2,6 +2,7 @@ package io.tallystream.engine;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BatchPlan;
@@ -16,6 +17,7 @@ public final class BatchItemizer {
   private final VersionedJob job;
   private @Nullable BilledRecordCollector collector;
   private JobVersion collectorVersion = JobVersion.getDefaultInstance();
+  private boolean copiesFields = true;
 
   /** {@code job} must come from {@link JobCompiler}. */
   public BatchItemizer(CompiledJob job) {
@@ -24,6 +26,15 @@ public final class BatchItemizer {
 
   public Pipeline getInitialPipeline() {
     return job.getInitialProgram().pipeline;
+  }
+
+  /**
+   * Sets whether the rows have the copies of {@link StoredColumns}, as they do by default. Without
+   * them, a replay refuses a record whose id an output field changes.
+   */
+  public void setCopiesFields(boolean copiesFields) {
+    this.copiesFields = copiesFields;
+    collector = null;
   }
 
   /**
@@ -59,6 +70,11 @@ public final class BatchItemizer {
       rowDigest +=
           partition.reduceBatch(header, shuffleBlocks, OutputForm.NONE).summary().rowDigest;
       tables.billedRecords = null;
+      if (billedRecords.hasLostIds()) {
+        throw new MalformedDataException(
+            "an output field replaces a part of a record id in batch=%d, and Parquet files have a column for both only from feature_level=5; run 'tally cluster finalize-upgrade', and repeat the export after the next batch"
+                .formatted(header.getBatch()));
+      }
       consumer.accept(billedRecords.getRecords());
     }
     return rowDigest;
@@ -70,7 +86,8 @@ public final class BatchItemizer {
       int initialFieldCount = getInitialPipeline().source().getInputSchema().getFieldCount();
       collector =
           job.callWithProgram(
-              header, program -> new BilledRecordCollector(program, initialFieldCount));
+              header,
+              program -> new BilledRecordCollector(program, initialFieldCount, copiesFields));
     }
     return collector;
   }

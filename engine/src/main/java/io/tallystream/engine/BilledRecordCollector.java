@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Joins the rows that the reducers of one batch apply with their input records. */
 final class BilledRecordCollector {
@@ -22,6 +23,9 @@ final class BilledRecordCollector {
 
   /** The fields of {@link #inputs} that {@link StoredColumns} copies. */
   private final int[] copiedFields;
+
+  /** The id fields that an output may replace, and that have no copy. */
+  private final int[] uncopiedIdFields;
 
   /** The ids and input fields of all ranges. */
   private final Columns inputs;
@@ -33,18 +37,29 @@ final class BilledRecordCollector {
 
   private int[] inputRows = new int[0];
   private int[] appliedRows = new int[0];
+  private boolean hasLostIds;
 
-  BilledRecordCollector(Program program, int initialFieldCount) {
+  BilledRecordCollector(Program program, int initialFieldCount, boolean copiesFields) {
     this.program = program;
     layout = new BilledLayout(program.pipeline);
     StoredColumns columns = new StoredColumns(layout);
-    copiedFields = columns.listCopiedFields(initialFieldCount);
+    int[] replacedFields = columns.listCopiedFields(initialFieldCount);
+    copiedFields = copiesFields ? replacedFields : new int[0];
+    uncopiedIdFields =
+        IntStream.of(replacedFields)
+            .filter(field -> !copiesFields && field < JobSchemas.RECORD_ID_FIELDS.size())
+            .toArray();
     records = new Columns(columns.createSchema(copiedFields), 0);
     inputs = new Columns(RecordExtractor.getRecordSchema(program.rejectSchema), 0);
   }
 
   Columns getRecords() {
     return records;
+  }
+
+  /** Returns whether an output has replaced a part of a record's id that has no copy. */
+  boolean hasLostIds() {
+    return hasLostIds;
   }
 
   void startBatch(List<List<ByteSlice>> blocksByRange) {
@@ -124,12 +139,22 @@ final class BilledRecordCollector {
             firstRow);
       }
     }
+    detectLostIds(firstRow);
     int field = layout.getBatchFieldIndex();
     for (int copiedField : copiedFields) {
       gatherCells(inputs, copiedField, inputRows, field++, firstRow);
     }
     fillCells(field, firstRow, context.getHeader().getBatch());
     fillCells(field + 1, firstRow, 1);
+  }
+
+  private void detectLostIds(int firstRow) {
+    for (int field : uncopiedIdFields) {
+      for (int row = firstRow; row < records.getRowCount(); row++) {
+        hasLostIds |=
+            records.getLong(field, row) != inputs.getLong(field, inputRows[row - firstRow]);
+      }
+    }
   }
 
   private void fillCells(int field, int firstRow, long value) {

@@ -177,7 +177,9 @@ final class ReduceTask {
     state.outputHash = hash;
     state.hasChangelog = reduction.getPlanRules() != PlanRules.VERSION_1;
     output.setStateChanges(recorder.finishBatch(state));
-    OutputChecksums.addChecksums(output);
+    if (reduction.getPlanRules().isAtLeast(PlanRules.VERSION_5)) {
+      OutputChecksums.addChecksums(output);
+    }
     updater.releaseState();
     return new PendingOutput(
         output.build(),

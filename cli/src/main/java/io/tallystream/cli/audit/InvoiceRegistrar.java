@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 
 /**
  * Logs an invoice in the cluster before its rows are exported. The entry fixes the rows, so a
- * repeated export has the same ones.
+ * repeated export has the same ones. Below feature level 5, the cluster has no such log.
  */
 final class InvoiceRegistrar {
   private static final long POLL_INTERVAL_MILLIS = 200;
@@ -50,7 +50,7 @@ final class InvoiceRegistrar {
   }
 
   /** {@code omittedPeriods} are closed, have rows, and are on no invoice. */
-  record Result(Invoice invoice, SortedSet<String> omittedPeriods) {}
+  record Result(Invoice invoice, SortedSet<String> omittedPeriods, boolean logged) {}
 
   private final LedgerConnection ledger;
   private final OutputNameOption outputName;
@@ -68,7 +68,14 @@ final class InvoiceRegistrar {
   /** Logs the invoice, or finds the one that this export repeats. */
   Result registerInvoice(LocalDate period, long afterBatch)
       throws IOException, InterruptedException {
-    Status status = fetchStatus();
+    Optional<Status> initialStatus =
+        ledger
+            .findJson(Role.COORDINATOR, InvoiceRoutes.PATH)
+            .map(json -> Json.convertJson(json, Status.class));
+    if (initialStatus.filter(Status::logsInvoices).isEmpty()) {
+      return createUnloggedResult(initialStatus, period, afterBatch);
+    }
+    Status status = initialStatus.get();
     // A concurrent export may take the next index, and the checks then start again.
     while (selectHistory(status).findRepeated(period.toString(), afterBatch).isEmpty()) {
       String body = Json.formatJson(createInvoice(status, period, afterBatch));
@@ -87,7 +94,45 @@ final class InvoiceRegistrar {
     InvoiceHistory history = selectHistory(status);
     return new Result(
         history.findRepeated(period.toString(), afterBatch).orElseThrow(),
-        history.listOmittedPeriods());
+        history.listOmittedPeriods(),
+        /* logged= */ true);
+  }
+
+  /** {@code status} is empty if a coordinator of release 0.4 has answered. */
+  private Result createUnloggedResult(Optional<Status> status, LocalDate period, long afterBatch)
+      throws InterruptedException {
+    if (!overrides.uninvoicedPeriods.isEmpty()) {
+      throw new MalformedDataException(
+          "--uninvoiced-periods needs the log of invoices; run 'tally cluster finalize-upgrade' (nothing was exported)");
+    }
+    if (status.isPresent()) {
+      checkClosed(status.get(), period);
+      checkArchiveRuns(status.get());
+    }
+    long lastBatch =
+        waitForLastBatch(Math.max(status.map(Status::jobBatch).orElse(0L), afterBatch));
+    return new Result(
+        new Invoice(
+            outputName.getName(),
+            period.toString(),
+            afterBatch,
+            lastBatch,
+            List.of(),
+            /* forced= */ false),
+        new TreeSet<>(),
+        /* logged= */ false);
+  }
+
+  private void checkArchiveRuns(Status status) {
+    if (status.archivePaused() && !overrides.allowsUnarchived) {
+      throw createArchiveRefusal(status);
+    }
+  }
+
+  /** Returns the visible batch, once it has reached {@code minBatch}. */
+  private long waitForLastBatch(long minBatch) throws InterruptedException {
+    ledger.waitUntilVisible(minBatch);
+    return Math.max(minBatch, ledger.waitForBatch(0));
   }
 
   private Invoice createInvoice(Status status, LocalDate period, long afterBatch)
@@ -97,12 +142,8 @@ final class InvoiceRegistrar {
     if (!overrides.ignoresEarlierInvoices) {
       history.checkNext(period.toString(), afterBatch);
     }
-    if (status.archivePaused() && !overrides.allowsUnarchived) {
-      throw createArchiveRefusal(status);
-    }
-    long minBatch = Math.max(status.jobBatch(), afterBatch);
-    ledger.waitUntilVisible(minBatch);
-    long lastBatch = Math.max(minBatch, ledger.waitForBatch(0));
+    checkArchiveRuns(status);
+    long lastBatch = waitForLastBatch(Math.max(status.jobBatch(), afterBatch));
     return new Invoice(
         outputName.getName(),
         period.toString(),

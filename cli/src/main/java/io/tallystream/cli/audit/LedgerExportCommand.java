@@ -115,6 +115,10 @@ final class LedgerExportCommand extends ReadCommand {
     }
     printer.finishOutput();
     List<String> notes = new ArrayList<>(List.of(formatCount(printer, batch)));
+    if (!registered.logged()) {
+      notes.add(
+          "This invoice was not compared with earlier ones. The cluster logs invoices only after 'tally cluster finalize-upgrade'.");
+    }
     if (!registered.omittedPeriods().isEmpty()) {
       notes.add(
           "The closed periods from %s have usage that is on no invoice. Export each of them before a later period."

@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.JobParameters;
+import io.tallystream.archive.records.ArchivedJars;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.archive.ArchiveClient;
 import io.tallystream.cluster.admin.job.JobClient;
@@ -18,6 +19,7 @@ import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.ReversalCommands;
 import io.tallystream.protocol.sources.SourceStore;
+import io.tallystream.runtime.FeatureLevel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -29,9 +31,6 @@ import java.util.function.Consumer;
 public final class RecordReverser {
   /** An upper bound on the encoded size of a cell, without its text. */
   private static final int MAX_CELL_BYTES = 10;
-
-  /** The first feature level at which a reversal may have separate columns for ids and outputs. */
-  private static final int SEPARATE_IDS_LEVEL = 5;
 
   /**
    * What became of the requested records.
@@ -98,7 +97,8 @@ public final class RecordReverser {
 
   /** Throws {@link MalformedDataException} unless the job's current version allows reversals. */
   public RecordReverser(
-      ArchivedJob archive, ClusterConfig config, Duration timeout, SourceStore registry) {
+      ArchivedJob archive, ClusterConfig config, Duration timeout, SourceStore registry)
+      throws IOException {
     this.registry = registry;
     this.archive = archive;
     this.config = config;
@@ -114,7 +114,7 @@ public final class RecordReverser {
                     status.job(),
                     status.jarHash(),
                     new JobParameters(status.parameters())),
-                status.jarHash().isEmpty() ? ByteSlice.EMPTY : client.fetchJar(status.jarHash()));
+                readJar(status));
     ReversalRules.checkReversible(currentJob.pipeline());
   }
 
@@ -138,10 +138,10 @@ public final class RecordReverser {
     BilledIds found =
         new BilledIds(
             archive, currentJob.pipeline(), selection.listIds(), batch, selection::checkOriginals);
-    if (found.hasDifferingOutputs() && registry.readFeatureLevel() < SEPARATE_IDS_LEVEL) {
+    if (found.hasDifferingOutputs() && !registry.hasLevel5()) {
       throw new MalformedDataException(
           "an output field of the job has the name of an id field, so a reversal needs feature_level=%d; run 'tally cluster finalize-upgrade' (nothing was reversed)"
-              .formatted(SEPARATE_IDS_LEVEL));
+              .formatted(FeatureLevel.LEVEL_5));
     }
     // The planner would apply only the first row of an id.
     List<RecordIdSet.Range> multiRowIds = found.listMultiRowIds().listRanges();
@@ -170,7 +170,9 @@ public final class RecordReverser {
       if (!newIds.isEmpty()) {
         submitReversals(found, newIds, /* isRetry= */ false);
         submittedIds.addAll(newIds);
-      } else if (!billedIds.isEmpty() && billedIds.countIds() < previousSkippedCount) {
+      } else if (!billedIds.isEmpty()
+          && billedIds.countIds() < previousSkippedCount
+          && registry.hasLevel5()) {
         previousSkippedCount = billedIds.countIds();
         submitReversals(found, billedIds, /* isRetry= */ true);
       } else if (!hasClosedIds) {
@@ -183,6 +185,25 @@ public final class RecordReverser {
                 .formatted(found.getBatch()));
       }
     }
+  }
+
+  /** Below feature level 5, the leader may be of release 0.4, which serves no JAR. */
+  private ByteSlice readJar(JobStatus status) throws IOException {
+    if (status.jarHash().isEmpty()) {
+      return ByteSlice.EMPTY;
+    }
+    if (registry.hasLevel5()) {
+      return client.fetchJar(status.jarHash());
+    }
+    // A visible batch is archived, with the upgrades that precede it.
+    waitForPlannedBatch();
+    return new ArchivedJars(archive.store())
+        .findJar(status.jarHash())
+        .orElseThrow(
+            () ->
+                new ClusterException(
+                    "the archive lacks the job's JAR with jar_hash=%s; run 'tally backup', and repeat the command (nothing was reversed)"
+                        .formatted(status.jarHash())));
   }
 
   private long waitForPlannedBatch() {

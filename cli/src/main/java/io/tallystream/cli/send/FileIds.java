@@ -66,6 +66,9 @@ class FileIds implements RecordReverser.Selection {
   @Override
   public boolean closeIds(BilledIds found) {
     RecordIdSet openIds = listOpenIds(found);
+    if (openIds.isEmpty() || !registry.hasLevel5()) {
+      return false;
+    }
     // An update fails only if its entry is already present.
     ClosedIds.encodeEntries(openIds)
         .forEach(
@@ -75,7 +78,7 @@ class FileIds implements RecordReverser.Selection {
               }
             });
     closedIds.addAll(openIds);
-    return !openIds.isEmpty();
+    return true;
   }
 
   /** Adds to {@code update} the entries that the first {@link #closeIds} would store. */

@@ -241,7 +241,9 @@ final class FileRegistrar {
     checkNewRows(source, entry, value.isEmpty(), sentPrefixes, summaries, update);
     summaries.addSummary(update);
     addVersion(entry, version);
-    rows.describeIgnoredColumns().ifPresent(columns -> addIgnoredColumns(entry, columns));
+    rows.describeIgnoredColumns()
+        .filter(columns -> registry.hasLevel5())
+        .ifPresent(columns -> addIgnoredColumns(entry, columns));
     if (originals.isEmpty()
         && !sentPrefixes.versions().contains(version)
         && entry.getFirstSequence() < rows.getRowCount()) {

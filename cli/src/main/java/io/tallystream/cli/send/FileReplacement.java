@@ -36,6 +36,9 @@ import java.util.stream.Collectors;
  * Every check precedes one update of the registry, which registers the new file, closes the ids of
  * the earlier ones, and logs the replacement as unfinished. The reversal and the send follow, and
  * are idempotent, so a repeated command continues from the logged state.
+ *
+ * <p>Below feature level 5, the registry has neither closed ids nor unfinished replacements. The
+ * reversal then precedes the registration too, so that no interruption lets both files be billed.
  */
 final class FileReplacement {
   /** The cluster in which a file is replaced. */
@@ -100,14 +103,15 @@ final class FileReplacement {
 
   /**
    * Checks that both the reversal and the new file can succeed, and then commits {@code
-   * registration} and reverses the earlier files. Returns false, with nothing changed, if another
-   * sender came first.
+   * registration} and reverses the earlier files. Returns false, with nothing registered, if
+   * another sender came first.
    */
   boolean commitAndReverse(Registration registration, ChunkSpool spool)
       throws IOException, InterruptedException {
     SourceUpdate.Builder update =
         registration.update().orElse(SourceUpdate.getDefaultInstance()).toBuilder();
-    if (getNewName().equals(request.sourceName())) {
+    boolean hasLevel5 = target.registry().hasLevel5();
+    if (hasLevel5 && getNewName().equals(request.sourceName())) {
       ByteString value = target.registry().readValue(formatVersionKey());
       if (!value.equals(version.toByteString())) {
         update.addChanges(
@@ -139,7 +143,9 @@ final class FileReplacement {
         new FileIds(target.registry(), target.acceptedIds(), replacedIds, replacedIds, rejects);
     BilledIds before = target.reverser().findRecords(ids, batch);
     checkReversible(before, collectIds(entries.subList(firstUnreversedNumber, number)));
-    if (isNew) {
+    if (!hasLevel5) {
+      reverseReplacedRecords(ids, before, before, "the new file was not sent");
+    } else if (isNew) {
       UnfinishedReplacement unfinished =
           UnfinishedReplacement.newBuilder()
               .setSourceName(getNewName())
@@ -153,21 +159,37 @@ final class FileReplacement {
       return false;
     }
     RecordReverser.Result result =
+        hasLevel5
+            ? reverseReplacedRecords(ids, before, before, FileKeys.describeUnfinished(getNewName()))
+            // A concurrent sender may have appended rows before the registration.
+            : reverseReplacedRecords(
+                ids,
+                before,
+                target.reverser().findRecords(ids, target.reverser().waitForEarlierInput()),
+                "the new file was not sent");
+    target.notes().accept("Replaced file: " + result.formatText());
+    return true;
+  }
+
+  /**
+   * Reverses the records of {@code latest}, and returns the difference from {@code first}.
+   *
+   * @param outcome ends the error message if the cluster refuses a reversal
+   */
+  private RecordReverser.Result reverseReplacedRecords(
+      FileIds ids, BilledIds first, BilledIds latest, String outcome) throws IOException {
+    RecordReverser.Result result =
         RecordReverser.Result.compareLookups(
-            before,
-            target.reverser().reverseRecords(ids, before),
-            replacedEntries.stream().mapToLong(FileKeys::getRowCount).sum(),
+            first,
+            target.reverser().reverseRecords(ids, latest),
+            entries.subList(0, number).stream().mapToLong(FileKeys::getRowCount).sum(),
             /* unknownCount= */ 0);
     if (result.refused() > 0) {
       throw new ClusterException(
           "%d records of the replaced file were reversed, but %d were not, because their totals are final or would overflow; %s"
-              .formatted(
-                  result.reversed() + result.reversedBefore(),
-                  result.refused(),
-                  FileKeys.describeUnfinished(getNewName())));
+              .formatted(result.reversed() + result.reversedBefore(), result.refused(), outcome));
     }
-    target.notes().accept("Replaced file: " + result.formatText());
-    return true;
+    return result;
   }
 
   /** Logs the end, once every row that was sent to {@code stream} has an outcome. */

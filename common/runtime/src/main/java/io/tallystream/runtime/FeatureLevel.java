@@ -17,6 +17,9 @@ public final class FeatureLevel {
   /** The level of release 0.4, and of every cluster until an upgrade is finalized. */
   public static final int BASE_LEVEL = 4;
 
+  /** The level of every format and message that release 0.4 lacks; see docs/formats.md. */
+  public static final int LEVEL_5 = 5;
+
   /** The highest level that this build supports. */
   public static final int BUILD_LEVEL = readBuildLevel();
 
@@ -35,6 +38,11 @@ public final class FeatureLevel {
   /** Returns the level in force, which is on this node's disk and never decreases. */
   public int getActiveLevel() {
     return activeLevel;
+  }
+
+  /** Returns whether the level in force has reached {@code level}. */
+  public boolean isAtLeast(int level) {
+    return activeLevel >= level;
   }
 
   /** Adds a listener for each increase of the active level. Call on the main event loop. */

@@ -6,6 +6,7 @@ import io.tallystream.kafka.registry.TopicIdentity;
 import io.tallystream.kafka.registry.TopicRefusedException;
 import io.tallystream.protocol.proto.KafkaTopic;
 import io.tallystream.protocol.sources.SourceStore;
+import io.tallystream.runtime.FeatureLevel;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -91,10 +92,12 @@ final class SourceRegistration {
     registered.countDown();
   }
 
-  /** Logs this source's confirmed positions, and reads those of the group's other sources. */
+  /** Reads the positions of the group's sources. From feature level 5, logs this one's. */
   void synchronizePositions() {
     positions.loadPositions(entriesByName.values().stream().map(KafkaTopic::getTopicId).toList());
-    positions.logPositions();
+    if (featureLevel >= FeatureLevel.LEVEL_5) {
+      positions.logPositions();
+    }
   }
 
   int getFeatureLevel() {

@@ -95,8 +95,7 @@ final class LedgerSchema {
       for (int version = storedVersion + 1; version <= FORMAT_VERSION; version++) {
         session.executeScript(initial.formatScript("format-" + version + ".sql"));
       }
-      for (String script :
-          List.of("visible-batch.sql", "views.sql", "added-fields.sql", "rejects.sql")) {
+      for (String script : List.of("views.sql", "added-fields.sql", "rejects.sql")) {
         session.executeScript(initial.formatScript(script));
       }
     }
@@ -108,7 +107,6 @@ final class LedgerSchema {
     if (columns.isTriggerOutdated(session)) {
       session.executeScript(formatScript("added-fields.sql", columns));
     }
-    session.executeScript(formatScript("visible-batch.sql"));
     long instanceId = session.findLong("SELECT get_instance_id()").orElseThrow();
     if (instanceId != 0 && instanceId != damagedInstanceId) {
       return instanceId;

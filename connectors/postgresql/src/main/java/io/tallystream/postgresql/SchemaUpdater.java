@@ -7,11 +7,11 @@ import java.time.Duration;
 import java.util.function.IntSupplier;
 
 /**
- * Makes the changes of the schema that need an exclusive lock, and that no write depends on. It
- * retries them later instead of waiting for a reader. Used by one thread at a time.
+ * Makes the changes of the schema that no write depends on. It retries those that need an exclusive
+ * lock later, instead of waiting for a reader. Used by one thread at a time.
  */
 final class SchemaUpdater {
-  /** The feature level of changes.sql and of the spare columns. */
+  /** The feature level of visible-batch.sql, changes.sql and of the spare columns. */
   private static final int FEATURE_LEVEL = 5;
 
   /** A waiting lock request delays every later reader and writer. */
@@ -25,6 +25,7 @@ final class SchemaUpdater {
   private final ConnectionPool pool;
   private final IntSupplier featureLevel;
   private int completedLevel;
+  private boolean hasReplacedVisibleBatch;
   private long retryDueNanos = System.nanoTime();
 
   SchemaUpdater(
@@ -37,6 +38,15 @@ final class SchemaUpdater {
 
   void runStepIfDue() throws IOException {
     int level = featureLevel.getAsInt();
+    if (level >= FEATURE_LEVEL && !hasReplacedVisibleBatch) {
+      hasReplacedVisibleBatch =
+          pool.runWrite(
+              session -> {
+                schema.lockSchema(session);
+                session.executeScript(schema.formatScript("visible-batch.sql"));
+                return true;
+              });
+    }
     if (level == completedLevel || System.nanoTime() - retryDueNanos < 0) {
       return;
     }

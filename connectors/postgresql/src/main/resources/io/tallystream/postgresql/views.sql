@@ -64,6 +64,12 @@ CREATE OR REPLACE FUNCTION select_partition(hash bigint) RETURNS integer
 LANGUAGE sql IMMUTABLE PARALLEL SAFE
 RETURN ((hash::bit(64) >> 32)::bigint * ${partitionCount}) >> 32;
 
+CREATE OR REPLACE FUNCTION raise_unavailable(cause text) RETURNS bigint
+LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RAISE object_not_in_prerequisite_state USING MESSAGE = cause;
+END $$;
+
 CREATE OR REPLACE FUNCTION require_intact(intact boolean, subject text) RETURNS boolean
 LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -119,6 +125,25 @@ RETURN (
   SELECT require_intact(
     coalesce(bit_xor(${audit.rowDigest}), 0) = (SELECT max(audit_digest) FROM shards WHERE shard = target_shard), 'the table audit_log')
   FROM audit_log WHERE shard = target_shard);
+
+-- The definition of feature level 4, which visible-batch.sql replaces.
+CREATE OR REPLACE FUNCTION get_visible_batch() RETURNS bigint
+LANGUAGE sql STABLE PARALLEL SAFE
+RETURN (
+  SELECT coalesce(
+    raise_unavailable(CASE
+      WHEN count(*) <> ${shardCount} OR bool_or(reseeding) OR min(published_batch) < max(reseeded_batch)
+        THEN 'the ledger is being rebuilt; retry later'
+      WHEN count(*) FILTER (WHERE confirmed_instance_id = (SELECT get_instance_id()) AND lease_end_time > CASE
+            WHEN current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN now()
+            ELSE statement_timestamp()
+          END) <> ${shardCount}
+          AND current_setting('tallystream.allow_unconfirmed', true) IS DISTINCT FROM 'on'
+        THEN 'the cluster has not confirmed that this server has the latest totals; retry once it is running,'
+          ' or accept possibly old totals with SET tallystream.allow_unconfirmed = on'
+    END),
+    min(published_batch))
+  FROM shards);
 
 -- Also fails until the manifests and rejects from before a rebuild are back.
 CREATE OR REPLACE FUNCTION get_audited_batch() RETURNS bigint

@@ -1,10 +1,4 @@
--- Runs whenever a shard opens. Replacing a function waits for no reader.
-
-CREATE OR REPLACE FUNCTION raise_unavailable(cause text) RETURNS bigint
-LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  RAISE object_not_in_prerequisite_state USING MESSAGE = cause;
-END $$;
+-- Runs at feature level 5, once for each opening of a shard. Replacing a function waits for no reader.
 
 -- Fails unless the totals are complete, and no reader had seen later ones when the statement started.
 -- A transaction with one snapshot sees no renewal of the lease, so its own start counts instead.

@@ -15,6 +15,7 @@ import io.tallystream.protocol.proto.LedgerMessage;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import java.io.IOException;
@@ -198,12 +199,14 @@ public final class AuditReplicaHost {
       store.getScrubber().requestScrub(request.getScrubId());
       AuditReplicaResponse.Builder response =
           AuditReplicaResponse.newBuilder()
-              .setScrub(
-                  store.getScrubber().getProgress(environment.getEventLoop().getMonotonicMillis()))
               .setPosition(
                   request.hasPage() ? store.appendPage(request.getPage()) : store.getPosition())
               .setFirstBatch(store.getFirstBatch())
               .setRejectSpaceBytes(store.computeRejectSpaceBytes(auditReplicasByShard.size()));
+      if (environment.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5)) {
+        response.setScrub(
+            store.getScrubber().getProgress(environment.getEventLoop().getMonotonicMillis()));
+      }
       if (request.hasFetchPosition()) {
         response.setPage(
             store.readPage(

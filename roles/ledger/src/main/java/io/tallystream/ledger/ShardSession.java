@@ -34,6 +34,7 @@ import io.tallystream.protocol.proto.StateRequest;
 import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import java.io.IOException;
@@ -268,9 +269,11 @@ final class ShardSession {
         .setHasFinalRows(auditStore.hasFinalRows())
         .setFullyReplicatedAuditBatch(auditReplica.getFullyReplicatedAuditBatch());
     auditReplica.findLongestCopyBatch().ifPresent(status::setLongestAuditReplicaBatch);
-    ScrubProgress scrub = auditReplica.getScrubProgress();
-    boolean isSinkPending = sink instanceof FileSink files && !files.isScrubFinished();
-    status.setScrub(isSinkPending ? scrub.toBuilder().clearFinishedId().build() : scrub);
+    if (context.node().environment().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5)) {
+      ScrubProgress scrub = auditReplica.getScrubProgress();
+      boolean isSinkPending = sink instanceof FileSink files && !files.isScrubFinished();
+      status.setScrub(isSinkPending ? scrub.toBuilder().clearFinishedId().build() : scrub);
+    }
     rejects.addToStatus(status);
     long siteCount = auditTrail.getSiteCount();
     if (siteCount > computeMaxSiteCount() / 2) {

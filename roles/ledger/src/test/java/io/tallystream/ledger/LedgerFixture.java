@@ -35,6 +35,7 @@ import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.NetworkMessenger;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.protocol.transport.Requests;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.simulation.runtime.MessageFaults;
 import io.tallystream.simulation.runtime.SimulatedHost;
 import io.tallystream.simulation.runtime.Simulator;
@@ -148,8 +149,11 @@ final class LedgerFixture {
     return status;
   }
 
-  /** Returns once shard 0 has finished a new scrub. */
+  /** Raises the running nodes to feature level 5, and returns once shard 0 has finished a scrub. */
   void scrubShard() {
+    hosts
+        .values()
+        .forEach(host -> host.getEnvironment().getFeatureLevel().raiseLevel(FeatureLevel.LEVEL_5));
     scrubId++;
     awaitStatus(0, status -> status.getScrub().getFinishedId() == scrubId);
   }

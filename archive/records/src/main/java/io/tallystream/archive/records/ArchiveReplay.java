@@ -1,13 +1,10 @@
 package io.tallystream.archive.records;
 
-import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
-import io.tallystream.coordinator.logcopy.ReplicatedMetadata;
 import io.tallystream.engine.BatchItemizer;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.PartitionState;
-import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.archive.ArchiveLayout;
 import io.tallystream.protocol.archive.ArchiveObjects;
@@ -23,7 +20,6 @@ import io.tallystream.protocol.proto.ArchivedFile;
 import io.tallystream.protocol.proto.BackupDescriptor;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.CheckpointPage;
-import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.ReplayCheckpoint;
 import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
@@ -39,7 +35,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +94,11 @@ final class ArchiveReplay {
     return position;
   }
 
+  /** See {@link BatchItemizer#setCopiesFields}. */
+  void setCopiesFields(boolean copiesFields) {
+    itemizer.setCopiesFields(copiesFields);
+  }
+
   long countKeys() {
     return states.stream().mapToLong(PartitionState::getKeyCount).sum();
   }
@@ -146,7 +146,7 @@ final class ArchiveReplay {
   void applyManifest(ArchiveManifest manifest, Consumer<Columns> consumer) throws IOException {
     boolean yieldsRecords = prepareManifest(manifest);
     ArchivedBatch batch = manifest.getArchivedBatch();
-    batch.getEntriesList().forEach(this::addEntryJars);
+    ArchivedJars.listBatchJars(batch).forEach(this::addJar);
     BatchHeader header = batch.getPlan().getManifest().getHeader();
     jarsByHash.computeIfPresent(header.getJobVersion().getJarHash(), (hash, jar) -> jar);
     List<PartitionState> dueStates =
@@ -217,23 +217,8 @@ final class ArchiveReplay {
               Objects.requireNonNull(imagesByPartition.remove(partition))
                   .listChunks(backup.getCheckpointBatches(partition))));
     }
-    ReplicatedMetadata.replayPages(catalog.readLogPages(backup))
-        .getMetadata()
-        .getJobRegistry()
-        .listJars()
-        .forEach(jar -> addJar(ByteStrings.toSlice(jar)));
+    new ArchivedJars(store).listBackupJars(backup).forEach(this::addJar);
     skippedBatch = Math.max(skippedBatch, Collections.max(backup.getCheckpointBatchesList()));
-  }
-
-  private void addEntryJars(ByteString encodedEntry) {
-    MetadataEntry entry =
-        ByteStrings.parseMessage(MetadataEntry.parser(), ByteStrings.toSlice(encodedEntry));
-    Stream.concat(
-            entry.getAllocation().getCommandsList().stream(),
-            Stream.of(entry.getReplan().getUpgrade()))
-        .filter(command -> command.getType().equals(JobCommands.UPGRADE))
-        .forEach(
-            command -> addJar(ByteStrings.toSlice(JobCommands.parseUpgrade(command).getJar())));
   }
 
   private void addJar(ByteSlice jar) {

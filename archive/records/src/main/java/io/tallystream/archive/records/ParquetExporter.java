@@ -12,9 +12,12 @@ import io.tallystream.engine.StoredColumns;
 import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.archive.ArchiveReader;
+import io.tallystream.protocol.archive.InvalidArchiveException;
 import io.tallystream.protocol.proto.ArchiveManifest;
 import io.tallystream.protocol.proto.ArchivePosition;
 import io.tallystream.protocol.proto.RecordFile;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -48,6 +51,9 @@ public final class ParquetExporter {
   private long exportedRowCount;
   private long checkpointRowCount;
 
+  /** Whether an archived batch shows feature level 5. Until then, files have release 0.4's form. */
+  private boolean hasLevel5;
+
   /**
    * Continues after the last file. A file ends with the batch that fills {@code maxBufferBytes}.
    */
@@ -56,12 +62,16 @@ public final class ParquetExporter {
     this.maxBufferBytes = maxBufferBytes;
     files = new RecordFiles(store);
     List<RecordFiles.Entry> entries = files.listCompleteFiles();
-    for (RecordFiles.Entry entry : entries) {
-      files.addChecksums(entry);
+    hasLevel5 = endsAtLevel5(new ArchiveReader(store));
+    if (hasLevel5) {
+      for (RecordFiles.Entry entry : entries) {
+        files.addChecksums(entry);
+      }
     }
     exportedEnd = RecordFiles.getEnd(entries);
     bufferedEnd = exportedEnd;
     replay = new ArchiveReplay(store, job, OptionalInt.empty(), exportedEnd);
+    replay.setCopiesFields(hasLevel5);
     Pipeline pipeline = new BatchItemizer(job).getInitialPipeline();
     storedColumns = new StoredColumns(new BilledLayout(pipeline));
     sortFieldName = pipeline.keyFields().get(0).name();
@@ -118,6 +128,26 @@ public final class ParquetExporter {
     }
   }
 
+  private static boolean endsAtLevel5(ArchiveReader reader) throws IOException {
+    long firstIndex = reader.findFirstIndex();
+    for (long index = reader.findLastIndex(); index >= firstIndex; index--) {
+      try {
+        ArchiveManifest manifest = reader.readManifest(index);
+        if (manifest.hasArchivedBatch()) {
+          return isPlannedAtLevel5(manifest);
+        }
+      } catch (InvalidArchiveException damaged) {
+        // The replay reports it, after it has exported the earlier batches.
+      }
+    }
+    return false;
+  }
+
+  private static boolean isPlannedAtLevel5(ArchiveManifest manifest) {
+    return manifest.getArchivedBatch().getPlan().getManifest().getHeader().getPlanVersion()
+        >= FeatureLevel.LEVEL_5;
+  }
+
   private boolean isBufferFull() {
     long byteCount =
         (long) buffer.getRowCount() * buffer.getSchema().getFieldCount() * Long.BYTES
@@ -133,6 +163,10 @@ public final class ParquetExporter {
   private void bufferManifest(ArchiveManifest manifest) throws IOException {
     if (manifest.getBatch() > bufferedEnd.getBatch() + 1) {
       writeFile();
+    }
+    if (!hasLevel5 && isPlannedAtLevel5(manifest)) {
+      hasLevel5 = true;
+      replay.setCopiesFields(true);
     }
     boolean yieldsRecords = replay.prepareManifest(manifest);
     try {
@@ -184,7 +218,7 @@ public final class ParquetExporter {
             .setIdRuns(bufferedIds.encodeRuns())
             .setRowCount(buffer.getRowCount())
             .build();
-    files.createFile(exportedEnd.getBatch(), descriptor, encodeFile(descriptor));
+    files.createFile(exportedEnd.getBatch(), descriptor, encodeFile(descriptor), hasLevel5);
     exportedEnd = bufferedEnd;
     exportedRowCount += buffer.getRowCount();
     buffer.clear();
@@ -197,7 +231,7 @@ public final class ParquetExporter {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     ParquetRowWriter writer =
         ParquetRowWriter.createSortedWriter(
-            schema, sortFieldName, RecordFiles.formatProperties(descriptor), output);
+            schema, sortFieldName, RecordFiles.formatProperties(descriptor, hasLevel5), output);
     Columns chunk = new Columns(schema, CHUNK_ROW_COUNT);
     for (int start = 0; start < order.length; start += CHUNK_ROW_COUNT) {
       chunk.clear();

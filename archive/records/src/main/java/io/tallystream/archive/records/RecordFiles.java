@@ -34,7 +34,7 @@ import java.util.function.Consumer;
 record RecordFiles(ObjectStore store) {
   private static final String DESCRIPTOR_PROPERTY = "tallystream.descriptor";
 
-  /** Absent in the files of release 0.4.0. */
+  /** Written from feature level 5. */
   private static final String CHECKSUM_PROPERTY = "tallystream.descriptor_checksum";
 
   private static final ObjectKey FILES = new ObjectKey("records");
@@ -68,10 +68,13 @@ record RecordFiles(ObjectStore store) {
   }
 
   /** Returns the footer's properties, from which a missing descriptor is recovered. */
-  static Map<String, String> formatProperties(RecordFile descriptor) {
+  static Map<String, String> formatProperties(RecordFile descriptor, boolean hasChecksums) {
     String encoded = Base64.getEncoder().encodeToString(descriptor.toByteArray());
-    return new TreeMap<>(
-        Map.of(DESCRIPTOR_PROPERTY, encoded, CHECKSUM_PROPERTY, computeChecksum(encoded)));
+    Map<String, String> properties = new TreeMap<>(Map.of(DESCRIPTOR_PROPERTY, encoded));
+    if (hasChecksums) {
+      properties.put(CHECKSUM_PROPERTY, computeChecksum(encoded));
+    }
+    return properties;
   }
 
   /** Like {@link #listFiles}, but also throws if the last files are lost. */
@@ -93,17 +96,18 @@ record RecordFiles(ObjectStore store) {
     return entries;
   }
 
-  void createFile(long previousBatch, RecordFile descriptor, byte[] content) throws IOException {
+  void createFile(long previousBatch, RecordFile descriptor, byte[] content, boolean hasChecksums)
+      throws IOException {
     ObjectKey key = getFileKey(previousBatch + 1);
     if (!store.createObject(key, content)) {
       throw new InvalidArchiveException(
           store, key, "was created by a concurrent export, and is valid. Run one export at a time");
     }
-    createDescriptor(key, descriptor, content);
+    createDescriptor(key, descriptor, content, hasChecksums);
   }
 
   /**
-   * Verifies a file of release 0.4.0 or of an interrupted export as far as it can be, and stores
+   * Verifies a file of feature level 4 or of an interrupted export as far as it can be, and stores
    * its checksums. Does nothing for any other file.
    */
   void addChecksums(Entry entry) throws IOException {
@@ -112,7 +116,7 @@ record RecordFiles(ObjectStore store) {
     }
     byte[] content = readVerifiedContent(entry);
     store.deleteObject(getDescriptorKey(entry.key()));
-    createDescriptor(entry.key(), entry.descriptor(), content);
+    createDescriptor(entry.key(), entry.descriptor(), content, /* hasChecksums= */ true);
   }
 
   /** Reads a whole file, and throws if it differs from its descriptor or has a damaged page. */
@@ -162,12 +166,14 @@ record RecordFiles(ObjectStore store) {
     }
   }
 
-  private void createDescriptor(ObjectKey key, RecordFile descriptor, byte[] content)
+  private void createDescriptor(
+      ObjectKey key, RecordFile descriptor, byte[] content, boolean hasChecksums)
       throws IOException {
     RecordFile complete =
         descriptor.toBuilder()
             .setByteCount(content.length)
-            .addAllRangeChecksums(RangeChecksums.computeChecksums(content))
+            .addAllRangeChecksums(
+                hasChecksums ? RangeChecksums.computeChecksums(content) : List.of())
             .build();
     if (!ArchiveObjects.createMessage(store, getDescriptorKey(key), complete)) {
       throw new InvalidArchiveException(

@@ -26,6 +26,7 @@ import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.proto.PossibleLoss;
 import io.tallystream.protocol.proto.Release;
 import io.tallystream.protocol.proto.WorkerDisks;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -98,13 +99,12 @@ final class MetadataReplay {
   List<ByteSlice> encodeSnapshot(boolean keepsArchive) {
     List<ByteSlice> chunks = new ArrayList<>(metadata.captureSnapshot().get());
     MetadataSnapshot former = ByteStrings.parseMessage(MetadataSnapshot.parser(), chunks.get(0));
+    int generation = hasLevel5() ? metadata.getTimeline().getResolution().getHistoryNumber() : 0;
     MetadataSnapshot.Builder restored =
         former.toBuilder()
             .setMembership(
                 Membership.newBuilder()
-                    .setVersion(
-                        Members.getBaseVersion(
-                            metadata.getTimeline().getResolution().getHistoryNumber()))
+                    .setVersion(Members.getBaseVersion(generation))
                     .setFeatureLevel(former.getMembership().getFeatureLevel()))
             .clearLedgerView()
             .setWorkerDisks(former.getWorkerDisks().toBuilder().clearVersions())
@@ -168,21 +168,28 @@ final class MetadataReplay {
     hasOmittedAllocation = false;
     deferredUpgrades.clear();
     int branchId = (int) claim.getClaim().getClaimantId() | 1;
+    TimelineView timeline = new TimelineView(metadata);
     appendEntry(
         branchId,
         MetadataEntry.newBuilder()
             .setForkResolution(
-                new TimelineView(metadata).createRestoreResolution(claim.getTimeline())));
+                hasLevel5()
+                    ? timeline.createRestoreResolution(claim.getTimeline())
+                    : timeline.createResolution(claim.getTimeline())));
     ArchiveChange.Start.Builder start =
         ArchiveChange.Start.newBuilder().setUrl(url).setPosition(ManifestChain.getPosition(claim));
     appendEntry(
         branchId,
         MetadataEntry.newBuilder().setArchiveChange(ArchiveChange.newBuilder().setStart(start)));
     WorkerDisks.Builder change = WorkerDisks.newBuilder().setPossibleLoss(createLoss(claim));
-    if (metadata.getFormatVersion() >= 5) {
+    if (hasLevel5()) {
       change.setRestoreLossNumber(change.getPossibleLoss().getNumber());
     }
     appendEntry(branchId, MetadataEntry.newBuilder().setWorkerDisks(change));
+  }
+
+  private boolean hasLevel5() {
+    return metadata.getFormatVersion() >= FeatureLevel.LEVEL_5;
   }
 
   /** Keeps windows open for the acknowledged records that were not archived. */

@@ -138,7 +138,6 @@ final class RoleAssembly {
     context.shutdownHook().setLedgerReader(shard.getReader());
     LedgerHttpApi.addRoutes(context.routes(), context.environment(), shard.getReader());
     SearchPage.addRoutes(context, schemas);
-    SearchPage.addRoutes(context, schemas);
     return () ->
         shard.isReadable()
             ? Optional.empty()

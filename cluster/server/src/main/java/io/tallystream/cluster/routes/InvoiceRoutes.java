@@ -23,6 +23,7 @@ import io.tallystream.protocol.proto.SourceQuery;
 import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.sources.SourceCommands;
 import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.FeatureLevel;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -74,13 +75,15 @@ public final class InvoiceRoutes {
    * @param archived whether a restore would keep all of {@code invoices}; true without an archive
    * @param closedThrough that option of the latest job version, or empty
    * @param jobBatch the first batch of that version, or 0 for the initial version
+   * @param logsInvoices false below feature level 5, where the log stays empty
    */
   public record Status(
       List<Invoice> invoices,
       boolean archived,
       boolean archivePaused,
       String closedThrough,
-      long jobBatch) {}
+      long jobBatch,
+      boolean logsInvoices) {}
 
   private final Coordinator coordinator;
   private final EventLoop loop;
@@ -141,6 +144,13 @@ public final class InvoiceRoutes {
 
   private void appendEntry(
       SourcePage log, int index, ControlCommand command, HttpResponder responder) {
+    if (!logsInvoices()) {
+      responder.sendResponse(
+          HttpResponse.createError(
+              409,
+              "the log of invoices needs feature_level=5; run 'tally cluster finalize-upgrade'"));
+      return;
+    }
     if (index != log.getEntriesCount()) {
       responder.sendResponse(createResponse(log));
       return;
@@ -156,6 +166,10 @@ public final class InvoiceRoutes {
             applied.ifPresentOrElse(
                 outcome -> sendStatus(responder), () -> responder.sendResponse(UNAVAILABLE));
     findSources(responder).ifPresent(sources -> sources.submitUpdate(command, onResult));
+  }
+
+  private boolean logsInvoices() {
+    return coordinator.getMetadata().getFormatVersion() >= FeatureLevel.LEVEL_5;
   }
 
   private void readLog(HttpResponder responder, Consumer<SourcePage> onLog) {
@@ -199,7 +213,8 @@ public final class InvoiceRoutes {
         coordinator.getMetadata().getArchive().isPaused(),
         (isInitial ? initialOptions : JobVersions.getParameters(version).values())
             .getOrDefault(KeyBound.CLOSED_THROUGH, ""),
-        isInitial ? 0 : jobs.getFirstBatch());
+        isInitial ? 0 : jobs.getFirstBatch(),
+        logsInvoices());
   }
 
   private static Invoice parseInvoice(ByteString json) {

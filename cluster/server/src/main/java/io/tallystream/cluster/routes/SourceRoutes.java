@@ -18,6 +18,7 @@ import io.tallystream.protocol.proto.SourceQuery;
 import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.protocol.sources.SourceCommands;
+import io.tallystream.runtime.FeatureLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,11 +58,7 @@ public final class SourceRoutes {
         coordinator,
         QUERY_PATH,
         (sources, request, responder) ->
-            handleQuery(
-                sources,
-                context.environment().getFeatureLevel().getActiveLevel(),
-                request,
-                responder));
+            handleQuery(sources, coordinator.getMetadata().getFormatVersion(), request, responder));
     addRoute(context, coordinator, UPDATES_PATH + "{request_id}", SourceRoutes::handleUpdate);
     context
         .routes()
@@ -140,13 +137,14 @@ public final class SourceRoutes {
           "the query has %d keys and fingerprints, expected at most %d"
               .formatted(keyCount, MAX_KEY_COUNT));
     }
+    int reportedLevel = featureLevel >= FeatureLevel.LEVEL_5 ? featureLevel : 0;
     sources.readPage(
         query,
         page ->
             responder.sendResponse(
                 page.map(
                         found ->
-                            encodePage(found.toBuilder().setFeatureLevel(featureLevel).build()))
+                            encodePage(found.toBuilder().setFeatureLevel(reportedLevel).build()))
                     .orElse(UNAVAILABLE)));
   }
 

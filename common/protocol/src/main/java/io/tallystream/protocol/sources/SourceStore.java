@@ -3,6 +3,7 @@ package io.tallystream.protocol.sources;
 import com.google.protobuf.ByteString;
 import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.proto.StreamEnd;
+import io.tallystream.runtime.FeatureLevel;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +35,14 @@ public interface SourceStore {
   /** Returns whether a release without the registry has run this cluster. */
   boolean isUpgraded();
 
-  /** Returns the cluster's feature level, or 0 if it is not reported, as by release 0.4. */
+  /** Returns the cluster's feature level, or 0 below level 5, where it is not reported. */
   default int readFeatureLevel() {
     return 0;
+  }
+
+  /** Returns whether a sender may write the keys, fields and commands that release 0.4 lacks. */
+  default boolean hasLevel5() {
+    return readFeatureLevel() >= FeatureLevel.LEVEL_5;
   }
 
   /**

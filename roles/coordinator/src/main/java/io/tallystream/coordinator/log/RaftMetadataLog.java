@@ -19,6 +19,7 @@ import io.tallystream.protocol.transport.BusyNotifier;
 import io.tallystream.protocol.transport.Messenger;
 import io.tallystream.protocol.transport.Priority;
 import io.tallystream.runtime.EventLoop;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.ThrottledWarning;
 import java.io.IOException;
@@ -633,16 +634,15 @@ public final class RaftMetadataLog implements MetadataLog {
             loop.getMonotonicMillis())) {
       return;
     }
+    RaftMessage.Builder sent = message.toBuilder().setStartNonce(getGuard().getStartNonce());
+    if (environment.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5)) {
+      sent.setLogOrigin(origins.getOwnOrigin())
+          .setLeaderVerified(message.getTerm() == verifiedTerm);
+    }
     messenger.sendMessage(
         peerName,
         bulk ? Priority.SPARE_COPY : Priority.CONTROL,
-        Envelope.newBuilder()
-            .setRaft(
-                message.toBuilder()
-                    .setStartNonce(getGuard().getStartNonce())
-                    .setLogOrigin(origins.getOwnOrigin())
-                    .setLeaderVerified(message.getTerm() == verifiedTerm))
-            .build());
+        Envelope.newBuilder().setRaft(sent).build());
   }
 
   private final class ReplicaListener implements RaftReplica.Listener {

@@ -138,7 +138,7 @@ public final class Metadata {
       case MEMBERSHIP -> members.applyMembership(entry.getMembership());
       case LEDGER_PROCESS -> placement.applyProcess(entry.getLedgerProcess());
       case SHARD_PRIMARY -> placement.applyPrimary(entry.getShardPrimary());
-      case ARCHIVE_CHANGE -> archive.applyChange(entry.getArchiveChange());
+      case ARCHIVE_CHANGE -> archive.applyChange(entry.getArchiveChange(), getFormatVersion());
       case WORKER_FENCE -> {}
       case FORK_EVIDENCE -> timeline.applyEvidence(entry.getForkEvidence());
       case FORK_RESOLUTION -> applyResolution(entry.getForkResolution());

@@ -12,6 +12,7 @@ import io.tallystream.protocol.proto.Envelope;
 import io.tallystream.protocol.proto.StoredMarks;
 import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.proto.WorkerReport;
+import io.tallystream.runtime.FeatureLevel;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -115,7 +116,9 @@ public final class TimelineService {
     StoredMarks.Builder marks =
         StoredMarks.newBuilder()
             .setLogMark(applied.getBatch() >= recovered.getBatch() ? applied : recovered)
-            .setArchiveFenced(context.getMetadata().getArchive().isFenced());
+            .setArchiveFenced(
+                context.getMetadata().getFormatVersion() >= FeatureLevel.LEVEL_5
+                    && context.getMetadata().getArchive().isFenced());
     context
         .messenger()
         .sendMessage(

@@ -51,9 +51,7 @@ public final class AuditReplicator {
     AuditPosition position = AuditPosition.getDefaultInstance();
     long firstBatch;
     long rejectSpaceBytes = Long.MAX_VALUE;
-
-    /** Null if the host is of release 0.4.0. */
-    @Nullable ScrubProgress scrub = ScrubProgress.getDefaultInstance();
+    ScrubProgress scrub = ScrubProgress.getDefaultInstance();
 
     boolean responsive;
     boolean waiting;
@@ -189,8 +187,8 @@ public final class AuditReplicator {
       isFinished &=
           host.responsive
               && host.position.getBatch() >= scrubBatch
-              && (scrub == null || scrub.getFinishedId() == scrubId);
-      if (scrub != null && scrub.hasAgeMillis() && least.hasAgeMillis()) {
+              && scrub.getFinishedId() == scrubId;
+      if (scrub.hasAgeMillis() && least.hasAgeMillis()) {
         least.setAgeMillis(
             Math.max(least.getAgeMillis(), scrub.getAgeMillis() + nowMillis - host.responseMillis));
       } else {
@@ -295,7 +293,7 @@ public final class AuditReplicator {
     host.position = response.getPosition();
     host.firstBatch = response.getFirstBatch();
     host.rejectSpaceBytes = response.getRejectSpaceBytes();
-    host.scrub = response.hasScrub() ? response.getScrub() : null;
+    host.scrub = response.getScrub();
     host.responsive = true;
     local
         .trail()

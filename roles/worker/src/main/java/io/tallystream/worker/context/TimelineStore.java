@@ -8,6 +8,7 @@ import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.proto.TimelineUpdate;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.runtime.Disk;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
 import io.tallystream.runtime.log.CorruptDataException;
@@ -50,6 +51,7 @@ public final class TimelineStore {
   private long settledBatch;
   private boolean writing;
   private boolean verified;
+  private boolean archiveFenced;
   private long directoryVersion;
   private long syncedDirectoryVersion;
   private boolean advancesDirectoryVersion;
@@ -87,6 +89,8 @@ public final class TimelineStore {
     syncedDirectoryVersion = directoryVersion;
     previousStoredBatch = getMark().getBatch();
     settledBatch = previousStoredBatch;
+    archiveFenced = stored.getArchiveFenced();
+    environment.getFeatureLevel().addListener(() -> setArchiveFenced(archiveFenced));
   }
 
   /** Returns what a worker has stored on {@code disk}, without running it. */
@@ -159,12 +163,19 @@ public final class TimelineStore {
 
   /** Returns whether another timeline has taken the archive over, as the latest poll said. */
   public boolean isArchiveFenced() {
+    return archiveFenced;
+  }
+
+  /** Like {@link #isArchiveFenced}, but false below feature level 5, whose formats lack it. */
+  public boolean hasPersistentArchiveFence() {
     return current.getArchiveFenced();
   }
 
   public void setArchiveFenced(boolean fenced) {
-    if (fenced != isArchiveFenced()) {
-      setState(current.toBuilder().setArchiveFenced(fenced));
+    archiveFenced = fenced;
+    boolean persistent = fenced && environment.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5);
+    if (persistent != hasPersistentArchiveFence()) {
+      setState(current.toBuilder().setArchiveFenced(persistent));
     }
   }
 
@@ -235,7 +246,7 @@ public final class TimelineStore {
       setState(
           TimelineUpdate.newBuilder()
               .setMark(next)
-              .setArchiveFenced(isArchiveFenced())
+              .setArchiveFenced(hasPersistentArchiveFence())
               .setReleasedBatch(update.getReleasedBatch())
               .setLastReversalBatch(update.getLastReversalBatch())
               .setPublishedMark(

@@ -66,7 +66,7 @@ public final class PeerVerification {
               .setStoredMarks(
                   StoredMarks.newBuilder()
                       .setWorkerMark(timeline.getMark())
-                      .setArchiveFenced(timeline.isArchiveFenced())));
+                      .setArchiveFenced(timeline.hasPersistentArchiveFence())));
     } else if (message.hasRequestMark()
         && timeline.isVerified()
         && !timeline.isForked()

@@ -7,6 +7,8 @@ import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.config.CredentialStore;
 import io.tallystream.cluster.security.CredentialReloader;
 import io.tallystream.protocol.config.NodeSpec;
+import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.Principal;
 import io.tallystream.runtime.security.CertificateAuthority;
 import io.tallystream.runtime.security.Credential;
@@ -157,10 +159,30 @@ public final class AuthorityRotation {
             "nothing was changed, because %s; give them their new files and repeat this command, or add --lock-out-clients"
                 .formatted(outdatedClients.get()));
       }
-      // The list reaches the archive, so that no restore trusts the previous authority again.
-      publishList(authority.otherAuthorities());
+      if (fetchFeatureLevel() >= FeatureLevel.LEVEL_5) {
+        // The list reaches the archive, so that no restore trusts the previous authority again.
+        publishList(authority.otherAuthorities());
+      }
     }
     writeTrustedAuthorities(authority, List.of(authority.certificate()));
+  }
+
+  /** A node that has lost its data directory may not know the cluster's level yet. */
+  private int fetchFeatureLevel() {
+    NodeHttpClient client = new NodeHttpClient(config, Principal.Kind.ADMIN);
+    int maxLevel = FeatureLevel.BASE_LEVEL;
+    for (NodeSpec node : config.spec().getNodes(Role.COORDINATOR)) {
+      int level =
+          client
+              .fetchFeatureLevel(node)
+              .orElseThrow(
+                  () ->
+                      new ClusterException(
+                          "nothing was changed, because %s did not report its feature level; start it, and repeat this command"
+                              .formatted(node.name())));
+      maxLevel = Math.max(maxLevel, level);
+    }
+    return maxLevel;
   }
 
   private void publishList(List<X509Certificate> retiredAuthorities) throws IOException {

@@ -33,7 +33,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 
 /**
  * A cluster in one directory: {@code cluster.conf}, {@code data/NAME}, {@code logs/NAME.log} and
@@ -270,15 +269,12 @@ public final class LocalCluster {
   private void finalizeNewCluster() {
     long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
     Polling.waitUntil(READY_TIMEOUT.multipliedBy(2), () -> tryFinalization(deadlineNanos));
-    Pattern levelMetric =
-        Pattern.compile(
-            "(?m)^tallystream_feature_level\\b.* %d(\\.0)?$".formatted(FeatureLevel.BUILD_LEVEL));
     for (NodeSpec node : config.spec().nodes()) {
       if (!Polling.waitUntil(
           READY_TIMEOUT,
           () -> {
             checkRunning(node);
-            return levelMetric.matcher(httpClient.fetchText(node, "/metrics").orElse("")).find();
+            return httpClient.fetchFeatureLevel(node).orElse(0) == FeatureLevel.BUILD_LEVEL;
           })) {
         throw new ClusterException(
             "%s lacks feature_level=%d after %d s; see %s"

@@ -12,6 +12,7 @@ import io.tallystream.protocol.proto.ArchiveClaim;
 import io.tallystream.protocol.proto.ArchiveManifest;
 import io.tallystream.protocol.proto.ArchivePosition;
 import io.tallystream.protocol.proto.TimelineMark;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -21,7 +22,10 @@ record ArchiveClaimer(ArchiveContext context, ArchiveConfig config) {
   void claimArchive(String url, Consumer<ArchivePosition> onSuccess, Consumer<String> onFailure) {
     ClusterSpec cluster = context.state().cluster;
     long timeMillis = context.getPlanTimeMillis();
-    TimelineMark mark = new TimelineView(context.metadata()).getMark();
+    TimelineMark mark =
+        context.metadata().getFormatVersion() >= FeatureLevel.LEVEL_5
+            ? new TimelineView(context.metadata()).getMark()
+            : TimelineMark.getDefaultInstance();
     TimelineMark logMark =
         TimelineMark.newBuilder()
             .setBranchId(mark.getBranchId())

@@ -22,6 +22,7 @@ import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.proto.ShardPrimary;
 import io.tallystream.protocol.proto.ShardStatus;
+import io.tallystream.runtime.FeatureLevel;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -122,7 +123,7 @@ public final class ShardRegistry {
     boolean loaded = !budget.hasCapacityFor(BackgroundBudget.Work.PROMPT_SHARD_MOVE);
     replicaSets.forEach(replicas -> replicas.setLoaded(loaded));
     shards.startRound();
-    shards.updateScrub(repair.getScrubId(), context.getMonotonicMillis());
+    shards.updateScrub(repair.getScrubId(), scrubsShards(), context.getMonotonicMillis());
     markIsolatedNodes();
     for (ShardReplicas replicas : replicaSets) {
       if (!forks.isHalted()) {
@@ -309,6 +310,11 @@ public final class ShardRegistry {
     sendFence(shard, replicaSets.get(shard.index).getRole(shard));
   }
 
+  /** Below feature level 5, no message carries a scrub's id to a shard. */
+  private boolean scrubsShards() {
+    return context.metadata.getFormatVersion() >= FeatureLevel.LEVEL_5;
+  }
+
   private void sendFence(ShardView shard, Fence.Role role) {
     if (!context.listLedgerNames().contains(shard.name)) {
       return;
@@ -318,7 +324,10 @@ public final class ShardRegistry {
             .setEpoch(shards.getShards().get(shard.index).getEpoch(context.epoch))
             .setPrimary(replicaSets.get(shard.index).getAssignment())
             .setRole(role)
-            .setScrubId(shards.hasFinishedScrub(repair.getScrubId()) ? 0 : repair.getScrubId())
+            .setScrubId(
+                scrubsShards() && !shards.hasFinishedScrub(repair.getScrubId())
+                    ? repair.getScrubId()
+                    : 0)
             .setLoggedProcess(getLoggedProcess(shard.name))
             .setLoggedBatch(context.metadata.getIntentBatch())
             .setRequestNumber(shards.takeRequestNumber());

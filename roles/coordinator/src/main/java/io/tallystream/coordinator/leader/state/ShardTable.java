@@ -114,23 +114,22 @@ public final class ShardTable {
 
   /**
    * Finishes the scrub once every replica has, and every ledger node answers. It then stays
-   * finished, so that a node that restarts later need not repeat hours of reads.
+   * finished, so that a node that restarts later need not repeat hours of reads. Without {@code
+   * scrubsShards}, a replica only needs to have answered.
    */
-  public void updateScrub(long scrubId, long nowMillis) {
+  public void updateScrub(long scrubId, boolean scrubsShards, long nowMillis) {
     if (!hasFinishedScrub(scrubId)
         && nodes.stream()
             .map(node -> answerMillisByNode.get(node.name()))
             .allMatch(millis -> millis != null && nowMillis - millis < Timeouts.SETTLE_MILLIS)
-        && listStoringReplicas().stream().allMatch(replica -> isScrubbed(replica, scrubId))) {
+        && listStoringReplicas().stream()
+            .allMatch(
+                replica ->
+                    scrubsShards
+                        ? replica.status.getScrub().getFinishedId() == scrubId
+                        : replica.hasAnswered())) {
       finishedScrubId = scrubId;
     }
-  }
-
-  /** A node of release 0.4.0 reports no scrub. */
-  private static boolean isScrubbed(ShardView replica, long scrubId) {
-    return replica.status.hasScrub()
-        ? replica.status.getScrub().getFinishedId() == scrubId
-        : replica.hasAnswered();
   }
 
   /** A standby that shares its primary's sink has no open storage, and at most a former status. */

@@ -10,6 +10,7 @@ import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.PlanRange;
 import io.tallystream.protocol.proto.RaftLogOrigin;
 import io.tallystream.protocol.proto.WorkerReport;
+import io.tallystream.runtime.FeatureLevel;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -73,13 +74,15 @@ final class StartVerifier {
   /**
    * Returns whether a node that has kept running and agrees with the log is evidence for it. If a
    * majority of the coordinators has restarted, the log may be that of a member which was cut off
-   * together with that node, while the others published further batches.
+   * together with that node, while the others published further batches. Below feature level 5, the
+   * coordinators report no origin, so the log counts as current.
    */
   boolean isLogCurrent() {
     if (!logCurrent && !lacksRestoredLog()) {
       RaftLogOrigin origin = context.getMajorityOrigin();
       logCurrent =
-          origin == RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED
+          context.metadata.getFormatVersion() < FeatureLevel.LEVEL_5
+              || origin == RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED
               || agreeingLedgerNodes.containsAll(context.listLedgerNames())
               || (hasAgreeingDomains()
                   && (inheritedBatch == 0

@@ -13,6 +13,7 @@ import io.tallystream.protocol.proto.ArchivedBatchOrBuilder;
 import io.tallystream.protocol.proto.LogPage;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
+import io.tallystream.runtime.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -39,7 +40,7 @@ public final class ArchiveState {
   private boolean paused;
   private long firstBatch;
 
-  /** 0 unless a restore's claim is all that precedes {@link #firstBatch}. */
+  /** 0 unless a restore's claim at feature level 5 is all that precedes {@link #firstBatch}. */
   private long continuousBatch;
 
   public ArchiveState(PlanState plans) {
@@ -116,9 +117,10 @@ public final class ArchiveState {
     return nextBatch.getEntriesCount();
   }
 
-  public void applyChange(ArchiveChange change) {
+  /** Applies {@code change} to a state that snapshots of {@code formatVersion} must hold. */
+  public void applyChange(ArchiveChange change, int formatVersion) {
     switch (change.getBodyCase()) {
-      case START -> applyStart(change.getStart());
+      case START -> applyStart(change.getStart(), formatVersion >= FeatureLevel.LEVEL_5);
       case PAUSED -> paused = change.getPaused();
       case FENCE_REASON -> fenceReason = change.getFenceReason();
       case POSITION -> applyPosition(change.getPosition());
@@ -188,14 +190,14 @@ public final class ArchiveState {
     return byteCount;
   }
 
-  private void applyStart(ArchiveChange.Start start) {
+  private void applyStart(ArchiveChange.Start start, boolean hasLevel5) {
     boolean isRestore = start.getPosition().getIndex() > 0;
     // An equal position means that the new URL leads to the same chain.
-    if (isEnabled() && !isRestore && !start.getPosition().equals(position)) {
+    if (hasLevel5 && isEnabled() && !isRestore && !start.getPosition().equals(position)) {
       recordMove(start.getUrl());
     }
     boolean continuesChain = isRestore && start.getPosition().getBatch() == plans.getIntentBatch();
-    continuousBatch = continuesChain ? getContinuousBatch() : 0;
+    continuousBatch = hasLevel5 && continuesChain ? getContinuousBatch() : 0;
     url = start.getUrl();
     position = start.getPosition();
     paused = false;
