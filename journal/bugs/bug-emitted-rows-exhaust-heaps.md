@@ -6,19 +6,18 @@
 
 **Cause.** A batch was sized by its input and the sum of all heaps, and cannot be divided once it is planned.
 
-**Open.** The attempt below, commit `1684aa20`, was reverted; its classes and tests are only in that commit. It failed `StateMemoryTest` in all 24 cases, and still in 4 with a least limit of 4 MiB:
-after a restart of the leader or the workers, no further batch was cut. It also failed `regressions/partition_exceeds_ledger_heap.py`, and [stopped a windowed backlog](bug-window-backlog-stops-at-partition-limit.md).
-The bug's expected-to-fail tests: `known-bugs/events_exhaust_worker_heaps.py` and `known-bugs/rejected_hot_key_stops_billing.py`.
-
-**Attempt.** From feature level 5, each attempt reports the heap that its latest batch's events, forwarded rows and rejects took. `ReduceLimits` sizes the next batch for an eighth of each heap, and the unpublished batches for half of a ledger node's. Without that second limit, the ledger node still exited.
+**Fix.** From feature level 5, each attempt reports the heap that its latest batch's events, forwarded rows and rejects took. `ReduceLimits` sizes the next batch for an eighth of each heap, and the unpublished batches for half of a ledger node's. Without that second limit, the ledger node still exited.
 Beyond what one reducer can reject, a batch has at most four times the records of the measured one. A job with events or stages gets blocks of 4,096 records, and 4,096 unpublished records until it is measured.
 A reduce task takes further batches only while their input is small, and pending rejects count as output.
 
-**Its tests.** `LeaderReduceLimitsTest`, whose limits were not applied without the fix, `ReduceTaskTest.estimatesEqualEmittedRowsByTheirCount` and `ExecutorCommitTest.reportsTheSizesOfTheLatestBatchFromFeatureLevel5`.
+**Failed attempt.** Commit `1684aa20` combined this with a [limit on a partition's state](bug-partition-exhausts-worker-heaps.md), and was reverted. In `StateMemoryTest`, it planned nothing after a restart.
+Its limit for an unmeasured partition was 0 records on a heap under 2 KiB, which is the likely cause. The limits now assume at least 64 MiB, as those of `BatchLimits` do, and that test passes.
+
+**Tests.** `LeaderReduceLimitsTest`, whose limits were not applied without the fix, `ReduceTaskTest.estimatesEqualEmittedRowsByTheirCount` and `ExecutorCommitTest.reportsTheSizesOfTheLatestBatchFromFeatureLevel5`.
 On real processes, the cases above were then billed or rejected in full, without an exit.
 
-**Its cost.** A burst after idle time starts with smaller batches, and `session-totals` has more blocks. Neither was measured. `AttemptProgress` and `ShardStatus` each have a new field.
+**Cost.** A burst after idle time starts with smaller batches, and `session-totals` has more blocks. Neither was measured. `AttemptProgress` and `ShardStatus` each have a new field.
 
-**What the attempt left.** A measurement says nothing of a [sudden rise](bug-sudden-expansion.md), such as a large batch of rejects after large valid ones. A frame is never divided (`known-bugs/events_of_one_frame_exhaust_ledger_heap.py`).
-With ten times the input, the workers passed, but the ledger node of 128 MiB exited once; one block had about 28 MB of events there. All was billed after its restart.
+**Still open.** A measurement says nothing of a [sudden rise](bug-sudden-expansion.md), such as a large batch of rejects after large valid ones. A frame is never divided (`known-bugs/events_of_one_frame_exhaust_ledger_heap.py`).
+With ten times the input, in the first attempt, the workers passed, but the ledger node of 128 MiB exited once; one block had about 28 MB of events there. All was billed after its restart.
 The coordinators' heaps, which hold copies of the audit trail, are not considered.

@@ -10,5 +10,5 @@ Independent, model-run tests of memory found three cases.
 
 The cost: a job with several stages takes at most one record per KiB of the smallest heap in a batch, however many workers it has. Decoding forwarded rows in pieces would lift that limit, but needs a new block format.
 
-No planned batch can be divided. One whose events, rejects or forwarded rows exceed one heap therefore still needs more heap.
+No planned batch can be divided, so the leader [sizes batches by the measured output](bug-emitted-rows-exhaust-heaps.md).
 Packing a partition's events as they arrive was tried and undone. The workers then finished a batch with 100 million events, but it ended the ledger node, and with it all reads.

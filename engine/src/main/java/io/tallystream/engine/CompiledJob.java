@@ -64,6 +64,9 @@ public interface CompiledJob {
    */
   boolean expandsRecords();
 
+  /** Returns whether version 0, or a later version that has been loaded, emits or forwards rows. */
+  boolean emitsRows();
+
   /** Returns the most windows that contain one row, or 0 without windows. No upgrade changes it. */
   int getMaxWindowsPerRow();
 

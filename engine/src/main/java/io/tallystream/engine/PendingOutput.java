@@ -1,7 +1,9 @@
 package io.tallystream.engine;
 
+import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.operator.PlanRules;
+import io.tallystream.protocol.proto.EventChunk;
 import io.tallystream.protocol.proto.PartitionOutput;
 import io.tallystream.protocol.proto.SchemaVersion;
 import java.util.List;
@@ -20,6 +22,12 @@ record PendingOutput(
     SchemaVersion rankSchema,
     List<ByteSlice> forwardedBlocks)
     implements ReduceResult {
+  /** A decoded row in a buffer that grows by doubling. Equal values take no encoded bytes. */
+  private static final int HEAP_BYTES_PER_ROW = 48;
+
+  /** An encoded byte is also in the decoded row and in a message. */
+  private static final int HEAP_BYTES_PER_ENCODED_BYTE = 3;
+
   @Override
   public List<ByteSlice> getForwardedBlocks() {
     return forwardedBlocks;
@@ -27,7 +35,27 @@ record PendingOutput(
 
   @Override
   public long getRetainedBytes() {
-    return rows.getSerializedSize() + forwardedBlocks.stream().mapToLong(ByteSlice::length).sum();
+    return rows.getSerializedSize()
+        + forwardedBlocks.stream().mapToLong(ByteSlice::length).sum()
+        + reducerRejects.estimateHeapBytes();
+  }
+
+  @Override
+  public long estimateEmittedBytes() {
+    long byteCount = reducerRejects.estimateHeapBytes();
+    for (EventChunk chunk : rows.getEventsList()) {
+      byteCount += estimateRowBytes(chunk.getRowCount(), chunk.getColumns().size());
+    }
+    for (ByteSlice block : forwardedBlocks) {
+      if (block.length() > 0) {
+        byteCount += estimateRowBytes(new ByteReader(block).readVarLong(), block.length());
+      }
+    }
+    return byteCount;
+  }
+
+  private static long estimateRowBytes(long rowCount, long encodedBytes) {
+    return HEAP_BYTES_PER_ROW * rowCount + HEAP_BYTES_PER_ENCODED_BYTE * encodedBytes;
   }
 
   @Override

@@ -33,6 +33,9 @@ public interface ReduceResult {
   /** Returns roughly the heap that this result and its output take. */
   long getRetainedBytes();
 
+  /** Returns roughly the peak heap of the events, the forwarded rows and the reducer's rejects. */
+  long estimateEmittedBytes();
+
   /** Returns one opaque block for each partition of the next stage; none in the last stage. */
   List<ByteSlice> getForwardedBlocks();
 }

@@ -13,6 +13,12 @@ import java.util.TreeMap;
 
 /** The records that a reducer rejected in one batch, in the order of their ranges, and why. */
 final class ReducerRejects {
+  /** A fetched record, decoded and in the encoded output. */
+  private static final int HEAP_BYTES_PER_RECORD = 100;
+
+  /** A reason is a string here, and is in the dictionary, the output and a message. */
+  private static final int HEAP_BYTES_PER_REASON_CHARACTER = 4;
+
   private final List<String> reasons = new ArrayList<>();
   private final Map<String, String> distinctReasons = new HashMap<>();
   private int[] rangeIndexes = new int[0];
@@ -29,6 +35,13 @@ final class ReducerRejects {
 
   boolean isEmpty() {
     return reasons.isEmpty();
+  }
+
+  /** Returns roughly the heap that these rejects take while their output is built. */
+  long estimateHeapBytes() {
+    return (long) HEAP_BYTES_PER_RECORD * reasons.size()
+        + HEAP_BYTES_PER_REASON_CHARACTER
+            * distinctReasons.keySet().stream().mapToLong(String::length).sum();
   }
 
   SortedMap<Integer, int[]> listRecordIndexes() {

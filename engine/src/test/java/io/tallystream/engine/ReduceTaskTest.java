@@ -7,6 +7,7 @@ import com.sun.management.ThreadMXBean;
 import io.tallystream.api.data.ByteReader;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.EventOutput;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
@@ -30,6 +31,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReduceTaskTest {
   private static final Field KEY = Field.ofInteger("key");
@@ -68,6 +71,41 @@ class ReduceTaskTest {
     assertThat(Arrays.copyOf(rows.getColumn(2), rows.getRowCount()))
         .hasSize(60)
         .containsOnly(300_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void estimatesEqualEmittedRowsByTheirCount(boolean forwards) {
+    EventOutput alerts = EventOutput.of("alerts", KEY);
+    Pipeline firstStage =
+        Pipeline.readFrom(INPUT)
+            .keyBy(KEY)
+            .process(
+                List.of(Field.ofInteger("total")),
+                List.of(),
+                (row, state) ->
+                    (forwards ? state.forwardRow() : state.emitEvent(alerts)).setLong(KEY, 0));
+    Pipeline secondStage =
+        Pipeline.readFrom(Schema.of(KEY)).keyBy(KEY).aggregate(Aggregate.count("total"));
+    CompiledJob job =
+        JobCompiler.compileJob(
+            parameters ->
+                forwards
+                    ? firstStage.nameOutput("first").forwardTo(secondStage)
+                    : firstStage.emitTo(alerts),
+            forwards ? 2 : 1);
+    Columns records = new Columns(INPUT, 0);
+    records.addRows(10_000);
+    TestRange range = TestRange.encodeRange(0, 1, 0, records, 1_000);
+    BatchHeader header =
+        BatchHeader.newBuilder().setBatch(1).setRangeCount(1).setPlanVersion(5).build();
+    ByteSlice shuffleBlock =
+        job.mapRange(header, range.plan(), range.blocks(), BitSet.valueOf(new long[] {1}))[0];
+
+    ReduceResult result = job.createState(0).applyBatch(header, List.of(shuffleBlock));
+
+    assertThat(job.emitsRows()).isTrue();
+    assertThat(result.estimateEmittedBytes()).isBetween(10_000 * 16L, 10_000 * 100L);
   }
 
   /** A copy of the string for each record would take 400 MB. */

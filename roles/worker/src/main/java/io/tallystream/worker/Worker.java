@@ -62,7 +62,10 @@ public final class Worker {
         new Receiver(
             context,
             storage.getBlockLog(),
-            () -> job.expandsRecords() || job.getMaxWindowsPerRow() >= MIN_EXPANDING_WINDOW_COUNT);
+            () ->
+                job.expandsRecords()
+                    || job.emitsRows()
+                    || job.getMaxWindowsPerRow() >= MIN_EXPANDING_WINDOW_COUNT);
     WorkerHealth health = storage.startHealthReports();
     SiteRedirector redirector = new SiteRedirector(context, health::isDegraded);
     SiteServer.start(context, receiver, redirector, job.getInputSchema());

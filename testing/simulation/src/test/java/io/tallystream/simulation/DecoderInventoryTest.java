@@ -105,6 +105,7 @@ class DecoderInventoryTest {
     // They decode only what their process has encoded in memory.
     decoders.remove("FrameIndex");
     decoders.remove("FrameList");
+    decoders.remove("PendingOutput");
     decoders.remove("RejectBuffer");
     // It passes on rows that another reader has parsed.
     decoders.remove("CycleDayUpload");

@@ -61,6 +61,9 @@ public final class WriteQueue {
 
   private record GroupResult(List<Reply> replies, DurableShardState view) {}
 
+  private static final int HEAP_REPORT_LEVEL = 5;
+
+  private final NodeEnvironment environment;
   private final EventLoop eventLoop;
   private final Messenger messenger;
   private final Writer writer;
@@ -95,6 +98,7 @@ public final class WriteQueue {
       Writer writer,
       Consumer<ShardStatus.Builder> statusCompleter,
       Runnable onPublished) {
+    this.environment = environment;
     eventLoop = environment.getEventLoop();
     this.messenger = messenger;
     this.writer = writer;
@@ -340,6 +344,9 @@ public final class WriteQueue {
         view.status().toBuilder()
             .setStatusNumber(++statusNumber)
             .setRequestNumber(requestNumbersBySender.getOrDefault(recipient, 0L));
+    if (environment.getFeatureLevel().getActiveLevel() >= HEAP_REPORT_LEVEL) {
+      status.setMaxHeapBytes(environment.getMaxHeapBytes());
+    }
     statusCompleter.accept(status);
     messenger.sendMessage(recipient, Envelope.newBuilder().setShardStatus(status));
   }

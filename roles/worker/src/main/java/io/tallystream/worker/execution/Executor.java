@@ -6,6 +6,7 @@ import io.tallystream.engine.JobSandbox;
 import io.tallystream.http.HttpRoutes;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Assignment;
+import io.tallystream.protocol.proto.AttemptProgress;
 import io.tallystream.protocol.proto.BatchLaunch;
 import io.tallystream.protocol.proto.CheckpointCommand;
 import io.tallystream.protocol.proto.Envelope.BodyCase;
@@ -31,6 +32,8 @@ import java.util.function.Supplier;
 public final class Executor {
   /** Retries run at every full poll; this timer covers the time without a leader. */
   private static final long TICK_MILLIS = Timeouts.REPORT_MILLIS;
+
+  private static final int REDUCE_SIZES_LEVEL = 5;
 
   private final ExecutorContext context;
   private final Consumer<List<RecordLookup>> reportSender;
@@ -307,7 +310,12 @@ public final class Executor {
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       long nextBatch = attempt.getAppliedBatch() + 1;
       boolean awaitingInput = attempt.isIdle() && !inbox.isComplete(attempt.partition, nextBatch);
-      report.addAttempts(attempt.getProgress(awaitingInput));
+      AttemptProgress.Builder progress = attempt.getProgress(awaitingInput).toBuilder();
+      if (context.environment().getFeatureLevel().getActiveLevel() >= REDUCE_SIZES_LEVEL) {
+        progress.setReduceSizes(
+            attempt.getLatestSizes().toBuilder().setEmitsRows(context.job().emitsRows()));
+      }
+      report.addAttempts(progress);
       if (awaitingInput) {
         receivedByBatch.merge(
             nextBatch,

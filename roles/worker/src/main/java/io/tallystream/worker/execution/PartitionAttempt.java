@@ -5,6 +5,7 @@ import io.tallystream.protocol.proto.AttemptProgress;
 import io.tallystream.protocol.proto.AttemptSpec;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.BootstrapRequest;
+import io.tallystream.protocol.proto.ReduceSizes;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.worker.spill.SpillableState;
 import java.util.ArrayDeque;
@@ -93,6 +94,7 @@ final class PartitionAttempt {
   private int runningBatchCount;
 
   private List<BootstrapRequest> bootstrapChunks = List.of();
+  private ReduceSizes latestSizes = ReduceSizes.getDefaultInstance();
 
   PartitionAttempt(AttemptSpec spec, SpillableState state) {
     this.state = state;
@@ -224,6 +226,13 @@ final class PartitionAttempt {
     }
     newOutputs.forEach(output -> maxOutputBytes = Math.max(maxOutputBytes, output.retainedBytes));
     outputs.addAll(newOutputs);
+    if (!newOutputs.isEmpty()) {
+      latestSizes = outputs.getLast().sizes;
+    }
+  }
+
+  ReduceSizes getLatestSizes() {
+    return latestSizes;
   }
 
   /** The hash chain makes the confirmation of a batch cover the earlier ones. */

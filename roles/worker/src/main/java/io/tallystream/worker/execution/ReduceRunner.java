@@ -48,6 +48,9 @@ final class ReduceRunner {
   /** Beyond this fraction of the heap in outputs, an attempt waits for each commit. */
   private static final int OUTPUT_HEAP_DIVISOR = 8;
 
+  /** Assumed for the batches of a task, whose outputs are unknown: each row may be rejected. */
+  private static final int OUTPUT_BYTES_PER_INPUT_BYTE = 128;
+
   /** Consecutive batches for one attempt. Its task fills {@code forwardedBlocks}. */
   private record Work(
       PartitionAttempt attempt,
@@ -261,11 +264,13 @@ final class ReduceRunner {
   private @Nullable Work takeWork(PartitionAttempt attempt, long freeOutputBytes) {
     JobSandbox.Limit workLimit = null;
     List<BatchInput> inputs = new ArrayList<>();
+    long inputBytes = 0;
     for (long batch = attempt.getAppliedBatch() + 1;
         batch <= attempt.getCommittedBatch() + (isolatesBatches() ? 1 : MAX_PENDING_OUTPUTS);
         batch++) {
       if (batch > attempt.getCommittedBatch() + 1
-          && (inputs.size() + 1) * attempt.getMaxOutputBytes() > freeOutputBytes) {
+          && ((inputs.size() + 1) * attempt.getMaxOutputBytes() > freeOutputBytes
+              || inputBytes * OUTPUT_BYTES_PER_INPUT_BYTE > freeOutputBytes)) {
         break;
       }
       BatchInput input =
@@ -283,6 +288,7 @@ final class ReduceRunner {
       workLimit = limit;
       inbox.removeInput(attempt.partition, batch);
       inputs.add(input);
+      inputBytes += input.byteCount();
       attempt.recordInput(input.byteCount());
     }
     return workLimit == null

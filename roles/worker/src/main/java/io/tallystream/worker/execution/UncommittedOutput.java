@@ -4,6 +4,7 @@ import io.tallystream.api.data.ByteSlice;
 import io.tallystream.engine.ReduceResult;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.protocol.proto.ReduceSizes;
 import io.tallystream.protocol.proto.SchemaVersion;
 import java.util.Map;
 import java.util.SortedMap;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class UncommittedOutput {
   final long batch;
   final long retainedBytes;
+  final ReduceSizes sizes;
 
   /** When the commit or the lookup of rejected records is next sent. */
   long dueMillis = Long.MIN_VALUE;
@@ -34,6 +36,11 @@ final class UncommittedOutput {
     previousPlanHash = header.getPreviousPlanHash();
     this.result = result;
     retainedBytes = result.getRetainedBytes();
+    sizes =
+        ReduceSizes.newBuilder()
+            .setBatch(batch)
+            .setEmittedBytes(result.estimateEmittedBytes())
+            .build();
     missingRecords = new TreeMap<>(result.getRejectedRecordIndexes());
     if (missingRecords.isEmpty()) {
       setOutput(buildOutput());

@@ -15,6 +15,7 @@ import io.tallystream.protocol.proto.CheckpointRef;
 import io.tallystream.protocol.proto.CommitStatus;
 import io.tallystream.protocol.proto.LookupTablePage;
 import io.tallystream.protocol.proto.PartitionOutput;
+import io.tallystream.protocol.proto.ReduceSizes;
 import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.proto.TimelineUpdate;
 import io.tallystream.protocol.proto.WorkerReport;
@@ -69,6 +70,22 @@ class ExecutorCommitTest {
     cluster.commitStatus = CommitStatus.COMMIT_STATUS_DUPLICATE;
     cluster.simulator.runFor(10_000);
     assertThat(cluster.pollWorker(0).getAttempts(0).getCommittedBatch()).isEqualTo(3);
+  }
+
+  @Test
+  void reportsTheSizesOfTheLatestBatchFromFeatureLevel5() {
+    cluster.runBatch(1, Long.MAX_VALUE);
+    assertThat(cluster.pollWorker(0).getAttempts(0).hasReduceSizes()).isFalse();
+
+    cluster.getWorker(0).host.getEnvironment().getFeatureLevel().raiseLevel(5);
+    ReduceSizes newKeys = cluster.pollWorker(0).getAttempts(0).getReduceSizes();
+    cluster.runBatch(2, 1);
+    ReduceSizes overflows = cluster.pollWorker(0).getAttempts(0).getReduceSizes();
+
+    assertThat(newKeys.getBatch()).isEqualTo(1);
+    assertThat(newKeys.getEmittedBytes()).isZero();
+    assertThat(overflows.getBatch()).isEqualTo(2);
+    assertThat(overflows.getEmittedBytes()).isPositive();
   }
 
   @Test

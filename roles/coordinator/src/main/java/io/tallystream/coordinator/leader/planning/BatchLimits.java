@@ -36,7 +36,7 @@ record BatchLimits(long recordCount, long byteCount, long windowRecordCount) {
   private static final long HEAP_BYTES_PER_FORWARDED_RECORD = 1_024;
 
   /** Stands in while no worker has reported. */
-  private static final long MIN_HEAP_BYTES = 64 << 20;
+  static final long MIN_HEAP_BYTES = 64 << 20;
 
   static BatchLimits computeLimits(ClusterState state) {
     long configuredBytes = state.cluster.getSetting(CoordinatorSettings.MAX_BATCH_BYTES);

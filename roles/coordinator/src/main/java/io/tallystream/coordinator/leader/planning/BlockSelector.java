@@ -70,7 +70,7 @@ record BlockSelector(ClusterState state, Metadata metadata) {
     Optional<MapOutputLimits> outputLimits = MapOutputLimits.computeLimits(state);
     long recordBudget =
         Math.min(
-            maxRecordCount,
+            Math.min(maxRecordCount, new ReduceLimits(state, metadata).computeMaxRecordCount()),
             outputLimits.map(MapOutputLimits::getMaxBatchRecords).orElse(Long.MAX_VALUE));
     long weightedRecordBudget = StateMemoryPolicy.countFittingRecords(state, metadata);
     long keysPerRecord = StateMemoryPolicy.computeKeysPerRecord(state);
