@@ -6,7 +6,7 @@ A second cluster repeated the first one's keys. A clock that had been a day ahea
 **Cause.** The only check looked for events with a later timestamp than the cursor's, so every transaction needed a greater timestamp. A delivery without a cursor skipped it.
 
 **Fix.** A header of the cursor's message has each partition's end offset, and the offset and key of its last event (`PartitionMarks`). Each start and retry compares them with the topic, and each commit with the offsets that Kafka assigns.
-Timestamps are the clock's. A delivery without a cursor refuses a topic that has its keys, or another cluster's cursor. Release 0.4 ignores the header, and its cursors are still checked by timestamp.
+Timestamps are the clock's. A delivery without a cursor refuses a topic that has its keys, or another cluster's cursor. The header [waits for feature level 5](bug-additions-at-level-4.md), and earlier cursors are still checked by timestamp.
 
 Two clusters whose first deliveries start within the same second can still both pass that check.
 

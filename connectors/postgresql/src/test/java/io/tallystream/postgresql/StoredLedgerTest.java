@@ -127,12 +127,16 @@ class StoredLedgerTest {
         SELECT (SELECT count(*) FROM pg_proc WHERE pronamespace = 'tally'::regnamespace)
           + (SELECT count(*) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE relnamespace = 'tally'::regnamespace)
         """;
+    String definitionQuery =
+        "SELECT sum(hashtext(pg_get_functiondef(oid))) FROM pg_proc WHERE pronamespace = 'tally'::regnamespace AND prokind = 'f'";
     long releasedCount = runSql(database, objectQuery);
+    long releasedHash = runSql(database, definitionQuery);
     AtomicInteger featureLevel = new AtomicInteger(4);
     try (Sink sink =
         ServerExtension.createFactoryAtLevel(database, featureLevel::get).openSink(SPEC)) {
       compactThrough(sink, 2);
       assertThat(runSql(database, objectQuery)).isEqualTo(releasedCount);
+      assertThat(runSql(database, definitionQuery)).isEqualTo(releasedHash);
 
       featureLevel.set(5);
       ((QueryableSink) sink).setConfirmed(TOKEN, true);

@@ -76,6 +76,7 @@ public final class EventDelivery {
    */
   private boolean hasValidProperties;
 
+  private boolean hasLevel5;
   private long backoffMillis = MIN_BACKOFF_MILLIS;
 
   public EventDelivery(String name, Destination destination, EventFeed feed, SourceStore registry) {
@@ -179,6 +180,7 @@ public final class EventDelivery {
       }
       if (isFinished || System.nanoTime() - logNanos > LOG_INTERVAL.toNanos()) {
         logCursor(storedBatch);
+        refreshLevel();
         logNanos = System.nanoTime();
       }
       if (isFinished) {
@@ -202,6 +204,10 @@ public final class EventDelivery {
         page.rows().getRowCount(), Duration.ofNanos(System.nanoTime() - startNanos));
   }
 
+  private void refreshLevel() {
+    hasLevel5 = hasLevel5 || registry.hasLevel5();
+  }
+
   /** The update fails only if another process has just logged its own cursor. */
   private void logCursor(long batch) throws IOException {
     ByteString logged = registry.readValue(registryKey);
@@ -220,8 +226,9 @@ public final class EventDelivery {
    */
   private void retryTask(TopicTask task) throws IOException, InterruptedException {
     while (true) {
+      refreshLevel();
       try (EventTopic topic =
-          new EventTopic(destination, () -> backoffMillis = MIN_BACKOFF_MILLIS)) {
+          new EventTopic(destination, () -> hasLevel5, () -> backoffMillis = MIN_BACKOFF_MILLIS)) {
         hasValidProperties = true;
         task.runTask(topic);
         return;

@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -73,6 +74,7 @@ final class EventTopic implements AutoCloseable {
       Pattern.compile("([0-9]{1,18})/([0-9]{1,9})/(.+)/([0-9]{1,9})");
 
   private final EventDelivery.Destination destination;
+  private final BooleanSupplier hasLevel5;
   private final Runnable onCommit;
   private final TopicPartition cursorPartition;
   private final KafkaProducer<String, String> producer;
@@ -88,12 +90,17 @@ final class EventTopic implements AutoCloseable {
 
   private PartitionMarks marks = new PartitionMarks();
 
-  /** False after a reset, and without a cursor or with one of release 0.4. */
+  /** False after a reset, and without a cursor or with one of feature level 4. */
   private boolean hasMarks;
 
   private long endOffsetsDueNanos = System.nanoTime();
 
-  EventTopic(EventDelivery.Destination destination, Runnable onCommit) {
+  /** The greatest timestamp of a cursor that this object has recovered or written without marks. */
+  private long cursorTimestampMillis;
+
+  /** A cursor gets the header with the marks only if {@code hasLevel5}. */
+  EventTopic(EventDelivery.Destination destination, BooleanSupplier hasLevel5, Runnable onCommit) {
+    this.hasLevel5 = hasLevel5;
     this.destination = destination;
     this.onCommit = onCommit;
     markReader = new MarkReader(destination.topic(), this::createConsumer);
@@ -129,6 +136,7 @@ final class EventTopic implements AutoCloseable {
     }
     producer.initTransactions();
     cursorMessage = readCursorMessage();
+    cursorTimestampMillis = cursorMessage == null ? 0 : cursorMessage.timestamp();
     marks = findStoredMarks().orElseGet(PartitionMarks::new);
     hasMarks = findStoredMarks().isPresent();
     return Optional.ofNullable(cursorMessage).map(ConsumerRecord::value);
@@ -160,7 +168,7 @@ final class EventTopic implements AutoCloseable {
    */
   Optional<EventPosition> findLastEventAfterCursor()
       throws ExecutionException, InterruptedException {
-    // In release 0.4, only a greater timestamp marks a transaction as later than the cursor.
+    // At feature level 4, only a greater timestamp marks a transaction as later than the cursor.
     long minTimestampMillis =
         cursorMessage != null && findStoredMarks().isEmpty() ? cursorMessage.timestamp() + 1 : 0;
     NavigableSet<EventPosition> positions = new TreeSet<>(EventCursor.POSITION_ORDER);
@@ -210,6 +218,9 @@ final class EventTopic implements AutoCloseable {
       requireNoLoss(markReader.findReplacedPartition(earlierMarks).isEmpty());
       endOffsetsDueNanos = System.nanoTime() + END_OFFSETS_INTERVAL.toNanos();
     }
+    boolean storesMarks = hasLevel5.getAsBoolean();
+    // Null stands for the producer's clock.
+    Long timestampMillis = storesMarks ? null : advanceTimestamp();
     List<String> keys = new ArrayList<>();
     List<Future<RecordMetadata>> results = new ArrayList<>();
     producer.beginTransaction();
@@ -232,6 +243,7 @@ final class EventTopic implements AutoCloseable {
               new ProducerRecord<>(
                   destination.topic(),
                   (int) (partition % partitionCount),
+                  timestampMillis,
                   id,
                   line.toString(StandardCharsets.UTF_8).stripTrailing())));
     }
@@ -250,10 +262,13 @@ final class EventTopic implements AutoCloseable {
             mark -> mark.getValue().lastOffset() == marks.getMark(mark.getKey()).lastOffset());
     requireNoLoss(markReader.findReplacedPartition(earlierMarks).isEmpty());
     ProducerRecord<String, String> message =
-        new ProducerRecord<>(cursorPartition.topic(), 0, destination.transactionalId(), cursor);
-    message
-        .headers()
-        .add(PartitionMarks.HEADER_NAME, marks.formatText().getBytes(StandardCharsets.UTF_8));
+        new ProducerRecord<>(
+            cursorPartition.topic(), 0, timestampMillis, destination.transactionalId(), cursor);
+    if (storesMarks) {
+      message
+          .headers()
+          .add(PartitionMarks.HEADER_NAME, marks.formatText().getBytes(StandardCharsets.UTF_8));
+    }
     sendMessage(message);
     producer.commitTransaction();
     onCommit.run();
@@ -275,6 +290,12 @@ final class EventTopic implements AutoCloseable {
     producer.close(Duration.ZERO);
     admin.close(Duration.ZERO);
     markReader.close();
+  }
+
+  /** Without stored marks, a transaction's timestamp must exceed that of the previous cursor. */
+  private Long advanceTimestamp() {
+    cursorTimestampMillis = Math.max(cursorTimestampMillis + 1, System.currentTimeMillis());
+    return cursorTimestampMillis;
   }
 
   /** The next attempt reads the topic, and names the event. */
