@@ -17,12 +17,21 @@ Another independent, model-run test found that the first `find_changes` stayed a
 
 **Fix.** `SchemaUpdater` creates the functions and replaces the view only at feature level 5. **Test.** `StoredLedgerTest.addsNoObjectOrColumnBeforeTheUpgradeIsFinalized`; only the finder's script ran without the fix.
 
-## Open: a clock that passes through the lease again
+## A clock that passes through the lease again
 
-A former primary whose clock is set back answers for the 5 s in which the clock is within its last lease. Its tables and its clock are then exactly as they were during the lease, so no query can tell the two apart. No fix was built.
+A former primary whose clock was set back answered for the 5 s in which the clock was within its last lease. Its tables and its clock were then exactly as during the lease.
+
+**Fix.** `LeaseExpiryRecorder` keeps a statement running on the server, which outlasts its connection and sets an expired lease to `-infinity`. Release 0.4 stores that value too, so it works at every feature level.
 
 | Option | Why it was not built |
 |---|---|
 | Compare a monotonic clock | SQL has none. Reading `/proc/uptime` needs a superuser's right. |
 | Have a failing query record the expiry | Readers may be read-only, and none may have run. |
-| Also require a session that the server ends after 5 s of silence | It would cover a step after the expiry, but transaction poolers keep no session. |
+| Also require a session that the server ends after 5 s of silence | Queries would fail at each restart of a ledger node, which the lease now bridges. |
+
+**Test.** `FailoverTest.erasesAnExpiredLeaseAfterItsSinkIsClosed`. Only the finder's script, with a real clock step, ran without the fix, and failed.
+
+**Cost.** One more connection for each shard, with two small statements every 250 ms.
+
+**Open** (`known-bugs/stepped_clock_prolongs_postgresql_lease.py`). The server's sleeps and timeouts follow its wall clock, so a step before the lease has expired delays the erasure too.
+So does an abandoned transaction that has locked the shard's row. Behind a pooler the statement does not run, because its session state would reach other clients.

@@ -26,9 +26,11 @@ final class Confirmation {
   private final SinkSpec spec;
   private final ConnectionPool pool;
   private final PostgresOptions.Lease lease;
+  private final LeaseExpiryRecorder expiryRecorder;
   private long lastRenewalNanos = System.nanoTime();
 
-  Confirmation(SinkSpec spec, ConnectionPool pool, PostgresOptions.Lease lease) {
+  Confirmation(SinkSpec spec, ConnectionPool pool, PostgresOptions.Lease lease, LeaseExpiryRecorder expiryRecorder) {
+    this.expiryRecorder = expiryRecorder;
     this.spec = spec;
     this.pool = pool;
     this.lease = lease;
@@ -62,7 +64,7 @@ final class Confirmation {
 
   void setConfirmed(WriteToken token, boolean confirmed) throws IOException {
     lastRenewalNanos = System.nanoTime();
-    pool.runWrite(
+    long changedCount = pool.runWrite(
         session -> {
           ShardRow.readRow(session, spec, Lock.EXCLUSIVE).checkToken(token);
           session.executeUpdate(
@@ -71,6 +73,7 @@ final class Confirmation {
               spec.shardIndex());
           return extendLease(session, token);
         });
+    watchExpiry(changedCount);
   }
 
   void renewIfDue(WriteToken token) throws IOException {
@@ -79,8 +82,15 @@ final class Confirmation {
       lastRenewalNanos = System.nanoTime();
       // After a pause of this process, the first fences may be older than its replacement.
       if (elapsedMillis < lease.durationMillis()) {
-        pool.runWrite(session -> extendLease(session, token));
+        watchExpiry(pool.runWrite(session -> extendLease(session, token)));
       }
+    }
+  }
+
+  /** Without a wait for the former lease, its expiry protects no reader. */
+  private void watchExpiry(long extendedLeaseCount) {
+    if (extendedLeaseCount > 0 && lease.expiryWaitMillis() > 0) {
+      expiryRecorder.startIfEnded();
     }
   }
 

@@ -47,13 +47,14 @@ public final class PostgresSink implements QueryableSink {
   private final AuditLog audit;
   private final Compactor compactor;
   private final Scrubber scrubber;
+  private final LeaseExpiryRecorder expiryRecorder;
   private final Confirmation confirmation;
   private final SchemaUpdater schemaUpdater;
 
   /** Opens the schema. The caller closes {@code pool} and {@code tasks} after a failure. */
   private PostgresSink(
       SinkSpec spec,
-      DatabaseUrl url,
+      Database primary,
       PostgresOptions options,
       Metrics metrics,
       IntSupplier featureLevel,
@@ -61,6 +62,7 @@ public final class PostgresSink implements QueryableSink {
       ParallelTasks tasks,
       long damagedInstanceId)
       throws IOException {
+    DatabaseUrl url = primary.url();
     writeConnections = options.writeConnections();
     this.pool = pool;
     this.tasks = tasks;
@@ -78,7 +80,8 @@ public final class PostgresSink implements QueryableSink {
     reader = new ShardReader(spec, chunks, rejectColumns);
     compactor = new Compactor(spec, url.getSchemaName(), options, pool, tasks, metrics);
     scrubber = new Scrubber(spec, rejectColumns, pool);
-    confirmation = new Confirmation(spec, pool, options.lease());
+    expiryRecorder = new LeaseExpiryRecorder(primary, spec.shardIndex(), tasks);
+    confirmation = new Confirmation(spec, pool, options.lease(), expiryRecorder);
     schemaUpdater = new SchemaUpdater(schema, spec.schemas(), pool, featureLevel);
   }
 
@@ -101,7 +104,7 @@ public final class PostgresSink implements QueryableSink {
         PostgresSink sink =
             new PostgresSink(
                 spec,
-                database.url(),
+                primary.database(),
                 options,
                 metrics,
                 featureLevel,
@@ -252,6 +255,7 @@ public final class PostgresSink implements QueryableSink {
 
   @Override
   public void close() {
+    expiryRecorder.close();
     pool.close();
     tasks.close();
   }

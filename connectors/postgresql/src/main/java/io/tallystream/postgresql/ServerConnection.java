@@ -97,6 +97,10 @@ final class ServerConnection {
     }
   }
 
+  boolean isPooled() {
+    return !transactionSettings.isEmpty();
+  }
+
   Connection getConnection() {
     return connection;
   }

@@ -87,6 +87,28 @@ class FailoverTest {
   }
 
   @Test
+  void erasesAnExpiredLeaseAfterItsSinkIsClosed() throws Exception {
+    try (SinkDriver driver = openDriver(database)) {
+      driver.confirmSink();
+      waitUpToTimeout()
+          .until(
+              () -> {
+                driver.confirmSink();
+                return runSql(
+                        database,
+                        "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND classid = hashtext(current_schema())::oid AND objid = (-2)::oid")
+                    > 0;
+              });
+    }
+
+    waitUpToTimeout()
+        .until(
+            () ->
+                runSql(database, "SELECT count(*) FROM shards WHERE isfinite(lease_end_time)")
+                    == 0);
+  }
+
+  @Test
   void leaseExpiresInAnOpenTransactionUnlessThatHasOneSnapshot() throws Exception {
     try (SinkDriver driver = openDriver(database);
         Connection readCommitted = database.openConnection();
