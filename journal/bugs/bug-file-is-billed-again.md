@@ -21,5 +21,13 @@ Found by independent, model-run tests of the clients. Each case billed a file's 
   A new named file is refused as an excerpt if the filters' measured false positive rate makes a chance match less likely than 1 in 10,000.
 - **Tests.** `FileRegistrarTest.refusesAnUnnamedFileWhoseRowsHaveGainedIds` and `FileSummariesTest.refusesAnExcerptOrAHalfEditedCopyUnderANewName`. Two older tests expected such files to be billed, and now give `--billed-rows 0`.
 - **What remains.** The registry is bounded and the rows are not, so it cannot find every repeated row. It misses a named excerpt that is too small for what is left of its original's filter,
-  and a copy that keeps under about a quarter of the rows. A file with ids that is sent without `--assign-ids` is not compared.
+  and a copy that keeps under about a quarter of the rows.
 - **Cost.** `--assign-ids` needs a leader even if every record has an id. A named file takes two more passes.
+
+## Added ids without `--assign-ids`
+
+- **Fix.** Every send with a gateway's credential compares its records with the samples, if a leader answers at once. Corrections and records under assigned ids are left out, because exports rightly repeat a file's rows.
+- **Tests.** `regressions/file_with_added_ids_is_billed_again.py`, which failed without the fix, and `FileRegistrarTest.acceptsCorrectionsOfRegisteredRows`.
+- **Cost.** One read of the summaries for each send, and one more pass over the file if any is registered.
+- **What remains.** A site's credential cannot read the registry, and a file with ids must be accepted without a leader, so those sends are not compared.
+  A copy with few of the rows (`known-bugs/partial_copy_is_billed_again.py`) and a small excerpt can miss every sampled row. Finding them needs a stored hash of every row, which the registry in the coordinators' heap cannot hold.

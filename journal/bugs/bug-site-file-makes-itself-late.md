@@ -14,3 +14,7 @@ The site's clock decides only if no coordinator answers, with a margin of a year
 
 **Frequent invalid times.** An independent, model-run trial gave two of three rows of a stream of 900,000 a reset clock, and up to 896,700 valid rows became `late`. `EventTimeSorter`, which orders a file of several chunks, followed the invalid times.
 It now sorts such a row like an adjacent valid row of its stream. `EventTimeSorterTest.frequentInvalidTimesDoNotReorderValidRows` uses a new method, so only the finder's script ran without the fix, and failed.
+
+**A lowered `min_event_time`.** A site that reached no leader ignored the rows before the value of its `cluster.conf`, so an unordered backfill passed the check and valid rows became `late`.
+Without a leader, every row after 1970-01-01T00:00:00Z now counts, and the refusal names `--min-event-time`, which states the current value. `regressions/site_without_leader_makes_rows_late.py` failed without the fix.
+The cost: such a site needs that option for a file in which a reset clock disorders a stream.

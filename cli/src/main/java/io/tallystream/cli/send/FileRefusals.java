@@ -58,7 +58,7 @@ final class FileRefusals {
 
   static MalformedDataException createIdentifiedCopy() {
     return new MalformedDataException(
-        "its records with ids include rows that a registered file sent without ids, and would bill them again; remove those records, or give --billed-rows=0 if that file is reversed or they are new usage");
+        "its records with ids include rows that a registered file sent without ids, and would bill them again; remove those records, or give --assign-ids and --billed-rows=0 if that file is reversed or they are new usage");
   }
 
   static MalformedDataException createAddedIds(FileEntryOrBuilder entry) {

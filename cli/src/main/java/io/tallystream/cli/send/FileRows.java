@@ -1,5 +1,7 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.HashedSites;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
@@ -200,7 +202,10 @@ final class FileRows implements Closeable {
         });
   }
 
-  /** As {@link #visitCells}, for the records that have a complete id. */
+  /**
+   * As {@link #visitCells}, for the records that have a complete id. It omits corrections and ids
+   * that were assigned, under which exports rightly repeat the rows of a registered file.
+   */
   void visitIdentifiedCells(Predicate<long[]> visitor) throws IOException {
     int fieldCount = records.getSchema().getInitialFields().getFieldCount();
     long[] cells = new long[fieldCount + ID_SCHEMA.getFieldCount()];
@@ -208,7 +213,11 @@ final class FileRows implements Closeable {
     while (records.hasNextChunk()) {
       Chunk chunk = records.readChunk();
       for (Run run : chunk.runs()) {
-        int runLength = run.siteId() == RecordReader.NO_ID ? 0 : run.rowCount();
+        boolean hasWriterIds =
+            run.siteId() != RecordReader.NO_ID
+                && !CorrectionIds.isCorrectionStream(run.streamId())
+                && !HashedSites.isHashedSite(run.siteId(), run.streamId());
+        int runLength = hasWriterIds ? run.rowCount() : 0;
         for (int offset = 0; offset < runLength; offset++) {
           for (int field = 0; field < fieldCount; field++) {
             cells[field] = normalizeCell(chunk.records(), field, run.firstRow() + offset);

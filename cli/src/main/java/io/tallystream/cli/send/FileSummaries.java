@@ -118,6 +118,9 @@ final class FileSummaries {
   boolean hasRowsWithAddedIds() throws IOException {
     int idFieldCount = RecordReader.ID_FIELDS.size();
     LongSet absentHashes = collectSampledHashes();
+    if (absentHashes.isEmpty()) {
+      return false;
+    }
     rows.visitIdentifiedCells(
         cells -> {
           long[] maskedCells = cells.clone();

@@ -1,5 +1,6 @@
 package io.tallystream.cli.send;
 
+import java.util.Objects;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.cluster.admin.ClusterException;
@@ -48,12 +49,17 @@ record HoldPlan(
     String description,
     long minValidMillis,
     long minMillis) {
-  /** The cluster that a file goes to. {@code acceptedIdCounter} counts the ids that it has. */
+  /**
+   * The cluster that a file goes to. {@code acceptedIdCounter} counts the ids that it has.
+   *
+   * @param declaredMinMillis its current {@code min_event_time}, if the user has stated it
+   */
   record Target(
       ClusterConfig config,
       LoadedJob job,
       @Nullable Credential credential,
       Duration timeout,
+      Optional<Long> declaredMinMillis,
       ToLongFunction<List<Run>> acceptedIdCounter) {}
 
   /** A run with more text than this may be divided into several frames. */
@@ -61,6 +67,8 @@ record HoldPlan(
 
   /** Without the leader's time, only a row this far ahead of the site's clock counts as future. */
   private static final Duration MAX_CLOCK_ERROR = Duration.ofDays(366);
+
+  private static final Duration BOUNDS_TIMEOUT = Duration.ofSeconds(10);
 
   /**
    * Returns the hold that {@code spool} needs, if any. It changes nothing in the cluster.
@@ -88,9 +96,7 @@ record HoldPlan(
         isSite
             ? scanSiteFile(spool, configuredMinMillis, latenessMillis, target, httpClient)
             : scanWholeFile(spool, configuredMinMillis, Long.MAX_VALUE);
-    boolean isOneFrame =
-        order.runCount() <= 1 && spool.getStringByteCount() <= MAX_FRAME_STRING_BYTES;
-    if (isOneFrame) {
+    if (isOneFrame(spool, order)) {
       return Optional.empty();
     }
     if (isSite) {
@@ -144,17 +150,47 @@ record HoldPlan(
       return order;
     }
     Optional<EventTimeBounds> bounds = readEventTimeBounds(target, httpClient);
-    Optional<Long> currentMinMillis = bounds.map(EventTimeBounds::minEventTimeMillis);
-    long maxValidMillis =
-        bounds
-            .map(known -> TimeOptions.DEFAULTS.getMaxEventTimeMillis(known.currentTimeMillis()))
-            .orElse(System.currentTimeMillis() + MAX_CLOCK_ERROR.toMillis());
-    order = scanWholeFile(spool, currentMinMillis.orElse(configuredMinMillis), maxValidMillis);
-    if (currentMinMillis.isEmpty() && order.minMillis() == Long.MAX_VALUE) {
-      // Such a file can be billed only if min_event_time was lowered, or if this clock is wrong.
-      return scanWholeFile(spool, TimeOptions.DEFAULTS.minEventTimeMillis(), Long.MAX_VALUE);
+    if (bounds.isEmpty()) {
+      // An upgrade may have lowered min_event_time, so the value of cluster.conf excludes no row.
+      order = scanWithoutLeader(spool, target.declaredMinMillis().orElse(1L));
+      if (target.declaredMinMillis().isPresent()
+          || order.minMillis() >= configuredMinMillis
+          || order.streamDisorderMillis() <= latenessMillis
+          || isOneFrame(spool, order)) {
+        return order;
+      }
     }
-    return order;
+    EventTimeBounds known = bounds.orElseGet(() -> requireEventTimeBounds(target, httpClient));
+    // Before the first batch, no upgrade has changed the option.
+    return scanWholeFile(
+        spool,
+        Objects.requireNonNullElse(known.minEventTimeMillis(), configuredMinMillis),
+        TimeOptions.DEFAULTS.getMaxEventTimeMillis(known.currentTimeMillis()));
+  }
+
+  private static EventTimeOrder scanWithoutLeader(ChunkSpool spool, long minValidMillis)
+      throws IOException {
+    EventTimeOrder order =
+        scanWholeFile(spool, minValidMillis, System.currentTimeMillis() + MAX_CLOCK_ERROR.toMillis());
+    // A file without any valid time can be billed only if this clock is wrong.
+    return order.minMillis() == Long.MAX_VALUE
+        ? scanWholeFile(spool, minValidMillis, Long.MAX_VALUE)
+        : order;
+  }
+
+  /** Gives a slow leader {@link #BOUNDS_TIMEOUT} before the file is refused. */
+  private static EventTimeBounds requireEventTimeBounds(Target target, NodeHttpClient httpClient) {
+    List<EventTimeBounds> answers = new ArrayList<>();
+    if (!Polling.waitUntil(
+        BOUNDS_TIMEOUT, () -> readEventTimeBounds(target, httpClient).map(answers::add).isPresent())) {
+      throw new MalformedDataException(
+          "a stream's rows are out of time order, some precede the min_event_time of cluster.conf, and no leader answered whether an upgrade has lowered it; repeat the send once a coordinator's HTTP port is reachable, or give the job's current value with --min-event-time");
+    }
+    return answers.get(0);
+  }
+
+  private static boolean isOneFrame(ChunkSpool spool, EventTimeOrder order) {
+    return order.runCount() <= 1 && spool.getStringByteCount() <= MAX_FRAME_STRING_BYTES;
   }
 
   /**
@@ -200,7 +236,7 @@ record HoldPlan(
     }
   }
 
-  private static boolean isSiteCredential(@Nullable Credential credential) throws IOException {
+  static boolean isSiteCredential(@Nullable Credential credential) throws IOException {
     try {
       return credential != null && credential.getPrincipal().kind() == Principal.Kind.SITE;
     } catch (GeneralSecurityException invalid) {

@@ -1,5 +1,7 @@
 package io.tallystream.cli.send;
 
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.cli.common.DirectoryOption;
@@ -120,6 +122,13 @@ public final class SendCommand implements Callable<Integer> {
       names = "--complete",
       description = "State that a CSV file is complete although its last line has no line break.")
   private boolean isComplete;
+
+  @Option(
+      names = "--min-event-time",
+      paramLabel = "DATE",
+      description =
+          "State the job's current min_event_time, for a site that reaches no leader. With too late a date, older rows may be rejected as late.")
+  private @Nullable LocalDate minEventDate;
 
   @Option(names = "--check", description = "Check the file, and send nothing.")
   private boolean checkOnly;
@@ -319,10 +328,16 @@ public final class SendCommand implements Callable<Integer> {
             job,
             options.credential(),
             timeout,
+            Optional.ofNullable(minEventDate)
+                .map(date -> date.atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli()),
             runs -> acceptedIds.countAccepted(runs, Duration.ZERO).orElse(0));
     SourceStore registry = new SourceRegistryClient(config, httpClient, timeout);
     ReplacementNames names = new ReplacementNames(registry);
     IdStore ids = new ClusterIdStore(config, acceptedIds, timeout);
+    if (!assignIds && !HoldPlan.isSiteCredential(options.credential())) {
+      checkAddedIdsAtOnce(
+          path, new SourceRegistryClient(config, httpClient, Duration.ZERO), fileRows);
+    }
     if (replace) {
       checkReplaceable(spool, fileRows);
     } else if (sourceName != null && fileRows.getRowCount() > 0) {
@@ -388,6 +403,22 @@ public final class SendCommand implements Callable<Integer> {
               .map(count -> count + assignedIds.skippedCount() + originals.getOmittedCount())
               .findAny(),
           published);
+    }
+  }
+
+  /** A file with ids needs no leader, so it is compared with the registry only if one answers. */
+  private static void checkAddedIdsAtOnce(Path path, SourceStore registry, FileRows fileRows)
+      throws IOException {
+    boolean hasRegisteredRows;
+    try {
+      hasRegisteredRows =
+          new FileSummaries(registry, fileRows, RecordReader.NO_ID).hasRowsWithAddedIds();
+    } catch (ClusterException unanswered) {
+      return;
+    }
+    if (hasRegisteredRows) {
+      MalformedDataException refusal = FileRefusals.createIdentifiedCopy();
+      throw createRefusal(path, String.valueOf(refusal.getMessage()), refusal);
     }
   }
 

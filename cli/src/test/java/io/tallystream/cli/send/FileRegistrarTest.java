@@ -1,5 +1,6 @@
 package io.tallystream.cli.send;
 
+import io.tallystream.protocol.CorrectionIds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -183,6 +184,17 @@ class FileRegistrarTest {
     sender.assertRefusal("{\"value\":\"x\"}/" + row.formatted(1, "b"), null, "sent without ids");
     sender.sendFile(row.formatted(2, "c"), null);
     sender.assertBilled("a/b/c");
+  }
+
+  @Test
+  void acceptsCorrectionsOfRegisteredRows() {
+    sender.format = TextFormat.JSON_LINES;
+    sender.sendFile("{\"value\":\"a\"}", null);
+    sender.sendFile(
+        "{\"site_id\":1,\"stream_id\":%d,\"sequence\":0,\"value\":\"a\"}"
+            .formatted(CorrectionIds.toStreamId(1)),
+        null);
+    sender.assertBilled("a/a");
   }
 
   @Test

@@ -1,4 +1,4 @@
-"""A file is sent with `--assign-ids`. Its writer then adds ids to the same rows, and a send without that option bills them again.
+"""A file is sent with `--assign-ids`. Its writer then adds ids to the same rows, and a send without that option must not bill them again.
 
 --control also gives the second send `--assign-ids`."""
 from clients_support import UNNUMBERED_HEADER, format_unnumbered_rows, read_current_totals, send_text, start_small_cluster

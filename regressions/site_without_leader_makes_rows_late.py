@@ -1,6 +1,6 @@
-"""An upgrade has lowered min_event_time. A site that cannot reach the leader checks a file's time order with the value of its cluster.conf.
+"""An upgrade has lowered min_event_time. A site that cannot reach the leader must not check a file's time order with the value of its cluster.conf.
 
-It ignores the older rows, and sends the unordered file. Valid rows become `late` rejects. With --control, the site reaches the leader, and the file is refused."""
+It would ignore the older rows and send the unordered file, and valid rows would become `late` rejects. With --control, the site reaches the leader, and the file is refused."""
 from connectors_support import block_traffic, restore_traffic
 from harness import Cluster, IS_CONTROL, format_job_configuration, report_result, run_isolated, write_file
 from leads_support import parse_rows
