@@ -9,4 +9,5 @@ Found by an independent, model-run test of the operator's procedures.
 | A refusal advised a name that had been replaced. | It did not look for a successor. | It advises `--replace` with the current name. | The same |
 | Errors advised `archive resume` or `files finish-upgrade` without `--directory`. | The message does not know the directory. | The command line adds it. | `InvoiceIT` |
 
-Other errors still name commands such as `tally cluster status` without their options. A `ca.crt` that release 0.4.0 left without its key must be deleted by hand, since the key may be kept elsewhere.
+The command line now adds the directory to every quoted command of an error that takes one (`TallyCommandTest.addsTheDirectoryToAnAdvisedCommand`; the finder's script failed without the fix).
+It leaves out `tally restore` and its errors, whose directory is another cluster's. A `ca.crt` that release 0.4.0 left without its key must be deleted by hand, since the key may be kept elsewhere.

@@ -70,7 +70,7 @@ final class ClusterStopCommand implements Runnable {
             .toList();
     if (!unknown.isEmpty()) {
       throw new ClusterException(
-          "the nodes %s may still be running, because a query failed; see tally cluster status, and stop them on their hosts"
+          "the nodes %s may still be running, because a query failed; see 'tally cluster status', and stop them on their hosts"
               .formatted(unknown.stream().map(LocalClusterStatus.Node::name).toList()));
     }
   }

@@ -70,10 +70,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CommandLine.HelpCommand.class,
     })
 public final class TallyCommand {
-  /** The quoted commands of an error that lack only {@code --directory}. */
+  /** A quoted command in an error, unless the value of one of its options has quotes too. */
   private static final Pattern ADVISED_COMMAND =
-      Pattern.compile(
-          "'tally (archive resume|backup|cluster finalize-upgrade|files list|files finish-upgrade( --latest-event-time TIME)?)'");
+      Pattern.compile("(['`])tally ([^'`]*+)(?<!=)\\1");
 
   private TallyCommand() {}
 
@@ -148,14 +147,29 @@ public final class TallyCommand {
   /** Gives the advised commands in {@code description} the directory of the failed one. */
   private static String addDirectory(String description, CommandLine command) {
     Object directory = command.getParseResult().matchedOptionValue("--directory", null);
-    return directory == null
+    // The directory of a restore is that of the new cluster, and its advice concerns the former one.
+    return directory == null || command.getCommand() instanceof RestoreCommand
         ? description
         : ADVISED_COMMAND
             .matcher(description)
             .replaceAll(
                 match ->
                     Matcher.quoteReplacement(
-                        AlarmCommands.addDirectory(match.group(), directory.toString())));
+                        lacksDirectory(match.group(2), command)
+                            ? AlarmCommands.addDirectory(match.group(), directory.toString())
+                            : match.group()));
+  }
+
+  /** Returns whether {@code arguments} name a command that needs the directory of a cluster. */
+  private static boolean lacksDirectory(String arguments, CommandLine failedCommand) {
+    List<String> words = List.of(arguments.split(" ", -1));
+    CommandLine advised = failedCommand.getCommandSpec().root().commandLine();
+    for (String word : words) {
+      advised = advised.getSubcommands().getOrDefault(word, advised);
+    }
+    return advised.getCommandSpec().findOption("--directory") != null
+        && !(advised.getCommand() instanceof RestoreCommand)
+        && !words.contains("--directory");
   }
 
   private static String describeFailure(Exception failure) {

@@ -74,7 +74,7 @@ class PeriodTotalsIT {
                       "--job-option",
                       "closed_through=2062-11-15")
                   .errors())
-          .contains("only 'tally period close'");
+          .contains("only `tally period close --directory ");
       assertThat(
               runTally(
                       "job",

@@ -62,6 +62,13 @@ class TallyCommandTest {
   }
 
   @Test
+  void addsTheDirectoryToAnAdvisedCommand() throws IOException {
+    writeConfig();
+    assertThat(runCommand("credentials", "issue", "-d", directory, "--site", "1"))
+        .contains("`tally cluster init --directory %s`".formatted(directory));
+  }
+
+  @Test
   void refusesToStartEmptyNodesBesideRestoredHostData() throws IOException {
     writeConfig();
     Files.createDirectories(directory.resolve("hosts/127.0.0.1/data/worker-0"));

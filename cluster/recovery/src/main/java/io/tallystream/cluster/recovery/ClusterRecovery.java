@@ -129,7 +129,7 @@ public final class ClusterRecovery {
           return !results.isEmpty();
         })) {
       throw new ClusterException(
-          "the fork is not resolved after %d s; see tally cluster status, and repeat the command"
+          "the fork is not resolved after %d s; see 'tally cluster status', and repeat the command"
               .formatted(timeout.toSeconds()));
     }
     TimelineStatus status = results.get(0);

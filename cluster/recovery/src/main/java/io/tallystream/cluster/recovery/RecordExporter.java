@@ -174,7 +174,7 @@ public final class RecordExporter {
       throw new ClusterException(
           ("the coordinators' directories were restored or emptied: their log ends at published batch %1$d, but a ledger node's copy at %2$d."
                   + " If you will return the other nodes to the same backup, pass --after-batch %1$d."
-                  + " If you keep the ledger's totals, pass the batch of those totals, or start the cluster and run tally cluster resolve-fork, which needs no export")
+                  + " If you keep the ledger's totals, pass the batch of those totals, or start the cluster and run 'tally cluster resolve-fork', which needs no export")
               .formatted(coordinatorBatch, metadata.getIntentBatch()));
     }
   }

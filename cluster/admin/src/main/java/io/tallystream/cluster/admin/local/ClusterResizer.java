@@ -194,7 +194,7 @@ public final class ClusterResizer {
         cluster.getConfig(),
         "/v1/ledger-nodes/" + name,
         Map.of("removed", true),
-        name + " is still draining; keep its data directory, and see tally cluster status",
+        name + " is still draining; keep its data directory, and see 'tally cluster status'",
         () -> {
           if (!reported.getAndSet(true)) {
             onProgress.accept("Waiting until every shard is current on the other ledger nodes.");
@@ -222,7 +222,7 @@ public final class ClusterResizer {
         config,
         "/v1/workers/" + name,
         Map.of("removed", true, "accept_loss", acceptLoss),
-        name + " is still draining; keep its data directory, and see tally cluster status",
+        name + " is still draining; keep its data directory, and see 'tally cluster status'",
         () ->
             listWaitReasons(cluster.getStatus(), name).stream()
                 .filter(reportedReasons::add)

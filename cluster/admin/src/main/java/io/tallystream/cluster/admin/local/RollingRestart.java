@@ -96,14 +96,14 @@ public final class RollingRestart {
           return replicated.getAsBoolean();
         })) {
       throw new ClusterException(
-          "the cluster is not fully replicated after %d minutes; see tally cluster status"
+          "the cluster is not fully replicated after %d minutes; see 'tally cluster status'"
               .formatted(TIMEOUT.toMinutes()));
     }
   }
 
   private List<String> listWaitReasons() {
     List<String> reasons = new ArrayList<>();
-    reasons.add("Waiting until the cluster is fully replicated; see tally cluster status.");
+    reasons.add("Waiting until the cluster is fully replicated; see 'tally cluster status'.");
     for (JsonNode alarm : getLeaderStatus().path("alarm_details")) {
       reasons.add(
           "Alarm %s: %s".formatted(alarm.path("code").asText(), alarm.path("next_step").asText()));
