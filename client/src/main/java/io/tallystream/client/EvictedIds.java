@@ -30,27 +30,30 @@ final class EvictedIds {
   private Position queriedPosition = Position.END;
   private Position laterPosition = Position.END;
   private Position endPosition = Position.START;
+  private boolean queriedIdsMayBeReused;
+  private boolean laterIdsMayBeReused;
   private boolean incomplete;
   private boolean incompleteUnreported;
 
   EvictedIds(Stored stored) {
-    stored.ranges().forEach(this::addEarlierRange);
+    stored.ranges().forEach(range -> addEarlierRange(range, /* mayReuseIds= */ true));
     incomplete = stored.incomplete();
     incompleteUnreported = incomplete;
   }
 
   /** Adds ids that precede every entry of this process. */
-  void addEarlierRange(IdRange range) {
-    addRange(range, EARLIER_PROCESS, Position.START);
+  void addEarlierRange(IdRange range, boolean mayReuseIds) {
+    addRange(range, mayReuseIds, EARLIER_PROCESS, Position.START);
   }
 
   /** Adds ids of the entry between {@code start} and {@code end}. */
-  void addRange(IdRange range, Position start, Position end) {
+  void addRange(IdRange range, boolean mayReuseIds, Position start, Position end) {
     if (laterIds.isFull()) {
       markIncomplete();
       return;
     }
     laterIds.addRange(range);
+    laterIdsMayBeReused |= mayReuseIds;
     laterPosition = laterPosition.selectEarlier(start);
     endPosition = endPosition.selectLater(end);
   }
@@ -66,6 +69,11 @@ final class EvictedIds {
     boolean wasUnreported = incompleteUnreported;
     incompleteUnreported = false;
     return wasUnreported;
+  }
+
+  /** Returns whether the application may have chosen any of the ids. */
+  boolean mayReuseIds() {
+    return queriedIdsMayBeReused || laterIdsMayBeReused;
   }
 
   boolean isIncomplete() {
@@ -84,6 +92,8 @@ final class EvictedIds {
   /** Returns the ids for a new query. Call it only while no query awaits its answer. */
   List<IdRange> startQuery() {
     queriedIds = laterIds;
+    queriedIdsMayBeReused = laterIdsMayBeReused;
+    laterIdsMayBeReused = false;
     queriedPosition = laterPosition;
     laterIds = new IdRangeSet();
     laterPosition = Position.END;
@@ -95,6 +105,7 @@ final class EvictedIds {
     List<IdRange> lostRanges =
         missingRanges.stream().flatMap(range -> queriedIds.listOverlaps(range).stream()).toList();
     queriedIds = new IdRangeSet();
+    queriedIdsMayBeReused = false;
     queriedPosition = Position.END;
     return lostRanges;
   }

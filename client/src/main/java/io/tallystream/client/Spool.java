@@ -1,5 +1,7 @@
 package io.tallystream.client;
 
+import java.util.OptionalLong;
+import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.SpoolEntry.Cursor;
 import io.tallystream.client.SpoolLog.ReadEntry;
@@ -144,7 +146,13 @@ public final class Spool implements Closeable {
    */
   public boolean storeFrames(
       List<Frame> frames, @Nullable CursorUpdate cursor, FrameListener listener) {
-    long nowMillis = Math.max(1, environment.getWallClockMillis());
+    return storeFrames(frames, cursor, /* mayReuseIds= */ true, listener);
+  }
+
+  /** {@code mayReuseIds} is false if the client has assigned the ids. */
+  boolean storeFrames(
+      List<Frame> frames, @Nullable CursorUpdate cursor, boolean mayReuseIds, FrameListener listener) {
+    long nowMillis = SpoolEntry.encodeTime(environment.getWallClockMillis(), mayReuseIds);
     Cursor nextCursor =
         cursor == null ? Cursor.NONE : new Cursor(latestCursor.version() + 1, cursor.next());
     Write write = store.encodeWrite(new SpoolEntry(frames, nextCursor, nowMillis, ""));
@@ -332,13 +340,20 @@ public final class Spool implements Closeable {
     requestCycle();
   }
 
-  private void handleMissingIds(List<IdRange> missingRanges) {
+  private void handleMissingIds(List<IdRange> answeredRanges) {
+    List<IdRange> missingRanges =
+        answeredRanges.stream().filter(range -> !LossProbe.isProbe(range)).toList();
+    OptionalLong lossMarker =
+        answeredRanges.stream()
+            .filter(LossProbe::isProbe)
+            .mapToLong(LossProbe::getLossMarker)
+            .max();
     if (!missingRanges.isEmpty()) {
       LOG.warn(
           "The cluster lacks {} acknowledged records; the spool sends them again",
           missingRanges.stream().mapToLong(IdRange::count).sum());
     }
-    newAnswer = new SpoolRetention.Answer(client.getLearnedClusterId(), missingRanges);
+    newAnswer = new SpoolRetention.Answer(client.getLearnedClusterId(), missingRanges, lossMarker, client.getConnectionChangeCount() > 0);
     requestCycle();
   }
 

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * components of {@link SpoolState}. Bytes after it are ignored. Version 2 lacks the files' complete
  * offsets and the configured receivers. A state that ends before the cluster id has an empty one.
  * The acknowledging cluster's id and each file's retention follow; without them, nothing is
- * retained. The evicted ids and the least cursor version come last, and may be absent too.
+ * retained. The evicted ids, the least cursor version and the loss marker come last, and may be absent too.
  */
 final class SpoolCodec {
   private static final int FORMAT_VERSION = 3;
@@ -129,6 +129,9 @@ final class SpoolCodec {
     output.writeByte(state.evictedIds().incomplete() ? 1 : 0);
     output.writeVarLong(state.minCursorVersion());
     state.files().forEach(file -> writeRanges(file.refusedIds(), output));
+    if (state.lossMarker() != 0) {
+      output.writeVarLong(state.lossMarker());
+    }
     int length = output.getLength() - STATE_HEADER_BYTES;
     output.setInt(0, length);
     output.setInt(
@@ -193,7 +196,8 @@ final class SpoolCodec {
           clusterId,
           acknowledgingClusterId,
           evictedIds,
-          minCursorVersion);
+          minCursorVersion,
+          input.getRemaining() == 0 ? 0 : input.readVarLong());
     } catch (MalformedDataException truncated) {
       return null;
     }

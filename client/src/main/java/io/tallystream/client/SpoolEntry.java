@@ -6,7 +6,8 @@ import java.util.Optional;
 /**
  * One record of a spool's log. A crash keeps all of it or none.
  *
- * @param storedMillis the wall-clock time of the send call; 0 in an entry of format version 1
+ * @param storedMillis the wall-clock time of the send call; 0 in an entry of format version 1. Its
+ *     lowest bit is {@link #mayReuseIds}.
  * @param refusalReason the cluster's answer for an entry of the refused log; otherwise empty
  */
 record SpoolEntry(List<Frame> frames, Cursor cursor, long storedMillis, String refusalReason) {
@@ -25,6 +26,16 @@ record SpoolEntry(List<Frame> frames, Cursor cursor, long storedMillis, String r
     Cursor selectNewer(Cursor other) {
       return other.version > version ? other : this;
     }
+  }
+
+  /** Returns the {@link #storedMillis} of a send at {@code nowMillis}. */
+  static long encodeTime(long nowMillis, boolean mayReuseIds) {
+    return (Math.max(2, nowMillis) & ~1L) | (mayReuseIds ? 1 : 0);
+  }
+
+  /** Returns whether the application chose the ids, so that other records may have them too. */
+  boolean mayReuseIds() {
+    return (storedMillis & 1) != 0;
   }
 
   long getRecordCount() {

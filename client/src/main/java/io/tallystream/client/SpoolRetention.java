@@ -1,5 +1,7 @@
 package io.tallystream.client;
 
+import java.util.OptionalLong;
+import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.client.SpoolLog.LocatedEntry;
 import io.tallystream.client.SpoolLog.LogFile;
 import io.tallystream.client.SpoolLog.Position;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the acknowledged entries of a log until the cluster confirms their publication, and reads
  * the frames that it has lost. One query runs at a time. Calls block, and must not be concurrent.
+ *
+ * <p>A lost record is not reported missing if another one has its id. So the entries whose ids the
+ * application chose are all sent again when the cluster's loss marker changes.
  */
 final class SpoolRetention {
   /** Bounds the time for which a query's scan delays new writes. */
@@ -27,8 +32,14 @@ final class SpoolRetention {
   /** Bounds the state likewise, for all files together. */
   private static final int MAX_REFUSED_RANGE_COUNT = 1024;
 
-  /** The answer to the last query, from the cluster {@code clusterId}. */
-  record Answer(String clusterId, List<IdRange> missingRanges) {}
+  /**
+   * The answer to the last query, from the cluster {@code clusterId}.
+   *
+   * @param lossMarker present if the query had a {@link LossProbe}
+   * @param connectionChanged whether this process had answers on several connections
+   */
+  record Answer(
+      String clusterId, List<IdRange> missingRanges, OptionalLong lossMarker, boolean connectionChanged) {}
 
   private record Span(LogFile file, long startOffset, long endOffset) {}
 
@@ -45,6 +56,14 @@ final class SpoolRetention {
   /** Null unless resends are under way. */
   private @Nullable IdRangeSet missingIds;
 
+  /** Whether an earlier process may have received the acknowledgement of an unconfirmed entry. */
+  private final boolean hasEarlierEntries;
+
+  private long lossMarker;
+
+  /** Differs from {@link #lossMarker} until the resends for it are acknowledged. */
+  private long reportedLossMarker;
+
   private int inFlightCount;
   private boolean queryDue;
   private String clusterId;
@@ -53,13 +72,22 @@ final class SpoolRetention {
       SpoolLog log,
       long maxBytes,
       String clusterId,
+      long lossMarker,
       EvictedIds evictedIds,
       Consumer<String> lossListener) {
     this.log = log;
     this.evictedIds = evictedIds;
     this.lossListener = lossListener;
     this.clusterId = clusterId;
+    this.lossMarker = lossMarker;
+    reportedLossMarker = lossMarker;
+    hasEarlierEntries =
+        evictedIds.mayReuseIds() || log.listFiles().stream().anyMatch(LogFile::hasRetainedEntries);
     queryBytes = Math.min(MAX_QUERY_BYTES / 2, maxBytes / 4);
+  }
+
+  long getLossMarker() {
+    return lossMarker;
   }
 
   /** Returns the id of the cluster that acknowledged the retained entries, or the empty string. */
@@ -108,7 +136,7 @@ final class SpoolRetention {
     Position end = new Position(file.id, file.getEndOffset());
     visitRetainedEntries(
         file,
-        entry -> entry.frames().forEach(frame -> evictedIds.addRange(frame.getIds(), start, end)));
+        entry -> entry.frames().forEach(frame -> evictedIds.addRange(frame.getIds(), entry.mayReuseIds(), start, end)));
   }
 
   /** Copies the retained entries of a complete file to the end of the log, and releases them. */
@@ -149,6 +177,7 @@ final class SpoolRetention {
     }
     IdRangeSet ids = new IdRangeSet();
     ids.addRanges(evictedIds.startQuery());
+    boolean mayReuseIds = evictedIds.mayReuseIds();
     long scannedBytes = 0;
     for (LogFile file : log.listFiles()) {
       long offset = file.retainedOffset;
@@ -157,6 +186,7 @@ final class SpoolRetention {
         long endOffset = next == null ? file.getCompleteOffset() : next.location().getEndOffset();
         if (next != null) {
           listRetainedFrames(file, next).forEach(frame -> ids.addRange(frame.getIds()));
+          mayReuseIds |= next.entry().mayReuseIds();
         }
         scannedBytes += endOffset - offset;
         offset = endOffset;
@@ -167,21 +197,38 @@ final class SpoolRetention {
     }
     queryDue = scannedBytes < retainedBytes;
     if (ids.isEmpty()) {
-      applyAnswer(new Answer(clusterId, List.of()));
+      applyAnswer(new Answer(clusterId, List.of(), OptionalLong.empty(), /* connectionChanged= */ false));
     }
-    return ids.listRanges();
+    List<IdRange> ranges = new ArrayList<>(ids.listRanges());
+    if (mayReuseIds && !ranges.isEmpty()) {
+      ranges.add(LossProbe.createProbe(ranges.get(0).siteId()));
+    }
+    return ranges;
   }
 
   /** Entries with a missing id stay retained, so the next query also covers their resends. */
   void applyAnswer(Answer answer) {
     setClusterId(answer.clusterId());
+    reportedLossMarker = answer.lossMarker().orElse(lossMarker);
+    if (!hasEarlierEntries && !answer.connectionChanged()) {
+      // A loss ends the connection that acknowledged the records, so this one preceded them.
+      lossMarker = reportedLossMarker;
+    }
+    if (reportedLossMarker != lossMarker) {
+      if (evictedIds.mayReuseIds()) {
+        evictedIds.markIncomplete();
+      }
+      spans.clear();
+      log.listFiles()
+          .forEach(file -> spans.add(new Span(file, file.retainedOffset, file.getReadOffset())));
+    }
     List<IdRange> lostRanges = evictedIds.applyAnswer(answer.missingRanges());
     if (!lostRanges.isEmpty()) {
       lossListener.accept(
           "the cluster lacks %d acknowledged records that the spool deleted for space, first %s"
               .formatted(lostRanges.stream().mapToLong(IdRange::count).sum(), lostRanges.get(0)));
     }
-    if (answer.missingRanges().isEmpty()) {
+    if (answer.missingRanges().isEmpty() && reportedLossMarker == lossMarker) {
       spans.forEach(span -> releaseEntries(span.file(), span.endOffset()));
       spans.clear();
     } else {
@@ -203,9 +250,10 @@ final class SpoolRetention {
       LocatedEntry next = findEntry(span);
       if (next != null) {
         spans.addFirst(new Span(span.file(), next.location().getEndOffset(), span.endOffset()));
+        boolean resendsAll = reportedLossMarker != lossMarker && next.entry().mayReuseIds();
         List<Frame> frames =
             listRetainedFrames(span.file(), next).stream()
-                .filter(frame -> !ids.listOverlaps(frame.getIds()).isEmpty())
+                .filter(frame -> resendsAll || !ids.listOverlaps(frame.getIds()).isEmpty())
                 .toList();
         if (!frames.isEmpty()) {
           inFlightCount++;
@@ -217,6 +265,7 @@ final class SpoolRetention {
     }
     if (inFlightCount == 0) {
       missingIds = null;
+      lossMarker = reportedLossMarker;
     }
     return null;
   }

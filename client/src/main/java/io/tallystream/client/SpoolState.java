@@ -18,6 +18,7 @@ import java.util.List;
  * @param acknowledgingClusterId that of the cluster that acknowledged the retained entries, or
  *     empty
  * @param minCursorVersion a cursor of a lower version may be stale, because a later one was lost
+ * @param lossMarker the cluster's loss marker for which no resend is due; 0 before feature level 5
  */
 record SpoolState(
     long generation,
@@ -30,7 +31,8 @@ record SpoolState(
     String clusterId,
     String acknowledgingClusterId,
     EvictedIds.Stored evictedIds,
-    long minCursorVersion) {
+    long minCursorVersion,
+    long lossMarker) {
   static SpoolState createEmpty(Schema schema) {
     return new SpoolState(
         0,
@@ -43,6 +45,7 @@ record SpoolState(
         "",
         "",
         EvictedIds.Stored.NONE,
+        0,
         0);
   }
 

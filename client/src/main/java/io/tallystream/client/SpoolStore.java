@@ -188,7 +188,7 @@ final class SpoolStore implements Closeable {
       evictedIds = new EvictedIds(state.evictedIds());
       retention =
           new SpoolRetention(
-              mainLog, maxBytes, state.acknowledgingClusterId(), evictedIds, this::addLoss);
+              mainLog, maxBytes, state.acknowledgingClusterId(), state.lossMarker(), evictedIds, this::addLoss);
       if (recovered == null) {
         // The state precedes the refused log, which release 0.1 did not have.
         if (hadCursor
@@ -388,7 +388,7 @@ final class SpoolStore implements Closeable {
     request.refusals().forEach(refusal -> refusedAgain.add(refusal.source()));
     for (ReadEntry read : request.completions()) {
       if (!read.entry().refusalReason().isEmpty() && !refusedAgain.contains(read)) {
-        read.entry().frames().forEach(frame -> evictedIds.addEarlierRange(frame.getIds()));
+        read.entry().frames().forEach(frame -> evictedIds.addEarlierRange(frame.getIds(), read.entry().mayReuseIds()));
       }
     }
   }
@@ -620,7 +620,8 @@ final class SpoolStore implements Closeable {
             clusterId,
             retention.getClusterId(),
             evictedIds.toStored(),
-            minCursorVersion),
+            minCursorVersion,
+            retention.getLossMarker()),
         durable);
     savedLossCount = durable ? losses.size() : savedLossCount;
   }

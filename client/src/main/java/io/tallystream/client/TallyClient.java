@@ -188,7 +188,8 @@ public final class TallyClient implements AutoCloseable {
    */
   public CompletableFuture<@Nullable Void> sendRecords(NumberedBatch batch)
       throws InterruptedException {
-    return sendFrames(batch.frames());
+    return scheduleSend(
+        batch.frames(), null, send -> submitFrames(batch.frames(), null, /* mayReuseIds= */ false, send));
   }
 
   /**
@@ -240,14 +241,14 @@ public final class TallyClient implements AutoCloseable {
   /** Like {@code sendRecords}, for frames in the client's schema. The list must not change. */
   public CompletableFuture<@Nullable Void> sendFrames(List<Frame> frames)
       throws InterruptedException {
-    return scheduleSend(frames, null, send -> submitFrames(frames, null, send));
+    return scheduleSend(frames, null, send -> submitFrames(frames, null, /* mayReuseIds= */ true, send));
   }
 
   /** Like {@link #sendRecords(long, RecordBatch, CursorUpdate)}, for frames of any sites. */
   public CompletableFuture<@Nullable Void> sendFrames(List<Frame> frames, CursorUpdate cursor)
       throws InterruptedException {
     requireSpool();
-    return scheduleSend(frames, cursor, send -> submitFrames(frames, cursor, send));
+    return scheduleSend(frames, cursor, send -> submitFrames(frames, cursor, /* mayReuseIds= */ true, send));
   }
 
   /**
@@ -364,7 +365,7 @@ public final class TallyClient implements AutoCloseable {
       long siteId, List<Frame> frames, CursorUpdate cursor, PendingSend send) {
     synchronized (nextSequencesBySite) {
       long firstSequence = nextSequencesBySite.getOrDefault(siteId, 0L);
-      if (!submitFrames(numberFrames(siteId, frames), cursor, send)) {
+      if (!submitFrames(numberFrames(siteId, frames), cursor, /* mayReuseIds= */ false, send)) {
         // The failure's callbacks have run, and may have assigned further ids.
         nextSequencesBySite.replace(siteId, firstSequence + countRecords(frames), firstSequence);
       }
@@ -429,9 +430,9 @@ public final class TallyClient implements AutoCloseable {
 
   /** Returns false if the spool refuses the frames. */
   private boolean submitFrames(
-      List<Frame> frames, @Nullable CursorUpdate cursor, PendingSend send) {
+      List<Frame> frames, @Nullable CursorUpdate cursor, boolean mayReuseIds, PendingSend send) {
     if (spool != null) {
-      return spool.storeFrames(frames, cursor, send);
+      return spool.storeFrames(frames, cursor, mayReuseIds, send);
     }
     // PendingBytes has applied the bound on the sending thread.
     client.queueSend(frames, send);

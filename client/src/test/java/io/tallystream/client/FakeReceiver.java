@@ -1,5 +1,7 @@
 package io.tallystream.client;
 
+import java.util.ArrayList;
+import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
@@ -42,6 +44,7 @@ final class FakeReceiver {
   /** Those of the next answer. */
   volatile List<IdRange> missingRanges = List.of();
 
+  volatile long lossMarker;
   volatile long answerDelayMillis;
   volatile List<Endpoint> workers = List.of();
 
@@ -126,10 +129,17 @@ final class FakeReceiver {
               .getEventLoop()
               .schedule(answerDelayMillis, () -> connection.sendMessage(answer));
         } else if (request instanceof PublicationQuery query) {
-          queries.add(query);
+          queries.add(
+              new PublicationQuery(
+                  query.queryId(),
+                  query.ranges().stream().filter(range -> !LossProbe.isProbe(range)).toList()));
           if (answersQueries) {
+            List<IdRange> answeredRanges = new ArrayList<>(missingRanges);
+            query.ranges().stream()
+                .filter(LossProbe::isProbe)
+                .forEach(probe -> answeredRanges.add(LossProbe.createAnswer(probe, lossMarker)));
             connection.sendMessage(
-                SiteCodec.encodeMessage(new PublicationAnswer(query.queryId(), missingRanges)));
+                SiteCodec.encodeMessage(new PublicationAnswer(query.queryId(), answeredRanges)));
             missingRanges = List.of();
           }
         } else {

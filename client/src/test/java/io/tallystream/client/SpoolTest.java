@@ -47,6 +47,7 @@ class SpoolTest {
   private SimulatedHost worker;
   private Spool spool;
   private long maxSpoolBytes = MAX_BYTES;
+  private boolean mayReuseIds = true;
   private long nextSequence;
   private long storedItemCount;
 
@@ -552,6 +553,51 @@ class SpoolTest {
         .containsExactly(new IdRange(7, 42, 0, 20));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void resendsFramesWithChosenIdsOnceAfterEachLossOfTheCluster(boolean hasChosenIds) {
+    mayReuseIds = hasChosenIds;
+    acknowledgeWithoutPublication(3);
+    site.killProcess();
+    receiver.lossMarker = 5;
+    restartSite();
+    assertThat(awaitPublication()).isCompleted();
+    assertThat(listReceivedSequences()).isEqualTo(hasChosenIds ? List.of(0L, 1L, 2L) : List.of());
+
+    for (long lossMarker : List.of(5L, 9L)) {
+      receiver.answersQueries = false;
+      storeFrames(1);
+      assertThat(drainSpool()).isCompleted();
+      receiver.frames.clear();
+      site.killProcess();
+      receiver.lossMarker = lossMarker;
+      restartSite();
+      assertThat(awaitPublication()).isCompleted();
+      assertThat(listReceivedSequences())
+          .isEqualTo(hasChosenIds && lossMarker == 9 ? List.of(4L) : List.of());
+    }
+  }
+
+  @Test
+  void resendsNothingForALossBeforeItsFirstConnection() {
+    receiver.lossMarker = 5;
+    acknowledgeWithoutPublication(3);
+
+    assertThat(awaitPublication()).isCompleted();
+
+    assertThat(listReceivedSequences()).isEmpty();
+  }
+
+  @Test
+  void confirmsNoEvictedFrameWithChosenIdsAfterALoss() {
+    acknowledgeWithoutPublication(500);
+    site.killProcess();
+    receiver.lossMarker = 5;
+    restartSite();
+
+    assertThatThrownBy(awaitPublication()::join).hasMessageContaining("cannot be confirmed");
+  }
+
   @Test
   void resendsNothingToAnotherCluster() {
     acknowledgeWithoutPublication(20);
@@ -787,7 +833,7 @@ class SpoolTest {
       FrameListener listener = new FutureListener(stored);
       site.getEnvironment()
           .getEventLoop()
-          .execute(() -> spool.storeFrame(createFrame(sequence), listener));
+          .execute(() -> spool.storeFrames(List.of(createFrame(sequence)), null, mayReuseIds, listener));
     }
   }
 

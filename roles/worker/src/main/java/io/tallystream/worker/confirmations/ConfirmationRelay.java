@@ -1,5 +1,6 @@
 package io.tallystream.worker.confirmations;
 
+import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.protocol.proto.ConfirmationRequest;
 import io.tallystream.protocol.proto.ConfirmationStatus;
 import io.tallystream.protocol.proto.QueriedRange;
@@ -80,13 +81,14 @@ public final class ConfirmationRelay {
     }
     for (ConfirmationStatus.MissingRange missing : status.getMissingRangesList()) {
       RequestedRange requested = requestedRanges.get(missing.getRangeIndex());
+      IdRange range = requested.range();
       requested
           .answer()
           .missingRanges()
           .add(
-              requested
-                  .range()
-                  .withSequences(missing.getFirstSequence(), missing.getLastSequence()));
+              range.count() == 1 && LossProbe.isProbe(range)
+                  ? LossProbe.createAnswer(range, status.getLossMarker())
+                  : range.withSequences(missing.getFirstSequence(), missing.getLastSequence()));
     }
     Map<Site, PublicationAnswer> completedAnswers = new LinkedHashMap<>(answersBySite);
     answersBySite.clear();

@@ -1,5 +1,7 @@
 package io.tallystream.simulation.invariant;
 
+import io.tallystream.protocol.site.IdRange;
+import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.protocol.proto.ConfirmationRequest;
 import io.tallystream.protocol.proto.ConfirmationStatus;
 import io.tallystream.protocol.proto.QueriedRange;
@@ -54,7 +56,13 @@ final class SendersForgetOnlyPublishedRecords implements Invariant {
     List<QueriedRange> ranges =
         Objects.requireNonNull(rangesByRequestId.get(status.getRequestId()));
     for (int rangeIndex = 0; rangeIndex < ranges.size(); rangeIndex++) {
-      checkRange(ranges.get(rangeIndex), rangeIndex, status);
+      QueriedRange range = ranges.get(rangeIndex);
+      long count = range.getLastSequence() - range.getFirstSequence() + 1;
+      // The probe's id was never sent.
+      if (!LossProbe.createProbe(range.getSiteId())
+          .equals(new IdRange(range.getSiteId(), range.getStreamId(), range.getFirstSequence(), count))) {
+        checkRange(range, rangeIndex, status);
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tallystream.coordinator.leader.confirmations;
 
+import io.tallystream.api.data.KeyHash;
+import io.tallystream.protocol.proto.PossibleLoss;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.ids.IdSearch;
 import io.tallystream.protocol.proto.ConfirmationRequest;
@@ -111,9 +113,22 @@ public final class ConfirmationController {
           ConfirmationStatus.newBuilder().setRequestId(query.request.getId());
       if (query.missingRanges != null && query.awaitedBatch <= archivedBatch.getAsLong()) {
         status.setComplete(true).addAllMissingRanges(query.missingRanges);
+        if (metadata.getFormatVersion() >= 5) {
+ status.setLossMarker(computeLossMarker());
+}
       }
       poll.setConfirmation(status);
     }
+  }
+
+  /** A restore can repeat the number of a loss that was not archived, but not its time. */
+  private long computeLossMarker() {
+    PossibleLoss loss = metadata.getWorkerDisks().getLatestLoss();
+    long historyNumber = metadata.getTimeline().getResolution().getHistoryNumber();
+    return loss.getNumber() == 0 && historyNumber == 0
+        ? 0
+        : KeyHash.combineHash(
+            KeyHash.combineHash(loss.getDetectionTimeMillis(), loss.getNumber()), historyNumber);
   }
 
   private List<MissingRange> listAbsentRanges(ConfirmationRequest request) {

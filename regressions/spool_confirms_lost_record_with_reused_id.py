@@ -1,5 +1,5 @@
 """A spool sends 100 new records under ids that are published. No coordinator runs, and both workers that acknowledge them lose their disks.
-The publication query knows only ids, so `awaitPublication` returns. The records are in no total and no reject.
+The publication query finds their ids, so `awaitPublication` must not return before the spool has resent them. They would be in no total and no reject.
 
 --control keeps the disks, and the records become `sequence_conflict` rejects."""
 from clients_support import JavaClient, list_site_addresses, read_current_totals, start_small_cluster
