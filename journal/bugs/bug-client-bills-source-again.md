@@ -17,3 +17,14 @@ The spool's state has two more trailing fields, which 0.4.0 ignores.
 
 An independent, model-run test of this fix added one address to the receivers, and the spool forgot its cluster. It now does so only if all receivers are replaced (`regressions/spool_forgets_cluster_with_new_receiver.py`).
 The same test showed that a client of 0.4.0 drops the mark of a lost cursor if it opens the spool before the cursor is set. That stays: the mark would need a format that 0.4.0 refuses.
+
+## Why the loss of a whole machine stays open
+
+After that loss, the program passes the same site, path and empty cursor as on a first start, and the cluster may have records of that site in both cases. These options were compared, and none was built.
+
+| Option | Fault |
+|---|---|
+| Refuse a new spool with a cursor if its site has records | A second agent of a site, or its first after `tally send`, is plain use. A first start without a leader could send nothing. |
+| Derive the ids from the site and the spool's path | Two machines with equal paths share ids, and their equal records are dropped. |
+| Derive the ids from the first record | A source that has deleted its first records is still billed again, and two sources with an equal first record share ids. |
+| The program names its source, and the cluster registers the name | It would work, but only for changed programs, and sites' credentials would need the source registry. |

@@ -14,5 +14,5 @@
   When the marker changes, the spool resends all such unconfirmed entries once, and then stores the marker. The lowest bit of an entry's time says who chose its ids, so the entry's layout is unchanged.
 - **Not chosen.** Resending at each start and failover, as `send` does: a start after some days would turn billed records into `unverified_duplicate` rejects.
 - **Tests.** `SpoolTest.resendsFramesWithChosenIdsOnceAfterEachLossOfTheCluster` and two more cases, and `regressions/spool_confirms_lost_record_with_reused_id.py`, which failed without the fix.
-- **Cost.** Such a confirmation takes about one more batch. After a loss, the resends add duplicates or repeat conflicts. A worker of release 0.4 counts each probe in `site_missing_records_total`.
+- **Cost.** Such a confirmation takes about one more batch, and waits, with its worker's other queries, while a worker that may hold input is unreachable. After a loss, the resends add duplicates or repeat conflicts. A worker of release 0.4 counts each probe in `site_missing_records_total`.
 - **Limits.** That bit is arbitrary in the entries of a client of release 0.4. `remove-worker --accept-loss` does not change the marker.

@@ -71,8 +71,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     })
 public final class TallyCommand {
   /** A quoted command in an error, unless the value of one of its options has quotes too. */
-  private static final Pattern ADVISED_COMMAND =
-      Pattern.compile("(['`])tally ([^'`]*+)(?<!=)\\1");
+  private static final Pattern ADVISED_COMMAND = Pattern.compile("(['`])tally ([^'`]*+)(?<!=)\\1");
 
   private TallyCommand() {}
 
@@ -147,7 +146,8 @@ public final class TallyCommand {
   /** Gives the advised commands in {@code description} the directory of the failed one. */
   private static String addDirectory(String description, CommandLine command) {
     Object directory = command.getParseResult().matchedOptionValue("--directory", null);
-    // The directory of a restore is that of the new cluster, and its advice concerns the former one.
+    // The directory of a restore is that of the new cluster, and its advice concerns the former
+    // one.
     return directory == null || command.getCommand() instanceof RestoreCommand
         ? description
         : ADVISED_COMMAND

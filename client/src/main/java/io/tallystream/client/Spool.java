@@ -1,12 +1,11 @@
 package io.tallystream.client;
 
-import java.util.OptionalLong;
-import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.api.data.Schema;
 import io.tallystream.client.SpoolEntry.Cursor;
 import io.tallystream.client.SpoolLog.ReadEntry;
 import io.tallystream.client.SpoolStore.Write;
 import io.tallystream.protocol.site.IdRange;
+import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.TaskExecutor;
@@ -21,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -151,7 +151,10 @@ public final class Spool implements Closeable {
 
   /** {@code mayReuseIds} is false if the client has assigned the ids. */
   boolean storeFrames(
-      List<Frame> frames, @Nullable CursorUpdate cursor, boolean mayReuseIds, FrameListener listener) {
+      List<Frame> frames,
+      @Nullable CursorUpdate cursor,
+      boolean mayReuseIds,
+      FrameListener listener) {
     long nowMillis = SpoolEntry.encodeTime(environment.getWallClockMillis(), mayReuseIds);
     Cursor nextCursor =
         cursor == null ? Cursor.NONE : new Cursor(latestCursor.version() + 1, cursor.next());
@@ -353,7 +356,12 @@ public final class Spool implements Closeable {
           "The cluster lacks {} acknowledged records; the spool sends them again",
           missingRanges.stream().mapToLong(IdRange::count).sum());
     }
-    newAnswer = new SpoolRetention.Answer(client.getLearnedClusterId(), missingRanges, lossMarker, client.getConnectionChangeCount() > 0);
+    newAnswer =
+        new SpoolRetention.Answer(
+            client.getLearnedClusterId(),
+            missingRanges,
+            lossMarker,
+            client.getConnectionChangeCount() > 0);
     requestCycle();
   }
 

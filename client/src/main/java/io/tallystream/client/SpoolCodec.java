@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * components of {@link SpoolState}. Bytes after it are ignored. Version 2 lacks the files' complete
  * offsets and the configured receivers. A state that ends before the cluster id has an empty one.
  * The acknowledging cluster's id and each file's retention follow; without them, nothing is
- * retained. The evicted ids, the least cursor version and the loss marker come last, and may be absent too.
+ * retained. The evicted ids, the least cursor version and the loss marker come last, and may be
+ * absent too.
  */
 final class SpoolCodec {
   private static final int FORMAT_VERSION = 3;

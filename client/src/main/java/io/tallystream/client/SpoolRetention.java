@@ -1,17 +1,17 @@
 package io.tallystream.client;
 
-import java.util.OptionalLong;
-import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.client.SpoolLog.LocatedEntry;
 import io.tallystream.client.SpoolLog.LogFile;
 import io.tallystream.client.SpoolLog.Position;
 import io.tallystream.client.SpoolLog.ReadEntry;
 import io.tallystream.protocol.site.IdRange;
+import io.tallystream.protocol.site.LossProbe;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,10 @@ final class SpoolRetention {
    * @param connectionChanged whether this process had answers on several connections
    */
   record Answer(
-      String clusterId, List<IdRange> missingRanges, OptionalLong lossMarker, boolean connectionChanged) {}
+      String clusterId,
+      List<IdRange> missingRanges,
+      OptionalLong lossMarker,
+      boolean connectionChanged) {}
 
   private record Span(LogFile file, long startOffset, long endOffset) {}
 
@@ -136,7 +139,11 @@ final class SpoolRetention {
     Position end = new Position(file.id, file.getEndOffset());
     visitRetainedEntries(
         file,
-        entry -> entry.frames().forEach(frame -> evictedIds.addRange(frame.getIds(), entry.mayReuseIds(), start, end)));
+        entry ->
+            entry
+                .frames()
+                .forEach(
+                    frame -> evictedIds.addRange(frame.getIds(), entry.mayReuseIds(), start, end)));
   }
 
   /** Copies the retained entries of a complete file to the end of the log, and releases them. */
@@ -197,7 +204,8 @@ final class SpoolRetention {
     }
     queryDue = scannedBytes < retainedBytes;
     if (ids.isEmpty()) {
-      applyAnswer(new Answer(clusterId, List.of(), OptionalLong.empty(), /* connectionChanged= */ false));
+      applyAnswer(
+          new Answer(clusterId, List.of(), OptionalLong.empty(), /* connectionChanged= */ false));
     }
     List<IdRange> ranges = new ArrayList<>(ids.listRanges());
     if (mayReuseIds && !ranges.isEmpty()) {

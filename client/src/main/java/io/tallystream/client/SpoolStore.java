@@ -188,7 +188,12 @@ final class SpoolStore implements Closeable {
       evictedIds = new EvictedIds(state.evictedIds());
       retention =
           new SpoolRetention(
-              mainLog, maxBytes, state.acknowledgingClusterId(), state.lossMarker(), evictedIds, this::addLoss);
+              mainLog,
+              maxBytes,
+              state.acknowledgingClusterId(),
+              state.lossMarker(),
+              evictedIds,
+              this::addLoss);
       if (recovered == null) {
         // The state precedes the refused log, which release 0.1 did not have.
         if (hadCursor
@@ -388,7 +393,10 @@ final class SpoolStore implements Closeable {
     request.refusals().forEach(refusal -> refusedAgain.add(refusal.source()));
     for (ReadEntry read : request.completions()) {
       if (!read.entry().refusalReason().isEmpty() && !refusedAgain.contains(read)) {
-        read.entry().frames().forEach(frame -> evictedIds.addEarlierRange(frame.getIds(), read.entry().mayReuseIds()));
+        read.entry()
+            .frames()
+            .forEach(
+                frame -> evictedIds.addEarlierRange(frame.getIds(), read.entry().mayReuseIds()));
       }
     }
   }

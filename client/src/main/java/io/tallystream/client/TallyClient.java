@@ -189,7 +189,9 @@ public final class TallyClient implements AutoCloseable {
   public CompletableFuture<@Nullable Void> sendRecords(NumberedBatch batch)
       throws InterruptedException {
     return scheduleSend(
-        batch.frames(), null, send -> submitFrames(batch.frames(), null, /* mayReuseIds= */ false, send));
+        batch.frames(),
+        null,
+        send -> submitFrames(batch.frames(), null, /* mayReuseIds= */ false, send));
   }
 
   /**
@@ -241,14 +243,16 @@ public final class TallyClient implements AutoCloseable {
   /** Like {@code sendRecords}, for frames in the client's schema. The list must not change. */
   public CompletableFuture<@Nullable Void> sendFrames(List<Frame> frames)
       throws InterruptedException {
-    return scheduleSend(frames, null, send -> submitFrames(frames, null, /* mayReuseIds= */ true, send));
+    return scheduleSend(
+        frames, null, send -> submitFrames(frames, null, /* mayReuseIds= */ true, send));
   }
 
   /** Like {@link #sendRecords(long, RecordBatch, CursorUpdate)}, for frames of any sites. */
   public CompletableFuture<@Nullable Void> sendFrames(List<Frame> frames, CursorUpdate cursor)
       throws InterruptedException {
     requireSpool();
-    return scheduleSend(frames, cursor, send -> submitFrames(frames, cursor, /* mayReuseIds= */ true, send));
+    return scheduleSend(
+        frames, cursor, send -> submitFrames(frames, cursor, /* mayReuseIds= */ true, send));
   }
 
   /**

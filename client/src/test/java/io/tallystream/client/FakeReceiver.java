@@ -1,11 +1,10 @@
 package io.tallystream.client;
 
-import java.util.ArrayList;
-import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.site.IdRange;
+import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.Acknowledgement;
@@ -25,6 +24,7 @@ import io.tallystream.runtime.process.ProcessEnvironment;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -833,7 +833,8 @@ class SpoolTest {
       FrameListener listener = new FutureListener(stored);
       site.getEnvironment()
           .getEventLoop()
-          .execute(() -> spool.storeFrames(List.of(createFrame(sequence)), null, mayReuseIds, listener));
+          .execute(
+              () -> spool.storeFrames(List.of(createFrame(sequence)), null, mayReuseIds, listener));
     }
   }
 

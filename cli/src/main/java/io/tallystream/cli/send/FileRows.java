@@ -1,7 +1,5 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.protocol.CorrectionIds;
-import io.tallystream.protocol.HashedSites;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.Columns;
@@ -14,6 +12,8 @@ import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RecordReader.Chunk;
 import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.formats.RowDigest;
+import io.tallystream.protocol.CorrectionIds;
+import io.tallystream.protocol.HashedSites;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.FileVersion;
 import io.tallystream.protocol.proto.IgnoredColumns;

@@ -1,6 +1,5 @@
 package io.tallystream.cli.send;
 
-import java.util.Objects;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.job.TimeOptions;
 import io.tallystream.cluster.admin.ClusterException;
@@ -29,6 +28,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -171,7 +171,8 @@ record HoldPlan(
   private static EventTimeOrder scanWithoutLeader(ChunkSpool spool, long minValidMillis)
       throws IOException {
     EventTimeOrder order =
-        scanWholeFile(spool, minValidMillis, System.currentTimeMillis() + MAX_CLOCK_ERROR.toMillis());
+        scanWholeFile(
+            spool, minValidMillis, System.currentTimeMillis() + MAX_CLOCK_ERROR.toMillis());
     // A file without any valid time can be billed only if this clock is wrong.
     return order.minMillis() == Long.MAX_VALUE
         ? scanWholeFile(spool, minValidMillis, Long.MAX_VALUE)
@@ -182,7 +183,8 @@ record HoldPlan(
   private static EventTimeBounds requireEventTimeBounds(Target target, NodeHttpClient httpClient) {
     List<EventTimeBounds> answers = new ArrayList<>();
     if (!Polling.waitUntil(
-        BOUNDS_TIMEOUT, () -> readEventTimeBounds(target, httpClient).map(answers::add).isPresent())) {
+        BOUNDS_TIMEOUT,
+        () -> readEventTimeBounds(target, httpClient).map(answers::add).isPresent())) {
       throw new MalformedDataException(
           "a stream's rows are out of time order, some precede the min_event_time of cluster.conf, and no leader answered whether an upgrade has lowered it; repeat the send once a coordinator's HTTP port is reachable, or give the job's current value with --min-event-time");
     }

@@ -1,7 +1,5 @@
 package io.tallystream.cli.send;
 
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.api.data.Schema;
 import io.tallystream.cli.common.DirectoryOption;
@@ -31,6 +29,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;

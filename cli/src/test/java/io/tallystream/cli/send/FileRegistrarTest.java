@@ -1,6 +1,5 @@
 package io.tallystream.cli.send;
 
-import io.tallystream.protocol.CorrectionIds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.formats.TextFormat;
+import io.tallystream.protocol.CorrectionIds;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -29,7 +29,11 @@ final class Confirmation {
   private final LeaseExpiryRecorder expiryRecorder;
   private long lastRenewalNanos = System.nanoTime();
 
-  Confirmation(SinkSpec spec, ConnectionPool pool, PostgresOptions.Lease lease, LeaseExpiryRecorder expiryRecorder) {
+  Confirmation(
+      SinkSpec spec,
+      ConnectionPool pool,
+      PostgresOptions.Lease lease,
+      LeaseExpiryRecorder expiryRecorder) {
     this.expiryRecorder = expiryRecorder;
     this.spec = spec;
     this.pool = pool;
@@ -64,15 +68,16 @@ final class Confirmation {
 
   void setConfirmed(WriteToken token, boolean confirmed) throws IOException {
     lastRenewalNanos = System.nanoTime();
-    long changedCount = pool.runWrite(
-        session -> {
-          ShardRow.readRow(session, spec, Lock.EXCLUSIVE).checkToken(token);
-          session.executeUpdate(
-              "UPDATE shards SET confirmed_instance_id = CASE WHEN ? THEN get_instance_id() END WHERE shard = ?",
-              confirmed,
-              spec.shardIndex());
-          return extendLease(session, token);
-        });
+    long changedCount =
+        pool.runWrite(
+            session -> {
+              ShardRow.readRow(session, spec, Lock.EXCLUSIVE).checkToken(token);
+              session.executeUpdate(
+                  "UPDATE shards SET confirmed_instance_id = CASE WHEN ? THEN get_instance_id() END WHERE shard = ?",
+                  confirmed,
+                  spec.shardIndex());
+              return extendLease(session, token);
+            });
     watchExpiry(changedCount);
   }
 

@@ -1,12 +1,12 @@
 package io.tallystream.worker.confirmations;
 
-import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.protocol.proto.ConfirmationRequest;
 import io.tallystream.protocol.proto.ConfirmationStatus;
 import io.tallystream.protocol.proto.QueriedRange;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.protocol.site.IdRange;
+import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.PublicationAnswer;
 import io.tallystream.protocol.site.SiteMessage.PublicationQuery;

@@ -1,10 +1,10 @@
 package io.tallystream.simulation.invariant;
 
-import io.tallystream.protocol.site.IdRange;
-import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.protocol.proto.ConfirmationRequest;
 import io.tallystream.protocol.proto.ConfirmationStatus;
 import io.tallystream.protocol.proto.QueriedRange;
+import io.tallystream.protocol.site.IdRange;
+import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.model.BatchHistory;
 import io.tallystream.simulation.runtime.MessageFaults.Message;
@@ -60,7 +60,9 @@ final class SendersForgetOnlyPublishedRecords implements Invariant {
       long count = range.getLastSequence() - range.getFirstSequence() + 1;
       // The probe's id was never sent.
       if (!LossProbe.createProbe(range.getSiteId())
-          .equals(new IdRange(range.getSiteId(), range.getStreamId(), range.getFirstSequence(), count))) {
+          .equals(
+              new IdRange(
+                  range.getSiteId(), range.getStreamId(), range.getFirstSequence(), count))) {
         checkRange(range, rangeIndex, status);
       }
     }

@@ -1,12 +1,12 @@
 package io.tallystream.coordinator.leader.confirmations;
 
 import io.tallystream.api.data.KeyHash;
-import io.tallystream.protocol.proto.PossibleLoss;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.ids.IdSearch;
 import io.tallystream.protocol.proto.ConfirmationRequest;
 import io.tallystream.protocol.proto.ConfirmationStatus;
 import io.tallystream.protocol.proto.ConfirmationStatus.MissingRange;
+import io.tallystream.protocol.proto.PossibleLoss;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.runtime.TaskExecutor;
@@ -114,8 +114,8 @@ public final class ConfirmationController {
       if (query.missingRanges != null && query.awaitedBatch <= archivedBatch.getAsLong()) {
         status.setComplete(true).addAllMissingRanges(query.missingRanges);
         if (metadata.getFormatVersion() >= 5) {
- status.setLossMarker(computeLossMarker());
-}
+          status.setLossMarker(computeLossMarker());
+        }
       }
       poll.setConfirmation(status);
     }
