@@ -2,18 +2,21 @@
 
 **Found by** an independent, model-run test of the core.
 
-**How it showed.** With heaps of 192 MiB, a partition of about 90 MB ended its worker, and then each worker that took it over. Input stopped too.
+**How it showed.** With heaps of 192 MiB, a partition of 90 MB or more ended its worker, and then each worker that took it over. Input stopped too.
 
-**Cause.** Workers spill whole partitions, and a checkpoint needs the image beside the state. Nothing limited one partition.
+**Cause.** Heap dumps showed a checkpoint's whole image in the heap while the state was loaded beside it. Loading a checkpoint also read its whole image first. Nothing limited one partition.
 
-**Open.** The attempt below, commit `1684aa20`, was reverted; its classes and tests are only in that commit. It failed `StateMemoryTest` in all 24 cases, and still in 4 with a least limit of 4 MiB:
-after a restart of the leader or the workers, no further batch was cut. It also failed `regressions/partition_exceeds_ledger_heap.py`, and [stopped a windowed backlog](bug-window-backlog-stops-at-partition-limit.md).
-The bug's expected-to-fail tests: `known-bugs/partition_exhausts_worker_heaps.py`.
+**Fix.** A state of over 40% of the heap is spilled before its image is read, and is not loaded while a large image is in transit. Its image is taken only at a published batch; otherwise two such partitions could wait for each other. A checkpoint is loaded chunk by chunk.
+From feature level 5, the leader plans no input while a partition takes 60% of its worker's heap, and raises `partition_too_large`. Before that, it plans only the records that still fit at the latest batch's growth per record.
+While a large partition is loaded or replayed, it plans at most 4,096. Commands and evictions are still planned. Larger heaps end the alarm.
 
-**Attempt.** From feature level 5, the leader plans no input while a partition takes 40% of its worker's heap, or all that the worker keeps in memory, and raises `partition_too_large`.
-Before that, it plans only the records that still fit at the latest batch's growth per record. While a large partition is loaded or replayed, as after a restart, it plans at most 4,096. Commands and evictions are still planned. Larger heaps end the alarm.
+**Failed attempt.** Commit `1684aa20` had only the limit, at 40% to leave room for the image, and was reverted. It stopped partitions that the workers could bill (`regressions/partition_exceeds_ledger_heap.py`) and [a windowed backlog](bug-window-backlog-stops-at-partition-limit.md).
 
-**Its tests.** `LeaderReduceLimitsTest.defersInputWithAnAlarmUntilTheHeapHoldsThePartition` and `plansOnlyTheRecordsThatAGrowingPartitionCanHold`; without the fix, all input was planned.
-`regressions/large_partition_defers_billing.py` also raises the heaps. With ten times its input, billing paused again at the larger heaps, and no worker exited.
+**Tests.** `regressions/large_partition_defers_billing.py` replaces the original script, which lost all three workers without the fix, and which expected 240 MB of state in a heap of 192 MiB. It expects the alarm, raises the heaps, and expects every record.
+`LeaderReduceLimitsTest` covers the limit, and two cases of `ExecutorCommitTest` cover the image; they were run only with this fix.
+No worker exited with heaps of 160 MiB and a checkpoint every second, or with heaps of 400 MiB and a restart of each worker and the leader at the limit.
 
-**Its cost.** Billing stops at a partition that the heap might just have held. During a failover of large partitions, later batches are not mapped ahead. A [sudden rise](bug-sudden-expansion.md) of the state per record can still pass the limit.
+**Cost.** Such a partition pauses for each checkpoint. Billing stops at a partition whose image is small, and which the heap might still have held. During a failover of large partitions, later batches are not mapped ahead.
+
+**Still open.** A job with windows has no limit. The bootstrap of a ledger shard and the isolated run of a poison record still hold a whole image. A failover can load a large partition beside other resident states.
+A [sudden rise](bug-sudden-expansion.md) of the state per record can pass the limit. These follow from reading the code, and have no test.

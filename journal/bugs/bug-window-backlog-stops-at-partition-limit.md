@@ -6,6 +6,6 @@
 
 **Cause, from reading.** The unplanned input holds the watermark, so no window closes and the state never shrinks.
 
-**Fix.** The limit was [reverted](bug-partition-exhausts-worker-heaps.md). Without it, both backlogs were billed, and one of the two runs lost a worker to its heap. A later limit must still plan the blocks that hold the watermark.
+**Fix.** The [limit](bug-partition-exhausts-worker-heaps.md) no longer applies to a job with windows. The backlog was then billed in full. Such a job's partition can still exhaust a heap, as one run without the limit did.
 
-**Test.** None now. The trial's script is `known-bugs/window_backlog_stops_at_partition_limit.py` in commit `42b3f7c6`.
+**Test.** `LeaderReduceLimitsTest.plansInputForALargePartitionOfAJobWithWindows`. The trial's script is `known-bugs/window_backlog_stops_at_partition_limit.py` in commit `42b3f7c6`.

@@ -79,8 +79,66 @@ class LeaderReduceLimitsTest {
     assertThat(planBlocks(40, 1 << 16)).isEqualTo(20 << 16);
   }
 
+  @Test
+  void plansNoInputWhileAPartitionAtItsLimitIsLoaded() {
+    reportSizes(ReduceSizes.newBuilder(), 615 << 20);
+    cluster.waitForAlarm("partition_too_large");
+    changeProgress(
+        progress -> progress.setReduceSizes(ReduceSizes.getDefaultInstance()).setLoading(true));
+
+    cluster.writeBlock(10);
+    cluster.simulator.runFor(3_000);
+
+    assertThat(cluster.getMetadata().getPlans().countRecords(1, Long.MAX_VALUE)).isZero();
+  }
+
+  @Test
+  void plansOnlyTheRecordsThatAGrowingPartitionCanHold() {
+    reportSizes(ReduceSizes.newBuilder().setBatch(1).setStateGrowthBytes(10 << 10), 605 << 20);
+    cluster.setStalled(true);
+
+    planBlocks(40, 1_000);
+    cluster.simulator.runFor(3_000);
+
+    assertThat(cluster.getMetadata().getPlans().countRecords(1, Long.MAX_VALUE)).isEqualTo(10_000);
+  }
+
+  @Test
+  void defersInputWithAnAlarmUntilTheHeapHoldsThePartition() {
+    reportSizes(ReduceSizes.newBuilder(), 615 << 20);
+    cluster.writeBlock(10);
+
+    assertThat(cluster.waitForAlarm("partition_too_large").cause())
+        .contains("takes 615 MiB", "allows 614 MiB");
+    cluster.simulator.runFor(10_000);
+    assertThat(cluster.getMetadata().getPlans().countRecords(1, Long.MAX_VALUE)).isZero();
+
+    for (FakeWorker worker : cluster.workers) {
+      worker.reportChange = worker.reportChange.andThen(report -> report.setMaxHeapBytes(2L << 30));
+    }
+    cluster.waitUntil(
+        "the plan of the deferred block",
+        () -> cluster.getMetadata().getPlans().countRecords(1, Long.MAX_VALUE) == 10);
+    cluster.waitUntil(
+        "the end of the alarm", () -> !cluster.listAlarmCodes().contains("partition_too_large"));
+  }
+
+  @Test
+  void plansInputForALargePartitionOfAJobWithWindows() {
+    reportSizes(ReduceSizes.newBuilder(), 700 << 20);
+    for (FakeWorker worker : cluster.workers) {
+      worker.reportChange = worker.reportChange.andThen(report -> report.setMaxWindowsPerRow(1));
+    }
+
+    assertThat(planBlocks(1, 10)).isEqualTo(10);
+  }
+
   private void reportSizes(ReduceSizes.Builder sizes) {
     changeProgress(progress -> progress.setReduceSizes(sizes));
+  }
+
+  private void reportSizes(ReduceSizes.Builder sizes, long stateBytes) {
+    changeProgress(progress -> progress.setReduceSizes(sizes).setStateBytes(stateBytes));
   }
 
   private void changeProgress(UnaryOperator<AttemptProgress.Builder> change) {

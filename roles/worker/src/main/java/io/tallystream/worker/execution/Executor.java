@@ -282,8 +282,8 @@ public final class Executor {
     ledgerWriter.sendWrites();
     stageExchange.sendMessages();
     stateFetcher.sendRequests();
-    reduceRunner.startTasks();
     reduceRunner.storeCheckpoints(publishedBatch);
+    reduceRunner.startTasks(publishedBatch);
     List<RecordLookup> lookups = rejectFetcher.takeDueLookups(context.getMonotonicMillis());
     if (!lookups.isEmpty()) {
       reportSender.accept(lookups);

@@ -22,6 +22,10 @@ final class ImageSender {
     this.context = context;
   }
 
+  long getRetainedBytes() {
+    return retainedBytes;
+  }
+
   /** The first chunk has no rows, so a refusal costs little. */
   void offerImage(String node, CheckpointImage image) {
     if (retainedBytes < context.environment().getMaxHeapBytes() / HEAP_DIVISOR) {

@@ -13,6 +13,8 @@ import io.tallystream.worker.execution.PartitionAttempt.Task;
 import io.tallystream.worker.execution.ShuffleInbox.BatchInput;
 import io.tallystream.worker.spill.StateCache;
 import io.tallystream.worker.storage.WorkerStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,6 +22,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +97,7 @@ final class ReduceRunner {
   }
 
   /** Starts the next task of every idle attempt that has one. */
-  void startTasks() {
+  void startTasks(long publishedBatch) {
     long seedCount = 0;
     long loadCount = 0;
     long imageCount = 0;
@@ -113,12 +116,16 @@ final class ReduceRunner {
         imageBytes <= context.environment().getMaxHeapBytes() / IMAGE_HEAP_DIVISOR
             ? maxLoadCount
             : 0;
+    long sentImageBytes =
+        Math.max(context.storage().getOfferedCheckpointBytes(), imageSender.getRetainedBytes());
     List<Work> group = new ArrayList<>();
     long groupBytes = 0;
     for (PartitionAttempt attempt : listAttemptsByUrgency()) {
-      if (!attempt.isIdle() || !attempt.getState().canStartUse()) {
+      if (!attempt.isIdle() || !attempt.getState().canStartUse(sentImageBytes)) {
         continue;
       }
+      boolean needsImage =
+          attempt.canStartTask(Task.CHECKPOINT) && attempt.checkpoints.needsImage();
       if (attempt.canStartTask(Task.LOAD) && !attempt.spec.hasStateSource()) {
         if (!attempt.spec.hasCheckpoint() || loadCount++ < maxLoadCount) {
           loadState(attempt);
@@ -136,14 +143,13 @@ final class ReduceRunner {
                       context.environment().getFeatureLevel().getActiveLevel()),
               attempt::setBootstrapChunks);
         }
-      } else if (attempt.canStartTask(Task.CHECKPOINT)
-          && attempt.checkpoints.needsImage()
-          && imageCount++ < maxImageCount) {
-        submitTask(
-            attempt,
-            Task.CHECKPOINT,
-            attempt.checkpoints.createImageTask(context, attempt),
-            attempt.checkpoints::setImage);
+      } else if (needsImage && attempt.getState().isLarge()) {
+        // Its state is not loaded beside the image, which therefore must not await a publication.
+        if (attempt.getAppliedBatch() <= getConfirmedBatch(attempt, publishedBatch)) {
+          startImage(attempt);
+        }
+      } else if (needsImage && imageCount++ < maxImageCount) {
+        startImage(attempt);
       } else if (attempt.canStartTask(Task.REDUCE)) {
         Work work = takeWork(attempt, freeOutputBytes);
         if (work == null) {
@@ -184,8 +190,20 @@ final class ReduceRunner {
   void storeCheckpoints(long publishedBatch) {
     for (PartitionAttempt attempt : attempts.getAttempts()) {
       attempt.checkpoints.storeIfConfirmed(
-          context, imageSender, Math.min(publishedBatch, attempt.getCommittedBatch()));
+          context, imageSender, getConfirmedBatch(attempt, publishedBatch));
     }
+  }
+
+  private static long getConfirmedBatch(PartitionAttempt attempt, long publishedBatch) {
+    return Math.min(publishedBatch, attempt.getCommittedBatch());
+  }
+
+  private void startImage(PartitionAttempt attempt) {
+    submitTask(
+        attempt,
+        Task.CHECKPOINT,
+        attempt.checkpoints.createImageTask(context, attempt),
+        attempt.checkpoints::setImage);
   }
 
   private void loadState(PartitionAttempt attempt) {
@@ -201,7 +219,7 @@ final class ReduceRunner {
         attempt,
         Task.LOAD,
         () -> {
-          attempt.getState().storeState(context.job().readCheckpoint(reader.readAll()));
+          attempt.getState().storeState(readCheckpoint(reader));
           return attempt;
         },
         loaded -> {
@@ -210,6 +228,15 @@ final class ReduceRunner {
               .getMetric("checkpoints_loaded_total", "Attempts that started from a checkpoint.")
               .increment();
         });
+  }
+
+  /** Holds one chunk at a time, since the whole image may not fit beside the state. */
+  private PartitionState readCheckpoint(WorkerStorage.Reader reader) throws IOException {
+    try {
+      return context.job().readCheckpoint(reader.readLazily());
+    } catch (UncheckedIOException unreadable) {
+      throw Objects.requireNonNull(unreadable.getCause());
+    }
   }
 
   private static List<BootstrapRequest> createBootstrap(
@@ -346,13 +373,16 @@ final class ReduceRunner {
         work.addForwardedBlocks(
             input.header(), state.replayBatch(input.header(), input.shuffleBlocks()));
       } else {
+        long previousStateBytes = state.getRetainedBytes();
         ReduceResult result =
             work.attempt().spec.getSendsChangelog()
                 ? state.applyBatchWithChanges(
                     input.header(), input.shuffleBlocks(), work.minOmittedRowCount())
                 : state.applyBatch(input.header(), input.shuffleBlocks());
         work.addForwardedBlocks(input.header(), result.getForwardedBlocks());
-        outputs.add(new UncommittedOutput(input.header(), result));
+        outputs.add(
+            new UncommittedOutput(
+                input.header(), result, state.getRetainedBytes() - previousStateBytes));
       }
     }
     return outputs;

@@ -30,7 +30,7 @@ final class UncommittedOutput {
   private final Map<Integer, ByteSlice> recordsByRange = new TreeMap<>();
   private @Nullable PartitionOutput output;
 
-  UncommittedOutput(BatchHeader header, ReduceResult result) {
+  UncommittedOutput(BatchHeader header, ReduceResult result, long stateGrowthBytes) {
     batch = header.getBatch();
     planHash = header.getPlanHash();
     previousPlanHash = header.getPreviousPlanHash();
@@ -40,6 +40,7 @@ final class UncommittedOutput {
         ReduceSizes.newBuilder()
             .setBatch(batch)
             .setEmittedBytes(result.estimateEmittedBytes())
+            .setStateGrowthBytes(Math.max(0, stateGrowthBytes))
             .build();
     missingRecords = new TreeMap<>(result.getRejectedRecordIndexes());
     if (missingRecords.isEmpty()) {

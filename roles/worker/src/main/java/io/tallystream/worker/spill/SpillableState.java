@@ -44,9 +44,19 @@ public final class SpillableState {
     return spilled;
   }
 
-  /** Returns whether the heap has room for a task that uses the state. */
-  public boolean canStartUse() {
-    return !spilled || cache.canStartLoad(retainedBytes);
+  /** Returns whether the state may not fit in the heap beside its own image. */
+  public boolean isLarge() {
+    return retainedBytes > cache.getLargeStateBytes();
+  }
+
+  /**
+   * Returns whether the heap has room for a task that uses the state, beside images of {@code
+   * sentImageBytes} in transit.
+   */
+  public boolean canStartUse(long sentImageBytes) {
+    boolean fitsBesideImages =
+        sentImageBytes == 0 || retainedBytes + sentImageBytes <= 2 * cache.getLargeStateBytes();
+    return !spilled || (fitsBesideImages && cache.canStartLoad(retainedBytes));
   }
 
   public void startUse() {
@@ -112,8 +122,16 @@ public final class SpillableState {
         : job.readCheckpoint(new LazyList<>(chunks, SpillFile.Chunk::readBytes));
   }
 
-  /** Returns the chunks of the state's image, without loading a spilled state. Blocks. */
+  /**
+   * Returns the chunks of the state's image, without loading a spilled state. A large state is
+   * spilled first. Blocks.
+   */
   public List<ByteSlice> readImage() {
+    if (resident != null && isLarge()) {
+      spilled = true;
+      spillState(resident);
+      releaseResidentState();
+    }
     return resident != null
         ? resident.writeCheckpoint()
         : chunks.stream().map(SpillFile.Chunk::readBytes).toList();

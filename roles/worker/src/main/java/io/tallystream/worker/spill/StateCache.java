@@ -107,6 +107,10 @@ public final class StateCache {
     return previousBytes + byteCount <= limitBytes;
   }
 
+  long getLargeStateBytes() {
+    return StateMemoryLimit.computeLargeStateBytes(environment.getMaxHeapBytes());
+  }
+
   private long getMaxLoadingBytes() {
     return environment.getMaxHeapBytes() / LOAD_HEAP_DIVISOR;
   }

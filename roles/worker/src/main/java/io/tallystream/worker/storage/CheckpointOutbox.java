@@ -52,6 +52,10 @@ final class CheckpointOutbox {
     holders.stream().distinct().forEach(holder -> sendOffer(holder, offer));
   }
 
+  long getRetainedBytes() {
+    return retainedBytes;
+  }
+
   /** Returns the offered image that {@code holder} fetches, or null. */
   @Nullable CheckpointImage accessImage(String holder, CheckpointRef checkpoint) {
     Offer offer = offers.get(checkpoint);

@@ -136,6 +136,11 @@ public final class StorageService implements WorkerStorage {
   }
 
   @Override
+  public long getOfferedCheckpointBytes() {
+    return outbox.getRetainedBytes();
+  }
+
+  @Override
   public boolean isReplicating(CheckpointRef checkpoint) {
     return outbox.isReplicating(checkpoint);
   }

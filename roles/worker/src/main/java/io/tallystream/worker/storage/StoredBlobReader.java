@@ -3,7 +3,9 @@ package io.tallystream.worker.storage;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.worker.blob.BlobStore;
 import io.tallystream.worker.blob.StoredBlob;
+import io.tallystream.worker.spill.LazyList;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +43,26 @@ final class StoredBlobReader implements WorkerStorage.Reader {
   public List<ByteSlice> readAll() throws IOException {
     List<ByteSlice> payloads = new ArrayList<>(sources.size());
     for (Source source : sources) {
-      ByteSlice cached = source.cachedPayload();
-      payloads.add(cached != null ? cached : store.readPayload(source.record()));
+      payloads.add(readPayload(source));
     }
     return payloads;
+  }
+
+  @Override
+  public List<ByteSlice> readLazily() {
+    return new LazyList<>(
+        sources,
+        source -> {
+          try {
+            return readPayload(source);
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          }
+        });
+  }
+
+  private ByteSlice readPayload(Source source) throws IOException {
+    ByteSlice cached = source.cachedPayload();
+    return cached != null ? cached : store.readPayload(source.record());
   }
 }

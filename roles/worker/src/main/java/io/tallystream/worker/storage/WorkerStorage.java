@@ -18,6 +18,14 @@ public interface WorkerStorage {
      * @throws IOException if one is absent, deleted or damaged; a damaged one leaves the inventory
      */
     List<ByteSlice> readAll() throws IOException;
+
+    /**
+     * Like {@link #readAll}, but each access may read its element and throw {@link
+     * java.io.UncheckedIOException}.
+     */
+    default List<ByteSlice> readLazily() throws IOException {
+      return readAll();
+    }
   }
 
   Reader createBlockReader(BlockInterval blocks);
@@ -32,6 +40,9 @@ public interface WorkerStorage {
 
   /** Returns whether a responsive holder has yet to store a new {@code checkpoint}. */
   boolean isReplicating(CheckpointRef checkpoint);
+
+  /** Returns the heap that the new checkpoints take until their holders have stored them. */
+  long getOfferedCheckpointBytes();
 
   /** Starts to carry out {@code commands} and returns the inventory with the requested runs. */
   StorageInventory applyCommands(StorageCommands commands);

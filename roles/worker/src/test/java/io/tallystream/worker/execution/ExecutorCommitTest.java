@@ -4,6 +4,8 @@ import static io.tallystream.worker.execution.ExecutorCluster.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.engine.JobCompiler;
+import io.tallystream.engine.PartitionState;
 import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
@@ -138,6 +140,38 @@ class ExecutorCommitTest {
   }
 
   @Test
+  void spillsALargeStateForItsImageOnceItsBatchIsPublished() {
+    TestExecutor worker = assignStateOf500Mebibytes();
+    cluster.runBatch(1, 5);
+    requestCheckpoint();
+    cluster.runBatch(2, 5);
+    assertThat(cluster.pollWorker(0).getAttempts(0).getAppliedBatch()).isEqualTo(1);
+    assertThat(worker.getMetric("state_spills_total")).isZero();
+
+    publishBatch(1);
+
+    assertThat(worker.getMetric("state_spills_total")).isPositive();
+    assertThat(listCheckpoints(3)).extracting(CheckpointRef::getBatch).containsExactly(1L);
+    assertThat(cluster.listTotals(2)).hasSize(KEY_COUNT).containsOnly(10L);
+  }
+
+  @Test
+  void loadsNoLargeStateBesideALargeImageInTransit() {
+    TestExecutor worker = assignStateOf500Mebibytes();
+    cluster.runBatch(1, 5);
+    worker.storageOverrides.replaceMethod("getOfferedCheckpointBytes", arguments -> 500L << 20);
+    requestCheckpoint();
+    publishBatch(1);
+    cluster.runBatch(2, 5);
+    assertThat(cluster.pollWorker(0).getAttempts(0).getAppliedBatch()).isEqualTo(1);
+
+    worker.storageOverrides.restoreMethod("getOfferedCheckpointBytes");
+    publishBatch(1);
+
+    assertThat(cluster.listTotals(2)).hasSize(KEY_COUNT).containsOnly(10L);
+  }
+
+  @Test
   void continuesFromLatestCheckpointAndReplaysWithoutOutput() {
     for (long batch = 1; batch <= 2; batch++) {
       cluster.runBatch(batch, 5);
@@ -239,6 +273,22 @@ class ExecutorCommitTest {
         .handleRequest(request, responder.wrapObject(HttpResponder.class, null));
     cluster.simulator.runUntil("a response", 1_000, () -> !responses.isEmpty());
     return responses.get(0);
+  }
+
+  /** Returns the state's worker, which has a heap of 1 GiB. */
+  private TestExecutor assignStateOf500Mebibytes() {
+    TestExecutor worker = cluster.getWorker(0);
+    worker.host.setMaxHeapBytes(1 << 30);
+    CallOverrides stateOverrides = new CallOverrides();
+    stateOverrides.replaceMethod("getRetainedBytes", arguments -> 500L << 20);
+    worker.jobOverrides.replaceMethod(
+        "createState",
+        arguments ->
+            stateOverrides.wrapObject(
+                PartitionState.class,
+                JobCompiler.compileJob(ExecutorCluster.JOB, 2).createState(0)));
+    cluster.assignAttempt(0, cluster.createSpec(0));
+    return worker;
   }
 
   private void requestCheckpoint() {

@@ -1,5 +1,6 @@
 package io.tallystream.coordinator.leader.planning;
 
+import io.tallystream.coordinator.leader.scheduling.PartitionSizeLimit;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.state.WorkerView;
 import io.tallystream.coordinator.metadata.Metadata;
@@ -29,12 +30,12 @@ record ReduceLimits(ClusterState state, Metadata metadata) {
   /** The unpublished records at which planning waits for a partition's measurement. */
   private static final long MAX_UNMEASURED_RECORD_COUNT = 4_096;
 
+  /** Planning waits for the measurement of a state from one part in this many of its limit. */
+  private static final int LARGE_STATE_DIVISOR = 4;
+
   private static final int MIN_FEATURE_LEVEL = 5;
 
-  /**
-   * Returns the records at which the next batch ends. It has one block unless this is 0, which it
-   * is only while records are unpublished.
-   */
+  /** Returns the records at which the next batch ends. It has one block unless this is 0. */
   long computeMaxRecordCount() {
     if (metadata.getFormatVersion() < MIN_FEATURE_LEVEL) {
       return Long.MAX_VALUE;
@@ -45,7 +46,7 @@ record ReduceLimits(ClusterState state, Metadata metadata) {
             .map(WorkerView::getReport)
             .toList();
     return reports.stream()
-        .mapToLong(this::limitByWorkerHeap)
+        .mapToLong(report -> Math.min(limitByWorkerHeap(report), limitByPartitionSize(report)))
         .reduce(
             Math.min(limitByUnmeasuredPartitions(reports), limitByLedgerHeap(reports)), Math::min);
   }
@@ -86,17 +87,38 @@ record ReduceLimits(ClusterState state, Metadata metadata) {
   /** A partition has no measurement after idle time, and while it is loaded or replayed. */
   private long limitByUnmeasuredPartitions(List<WorkerReport> reports) {
     BitSet measuredPartitions = new BitSet();
+    BitSet loadedPartitions = new BitSet();
     boolean emitsRows = false;
+    long limitBytes = Long.MAX_VALUE;
     for (WorkerReport report : reports) {
+      if (report.getAttemptsCount() > 0) {
+        limitBytes = Math.min(limitBytes, PartitionSizeLimit.computeLimitBytes(report));
+      }
       for (AttemptProgress progress : report.getAttemptsList()) {
         emitsRows |= progress.getReduceSizes().getEmitsRows();
         // A worker that has yet to learn the feature level sends no measurement to wait for.
         if (!progress.hasReduceSizes() || countMeasuredRecords(progress) > 0) {
           measuredPartitions.set(progress.getPartition());
         }
+        if (!progress.getLoading()) {
+          loadedPartitions.set(progress.getPartition());
+        }
       }
     }
-    return emitsRows && measuredPartitions.cardinality() < state.cluster.partitionCount()
+    boolean awaitsMeasurement = false;
+    for (int partition = measuredPartitions.nextClearBit(0);
+        partition < state.cluster.partitionCount();
+        partition = measuredPartitions.nextClearBit(partition + 1)) {
+      long stateBytes = state.stateSizes.getStateBytes(partition);
+      if (stateBytes >= limitBytes && !loadedPartitions.get(partition)) {
+        return 0;
+      }
+      awaitsMeasurement |=
+          emitsRows
+              || !state.stateSizes.hasAllSizes()
+              || stateBytes >= limitBytes / LARGE_STATE_DIVISOR;
+    }
+    return awaitsMeasurement
         ? subtractUnpublishedRecords(MAX_UNMEASURED_RECORD_COUNT)
         : Long.MAX_VALUE;
   }
@@ -113,6 +135,29 @@ record ReduceLimits(ClusterState state, Metadata metadata) {
         .reduce(
             divideBytes(heapBytes / EMITTED_HEAP_DIVISOR, sumEmittedBytesPerRecord(report)),
             Math::min);
+  }
+
+  /** Returns how many more records may be planned until a growing state reaches its limit. */
+  private long limitByPartitionSize(WorkerReport report) {
+    long maxCount = Long.MAX_VALUE;
+    for (AttemptProgress progress : report.getAttemptsList()) {
+      if (PartitionSizeLimit.isAtLimit(progress, report)) {
+        return 0;
+      }
+      long measuredCount = countMeasuredRecords(progress);
+      if (measuredCount > 0) {
+        long fittingCount =
+            divideBytes(
+                PartitionSizeLimit.computeLimitBytes(report) - progress.getStateBytes(),
+                (double) progress.getReduceSizes().getStateGrowthBytes() / (double) measuredCount);
+        long unappliedCount =
+            metadata
+                .getPlans()
+                .countRecords(progress.getAppliedBatch(), metadata.getPlannedBatch());
+        maxCount = Math.min(maxCount, Math.max(0, fittingCount - unappliedCount));
+      }
+    }
+    return maxCount;
   }
 
   private long subtractUnpublishedRecords(long recordCount) {

@@ -6,12 +6,16 @@ import io.tallystream.coordinator.leader.state.Command.Shortage;
 import io.tallystream.protocol.AlarmType;
 import java.util.List;
 
-/** Raises the alarms of {@link StateMemoryPolicy}. */
+/** Raises the alarms of {@link StateMemoryPolicy} and {@link PartitionSizeLimit}. */
 public final class MemoryGuard {
   private static final String NEXT_STEP =
       "Add workers, or raise -Xmx in jvm_options.worker and restart the workers one at a time.";
   public static final AlarmType MEMORY_LOW = new AlarmType("state_memory_low", NEXT_STEP);
   public static final AlarmType MEMORY_FULL = new AlarmType("state_memory_full", NEXT_STEP);
+  private static final AlarmType PARTITION_TOO_LARGE =
+      new AlarmType(
+          "partition_too_large",
+          "Raise -Xmx in jvm_options.worker, and restart the workers one at a time.");
 
   private final LeaderContext context;
   private final ClusterState state;
@@ -59,6 +63,10 @@ public final class MemoryGuard {
                   : " State beyond that limit is spilled to disk, which slows every batch."));
     }
     shortages = current;
+    PartitionSizeLimit.findAlarmCause(state)
+        .ifPresentOrElse(
+            cause -> context.alarms.raiseAlarm(PARTITION_TOO_LARGE, "", cause),
+            () -> context.alarms.clearAlarm(PARTITION_TOO_LARGE, ""));
   }
 
   private static AlarmType getAlarmType(Shortage shortage) {
