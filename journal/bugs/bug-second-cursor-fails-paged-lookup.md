@@ -4,8 +4,11 @@
 
 **How it shows.** A `FETCH` fails with SQLSTATE 55000 on a healthy cluster if a later cursor's name occurs in the statement, or if the cursor has `WITH HOLD`. No wrong row is returned.
 
-**Cause.** `visible-batch.sql` finds the statement's cursor by a substring of its text.
+**Cause.** `visible-batch.sql` found the statement's cursor by a substring of its text.
 
-**Open, no fix tried.** `REPEATABLE READ` avoids it.
+**Fix.** It removes literals and comments, and takes the exact name from the `FETCH`. A `COMMIT` counts as a read of its transaction's latest `WITH HOLD` cursor. It needs feature level 5.
 
-**Test.** `known-bugs/second_cursor_fails_paged_lookup.py`.
+**Test.** `SqlViewsTest.comparesTheLeaseWithTheCreationOfACursor`, whose first `FETCH` beside a later cursor failed with 55000 without the fix.
+
+**Open** (`known-bugs/combined_fetch_fails_paged_lookup.py`): a `FETCH` in a function or in a message of several statements, and a commit of `WITH HOLD` cursors that were declared over 5 s apart.
+PostgreSQL does not tell a function which cursor it runs for. Accepting the time of any open cursor would let a plain query of the same message read a former primary. `REPEATABLE READ` avoids it.

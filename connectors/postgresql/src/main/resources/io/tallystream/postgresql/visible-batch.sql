@@ -2,7 +2,7 @@
 
 -- Fails unless the totals are complete, and no reader had seen later ones when the statement started.
 -- A transaction with one snapshot sees no renewal of the lease, so its own start counts instead.
--- Neither does a cursor, so its creation counts. If the statement may name several cursors, the latest counts.
+-- Neither does a cursor, so its creation counts. A commit reads the rest of its transaction's WITH HOLD cursors, and the latest counts.
 -- A clock that was set back to before the lease's start says nothing about its end.
 CREATE OR REPLACE FUNCTION get_visible_batch() RETURNS bigint
 LANGUAGE sql STABLE PARALLEL SAFE
@@ -15,9 +15,12 @@ RETURN (
             WHEN current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN now()
             WHEN lease_end_time > statement_timestamp() THEN statement_timestamp()
             ELSE coalesce((
-              SELECT max(creation_time) FROM pg_cursors
-              WHERE current_query() !~ ';\s*\S' AND CASE
-                WHEN current_query() ~* '^\s*(fetch|move)\s' THEN name <> '' AND strpos(lower(current_query()), lower(name)) > 0
+              SELECT max(creation_time)
+              FROM pg_cursors, regexp_replace(current_query(), '''[^'']*''|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/', ' ', 'g') code
+              WHERE code !~ ';\s*\S' AND CASE
+                WHEN code ~* '^\s*(fetch|move)\s[\w\s$+-]*("([^"]|"")+")?\s*;?\s*$'
+                  THEN name = coalesce(replace(substring(code FROM '"(.*)"'), '""', '"'), lower(substring(code FROM '([\w$]+)\s*;?\s*$')))
+                WHEN code ~* '^\s*(commit|end)\M' THEN is_holdable AND creation_time >= now() AND pg_trigger_depth() = 0
                 ELSE statement = current_query()
               END), statement_timestamp())
           END AND lease_end_time <= clock_timestamp() + ${leaseMillis} * interval '1 millisecond') <> ${shardCount}

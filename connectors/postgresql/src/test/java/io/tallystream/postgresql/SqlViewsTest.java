@@ -23,6 +23,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -227,20 +228,31 @@ class SqlViewsTest {
     connection.setAutoCommit(false);
     queryRows(
         "UPDATE shards SET lease_end_time = clock_timestamp() + interval '10 seconds' RETURNING 1");
-    new Session(connection).executeScript("DECLARE declared_page CURSOR FOR " + join);
+    new Session(connection)
+        .executeScript(
+            "DECLARE declared_page CURSOR FOR %1$s; DECLARE \"Quoted page\" CURSOR FOR %1$s; DECLARE held_page CURSOR WITH HOLD FOR %1$s"
+                .formatted(join));
     try (PreparedStatement statement = connection.prepareStatement(join)) {
       statement.setFetchSize(1);
       ResultSet rows = statement.executeQuery();
       queryRows("SELECT pg_sleep_until(max(lease_end_time))::text FROM shards");
 
+      new Session(connection).executeScript("DECLARE c CURSOR FOR " + join);
       assertThat(queryRows("FETCH ALL declared_page")).hasSize(rowCount);
+      assertThat(queryRows("/* c; */ FETCH ALL FROM \"Quoted page\" -- c")).hasSize(rowCount);
       int fetchedCount = 0;
       while (rows.next()) {
         fetchedCount++;
       }
       assertThat(fetchedCount).isEqualTo(rowCount);
-      assertThatThrownBy(() -> queryRows(join)).hasFieldOrPropertyWithValue("SQLState", "55000");
+      for (String query : List.of("FETCH ALL c /* declared_page */", join)) {
+        Savepoint savepoint = connection.setSavepoint();
+        assertThatThrownBy(() -> queryRows(query)).hasFieldOrPropertyWithValue("SQLState", "55000");
+        connection.rollback(savepoint);
+      }
     }
+    connection.commit();
+    assertThat(queryRows("FETCH ALL held_page")).hasSize(rowCount);
   }
 
   @Test

@@ -1,8 +1,6 @@
-"""A cursor over a join of `find_totals` fails with SQLSTATE 55000 on a healthy cluster, if a cursor that was declared over 5 s later has a name that occurs in the FETCH statement.
+"""A cursor over a join of `find_totals` fails with SQLSTATE 55000 on a healthy cluster, if a FETCH over 5 s later shares its message with another statement.
 
-The name `c` occurs in the word FETCH. --with-hold commits a WITH HOLD cursor instead. --control names the second cursor `details`."""
-import sys
-
+--control sends the two statements separately."""
 from connectors_support import PostgresServer, format_ledger_line
 from harness import Cluster, IS_CONTROL, create_records, format_records, log_step, report_result, require_condition, run_isolated, wait_until
 
@@ -13,10 +11,9 @@ def run_case(work_directory):
     cluster.start_cluster()
     cluster.post_records(format_records(create_records(0, 20)))
     require_condition(wait_until(lambda: server.count_records() == 20, 60), "SQL does not show 20 records")
-    is_held = "--with-hold" in sys.argv and not IS_CONTROL
-    statement = "COMMIT" if is_held else f"DECLARE {'details' if IS_CONTROL else 'c'} CURSOR FOR SELECT 1"
-    script = (f"BEGIN;\nDECLARE page CURSOR {'WITH HOLD ' if is_held else ''}FOR SELECT t.record_count FROM generate_series(1000, 1019) id, tally.find_totals(id::text) t;\n"
-              f"FETCH 10 FROM page;\n\\! sleep 7\n{statement};\nFETCH 10 FROM page;\n")
+    separator = ";" if IS_CONTROL else "\\;"
+    script = ("BEGIN;\nDECLARE page CURSOR FOR SELECT t.record_count FROM generate_series(1000, 1019) id, tally.find_totals(id::text) t;\n"
+              f"FETCH 10 FROM page;\n\\! sleep 7\nSET LOCAL jit = off{separator} FETCH 10 FROM page;\n")
     row_counts = []
     for _ in range(2):
         is_successful, output = server.try_query(script)
