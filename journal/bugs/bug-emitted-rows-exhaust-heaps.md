@@ -19,5 +19,5 @@ On real processes, the cases above were then billed or rejected in full, without
 **Cost.** A burst after idle time starts with smaller batches, and `session-totals` has more blocks. Neither was measured. `AttemptProgress` and `ShardStatus` each have a new field.
 
 **Still open.** A measurement says nothing of a [sudden rise](bug-sudden-expansion.md), such as a large batch of rejects after large valid ones. A frame is never divided (`known-bugs/events_of_one_frame_exhaust_ledger_heap.py`).
-With ten times the input, in the first attempt, the workers passed, but the ledger node of 128 MiB exited once; one block had about 28 MB of events there. All was billed after its restart.
+With ten times the input, the ledger node of 128 MiB exited once, and all was billed after its restart. Its heap dump had one commit of 24 MiB, which a publication and a compaction of the index were each copying.
 The coordinators' heaps, which hold copies of the audit trail, are not considered.

@@ -18,5 +18,5 @@ No worker exited with heaps of 160 MiB and a checkpoint every second, or with he
 
 **Cost.** Such a partition pauses for each checkpoint. Billing stops at a partition whose image is small, and which the heap might still have held. During a failover of large partitions, later batches are not mapped ahead.
 
-**Still open.** A job with windows has no limit. The bootstrap of a ledger shard and the isolated run of a poison record still hold a whole image. A failover can load a large partition beside other resident states.
-A [sudden rise](bug-sudden-expansion.md) of the state per record can pass the limit. These follow from reading the code, and have no test.
+**Still open.** A job with windows has no limit (`known-bugs/windows_exhaust_worker_heaps.py`). The bootstrap of a ledger shard and the isolated run of a poison record still hold a whole image. A failover can load a large partition beside other resident states.
+A [sudden rise](bug-sudden-expansion.md) of the state per record can pass the limit. All but the first follow from reading the code, and have no test.

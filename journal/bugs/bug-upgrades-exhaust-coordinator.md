@@ -11,5 +11,6 @@
 | Each snapshot copied all JAR files into its first chunk, and so lengthened the log's interval too. | From level 5, each file is a chunk that shares the array of its log entry, and is written once. |
 
 **Tests.** `UpgradeProbeTest.sendsBothJarsWithoutCopyingThem` and `JobArchiveTest.keepsEntriesCompressed` each failed without the fix, with over 130 MB allocated. `JobRegistryTest.sharesAJarWithSnapshotsFromFormatVersion5` needs the new method, and ran only with it.
+On real processes, no node exited in four runs of the original case, in 120 upgrades with three coordinators, or with 160 MiB and files that expand to 62 MB.
 
 **Cost.** A node compresses the entries of an upgrade's JAR file once. The snapshot has a new field at level 5.
