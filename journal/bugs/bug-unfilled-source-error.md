@@ -16,4 +16,12 @@ Another independent, model-run test appended a digits field, after which the unf
 
 **Test.** `RecordReaderTest.leavesOutAnUnfilledSourceErrorOfAnEarlierSchema`, which billed all four rows without the fix.
 
-**Limit.** An export of release 0.4, or one without that column, has no list. Its unfilled row is billed if a range that excluded 0 was widened toward 0.
+## An export without the list
+
+An export of release 0.4 has no list, so its unfilled row was billed after a range was widened toward 0.
+
+**Fix.** Ranges only widen, so without a list, each value between 0 and the placeholder of job version 0 counts as a placeholder. So does any number in an appended field, whose first range is not stored.
+
+**Test.** `RecordReaderTest.leavesOutAnUnfilledSourceErrorWithoutAListAfterAWidenedRange`. A script on real processes billed the row without the fix, and left it open with it.
+
+**Cost.** A row that was filled in with only such values is left out until its `reason` is emptied. `tally send` takes version 0 from the job that `cluster.conf` names.

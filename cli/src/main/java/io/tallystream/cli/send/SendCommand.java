@@ -173,7 +173,7 @@ public final class SendCommand implements Callable<Integer> {
             .getConfig();
     LoadedJob job = JobLoader.loadJob(config.job());
     if (!checkOnly && !senderOptions.confirmInputSchema(config, FIRST_WELCOME_TIMEOUT)) {
-      waitForInputSchema(config);
+      waitForInputSchema(config, job);
     }
     Schema schema = senderOptions.readInputSchema(config);
     try (ChunkSpool spool = new ChunkSpool(schema);
@@ -181,7 +181,7 @@ public final class SendCommand implements Callable<Integer> {
         RecordPrefixes prefixes = new RecordPrefixes()) {
       Outcome outcome = new Outcome(OptionalLong.empty(), false);
       if (checkOnly) {
-        checkNotTruncated(checkFileOffline(spool, fileRows));
+        checkNotTruncated(checkFileOffline(job, spool, fileRows));
       } else {
         outcome = sendFile(file, config, job, spool, fileRows, prefixes);
       }
@@ -193,12 +193,12 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   /** First reports the errors of the file as {@code --check} does, unless it is a pipe. */
-  private void waitForInputSchema(ClusterConfig config) throws IOException, InterruptedException {
+  private void waitForInputSchema(ClusterConfig config, LoadedJob job) throws IOException, InterruptedException {
     String outcome = "nothing was sent";
     if (!InputFile.isPipe(file)) {
       try (ChunkSpool spool = new ChunkSpool(senderOptions.readInputSchema(config));
           FileRows fileRows = new FileRows(spool)) {
-        checkFileOffline(spool, fileRows);
+        checkFileOffline(job, spool, fileRows);
         outcome = "0 of %d records are acknowledged".formatted(spool.getRecordCount());
       } catch (MalformedDataException invalid) {
         throw new MalformedDataException(
@@ -221,11 +221,11 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private CheckResult checkFileOffline(ChunkSpool spool, FileRows fileRows)
+  private CheckResult checkFileOffline(LoadedJob job, ChunkSpool spool, FileRows fileRows)
       throws IOException, InterruptedException {
     return checkFile(
         file,
-        spool.getSchema(),
+        job,
         spool,
         fileRows,
         /* prefixes= */ null,
@@ -235,17 +235,19 @@ public final class SendCommand implements Callable<Integer> {
   /** Parses the file into {@code spool}, and adds its records without an id to {@code fileRows}. */
   private CheckResult checkFile(
       Path path,
-      Schema schema,
+      LoadedJob job,
       ChunkSpool spool,
       FileRows fileRows,
       @Nullable RecordPrefixes prefixes,
       CorrectionCheck corrections)
       throws IOException, InterruptedException {
+    Schema schema = spool.getSchema();
     try (InputFile input = new InputFile(path);
         ProgressBar progress = new ProgressBar(command.commandLine().getErr(), "Checking");
         SpoolWriter writer = new SpoolWriter(spool, schema)) {
       TextFormat format = input.detectFormat();
       RecordReader reader = new RecordReader(format, input.getContent(), schema);
+      reader.setInitialSchema(job.getSchemas().inputSchema());
       if (assignIds) {
         reader.allowMissingIds(fileRows::addRow);
       }
@@ -273,7 +275,7 @@ public final class SendCommand implements Callable<Integer> {
             .getErr()
             .printf(
                 Locale.ROOT,
-                "Left out %,d rejects that keep their own ids or have no values, and stay open. To bill the former, export them with --bill-anyway; fill in the latter.%n",
+                "Left out %,d rejects that keep their own ids or have no values, and stay open. To bill the former, export them with --bill-anyway, or again once the archive has their batches; fill in the latter.%n",
                 reader.getSkippedRejectCount());
       }
       return new CheckResult(
@@ -297,7 +299,7 @@ public final class SendCommand implements Callable<Integer> {
     CheckResult checked =
         checkFile(
             path,
-            spool.getSchema(),
+            job,
             spool,
             fileRows,
             job.pipeline().window().isPresent() ? prefixes : null,

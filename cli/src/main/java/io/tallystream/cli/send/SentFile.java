@@ -59,6 +59,7 @@ public final class SentFile {
       try (InputFile input = new InputFile(path);
           SpoolWriter writer = new SpoolWriter(spool, schema)) {
         RecordReader reader = new RecordReader(input.detectFormat(), input.getContent(), schema);
+        reader.setInitialSchema(archive.pipeline().source().getInputSchema());
         reader.allowMissingIds(rows::addRow);
         for (RecordReader.Lines lines = reader.readLines(CHUNK_ROW_COUNT);
             lines.rows().getRowCount() > 0;

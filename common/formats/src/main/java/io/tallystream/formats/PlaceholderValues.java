@@ -1,5 +1,6 @@
 package io.tallystream.formats;
 
+import io.tallystream.api.data.Schema;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.Field;
@@ -39,8 +40,9 @@ public final class PlaceholderValues {
    * Returns whether the first {@code fieldCount} fields of a row are unedited.
    *
    * @param list the row's result of {@link #formatList}; an export of release 0.4 has none
+   * @param initialSchema the input schema of job version 0
    */
-  static boolean hasOnlyPlaceholders(Columns rows, int rowIndex, int fieldCount, String list) {
+  static boolean hasOnlyPlaceholders(Columns rows, int rowIndex, int fieldCount, String list, Schema initialSchema) {
     List<String> entries = list.startsWith(LIST_PREFIX) ? List.of(list.split(" ")) : List.of();
     return IntStream.range(0, fieldCount)
         .allMatch(
@@ -48,10 +50,27 @@ public final class PlaceholderValues {
               Field field = rows.getSchema().getField(fieldIndex);
               return isZero(rows, fieldIndex, rowIndex)
                   || (field.type() != FieldType.STRING
-                      && (rows.getLong(fieldIndex, rowIndex)
-                              == Math.max(field.minimum(), Math.min(field.maximum(), 0))
+                      && (rows.getLong(fieldIndex, rowIndex) == getPlaceholder(field)
+                          || (entries.isEmpty() && mayBeEarlierPlaceholder(field, rows.getLong(fieldIndex, rowIndex), initialSchema))
                           || entries.contains(formatEntry(rows, fieldIndex, rowIndex))));
             });
+  }
+
+  private static long getPlaceholder(Field field) {
+    return Math.max(field.minimum(), Math.min(field.maximum(), 0));
+  }
+
+  /**
+   * Ranges only widen, so each version's placeholder is between 0 and that of version 0. The first
+   * range of an appended field is unknown.
+   */
+  private static boolean mayBeEarlierPlaceholder(Field field, long value, Schema initialSchema) {
+    int initialIndex = initialSchema.findFieldIndex(field.name());
+    if (initialIndex < 0) {
+      return field.type() != FieldType.DIGITS;
+    }
+    long initialValue = getPlaceholder(initialSchema.getField(initialIndex));
+    return Math.min(initialValue, 0) <= value && value <= Math.max(initialValue, 0);
   }
 
   /** A field that an upgrade has appended after the reject has the omitted value, 0. */

@@ -80,6 +80,7 @@ public final class RecordReader {
   private final int streamField;
   private final int sequenceField;
   private final int[] stringFields;
+  private Schema initialSchema;
   private @Nullable MissingIdListener missingIdListener;
   private Consumer<Correction> correctionListener = correction -> {};
   private long nextAssignedSequence;
@@ -89,6 +90,7 @@ public final class RecordReader {
   /** Reads the id fields and those of {@code inputSchema}. The caller closes {@code input}. */
   public RecordReader(TextFormat format, InputStream input, Schema inputSchema) throws IOException {
     this.inputSchema = inputSchema;
+    initialSchema = inputSchema;
     schema = appendIdFields(inputSchema);
     names = new FieldNames(schema, inputSchema.getFieldCount());
     reader = format.openReader(input, names);
@@ -107,6 +109,11 @@ public final class RecordReader {
    */
   public void allowMissingIds(MissingIdListener listener) {
     missingIdListener = listener;
+  }
+
+  /** Sets the input schema of job version 0, by whose ranges an unfilled source error is recognized. */
+  public void setInitialSchema(Schema initialSchema) {
+    this.initialSchema = initialSchema;
   }
 
   public void setCorrectionListener(Consumer<Correction> listener) {
@@ -155,7 +162,7 @@ public final class RecordReader {
         && reader.readRow(rows)) {
       int rowIndex = rows.getRowCount() - 1;
       boolean isUnfilled =
-          names.isRejectExport() && names.getRejectedId().isUnfilled(rows, rowIndex, siteField);
+          names.isRejectExport() && names.getRejectedId().isUnfilled(rows, rowIndex, siteField, initialSchema);
       if (names.isRejectExport() && !isUnfilled) {
         names
             .getRejectedId()

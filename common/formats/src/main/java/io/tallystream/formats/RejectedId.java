@@ -1,5 +1,6 @@
 package io.tallystream.formats;
 
+import io.tallystream.api.data.Schema;
 import io.tallystream.api.data.Columns;
 import java.util.Locale;
 import java.util.Optional;
@@ -59,9 +60,9 @@ final class RejectedId {
   }
 
   /** Returns whether the current row is a source error with only placeholder values. */
-  boolean isUnfilled(Columns rows, int rowIndex, int inputFieldCount) {
+  boolean isUnfilled(Columns rows, int rowIndex, int inputFieldCount, Schema initialSchema) {
     return PlaceholderValues.isSourceError(reason)
-        && PlaceholderValues.hasOnlyPlaceholders(rows, rowIndex, inputFieldCount, acceptedRecord);
+        && PlaceholderValues.hasOnlyPlaceholders(rows, rowIndex, inputFieldCount, acceptedRecord, initialSchema);
   }
 
   /** Returns whether the current row was rejected under this id, and clears the fields. */

@@ -146,6 +146,30 @@ class RecordReaderTest {
   }
 
   @Test
+  void leavesOutAnUnfilledSourceErrorWithoutAListAfterAWidenedRange() throws IOException {
+    Field amount = Field.ofInteger("amount");
+    Field appended = Field.ofInteger("rat_type", 1, 9).asOptional().withAdded(true);
+    String file =
+        """
+        site_id,stream_id,sequence,account,amount,rat_type,reason,rejected_batch,rejected_stream_id,rejected_sequence,accepted_record
+        1,9,0,1000,0,0,source_error: of version 0,3,5,0,
+        1,9,1,500,0,5,source_error: of a later version,3,5,1,
+        1,9,2,1001,0,0,source_error: filled,3,5,2,
+        1,9,3,500,7,0,source_error: filled,3,5,3,
+        1,9,4,500,0,0,source_error: filled,3,5,4,placeholders: account=1000
+        1,9,5,500,0,0,,3,5,5,
+        """;
+    RecordReader reader =
+        new RecordReader(
+            TextFormat.CSV,
+            new ByteArrayInputStream(file.getBytes(UTF_8)),
+            Schema.of(Field.ofInteger("account", 1, 9999), amount, appended));
+    reader.setInitialSchema(Schema.of(Field.ofInteger("account", 1000, 9999), amount));
+    assertThat(reader.readChunk(10, 10).runs()).containsExactly(new Run(1, 9, 2, 0, 4));
+    assertThat(reader.getSkippedRejectCount()).isEqualTo(2);
+  }
+
+  @Test
   void groupsInterleavedRecordsIntoBoundedRuns() throws IOException {
     String file =
         """

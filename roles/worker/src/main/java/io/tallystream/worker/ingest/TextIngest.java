@@ -115,10 +115,12 @@ public final class TextIngest {
     }
   }
 
-  private static RecordReader openReader(TextFormat format, ByteSlice text, Schema schema)
+  private RecordReader openReader(TextFormat format, ByteSlice text, Schema schema)
       throws IOException {
     InputStream input = new ByteArrayInputStream(text.array(), text.offset(), text.length());
-    return new RecordReader(format, input, schema);
+    RecordReader reader = new RecordReader(format, input, schema);
+    reader.setInitialSchema(initialSchema);
+    return reader;
   }
 
   private static boolean haveCommonId(List<ValidFrame> frames) {
