@@ -9,7 +9,10 @@
 | `jq` rounded a printed id, which then named another record. | Only exports of rejects quoted large integers. | Every JSON row with a record id quotes its large parts. |
 
 **Jobs with such a key** were at first refused by `records get` and `reverse`. Their lookups and reversal commands now have a column for each of the two values, which the command sends only from feature level 5.
-`regressions/key_named_site_id_blocks_reversal.py` shows it. The refusal stays for Parquet files of release 0.4.0, which lack the id, and for a job whose first version kept the id in that key.
+`regressions/key_named_site_id_blocks_reversal.py` shows it. The refusal stays for a job whose first version kept the id in that key.
+
+**Parquet files of release 0.4.0** lack the id, and were refused too. A lookup now replays the batches through the last such file; the same script failed with such a file without that.
+It costs a read of each footer, for such jobs only, and a replay from the archive's start. Once retention has deleted those batches, nothing stores the ids, and the lookup reports the batches as missing.
 
 **Tests.** `StoredColumnsTest`, `RowWriterTest` and `regressions/reversal_compares_file_with_terms.py`.
 

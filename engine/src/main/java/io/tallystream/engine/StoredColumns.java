@@ -57,6 +57,18 @@ public final class StoredColumns {
         : layout;
   }
 
+  /** Returns the copies of id fields without which {@link #checkIds} refuses stored rows. */
+  public List<String> listRequiredCopies() {
+    return IntStream.range(0, ID_FIELD_COUNT)
+        .filter(this::requiresCopy)
+        .mapToObj(field -> getCopyField(field).name())
+        .toList();
+  }
+
+  private boolean requiresCopy(int idField) {
+    return isOutput(idField) && !readsIds();
+  }
+
   /** Returns the columns of stored {@code rows} that hold the site id, stream id and sequence. */
   public int[] findIdColumns(Columns rows) {
     return IntStream.range(0, ID_FIELD_COUNT)
@@ -171,7 +183,7 @@ public final class StoredColumns {
       int copyField = findColumn(rows, getCopyField(field).name());
       boolean isReplaced =
           copyField < 0
-              ? isOutput(field) && !readsIds()
+              ? requiresCopy(field)
               : !readerLayout.hasSeparateIds()
                   && IntStream.range(0, rows.getRowCount())
                       .anyMatch(row -> rows.getLong(field, row) != rows.getLong(copyField, row));

@@ -142,8 +142,7 @@ record RecordFiles(ObjectStore store) {
   void readRows(Entry entry, StoredColumns columns, Columns key, Consumer<Columns> consumer)
       throws IOException {
     RecordFile descriptor = entry.descriptor();
-    RangeSource source =
-        (offset, byteCount) -> store.readRange(entry.key(), new ByteRange(offset, byteCount));
+    RangeSource source = createSource(entry);
     long byteCount = descriptor.getByteCount();
     try {
       if (descriptor.getRangeChecksumsCount() > 0) {
@@ -164,6 +163,19 @@ record RecordFiles(ObjectStore store) {
     } catch (IOException | RuntimeException failure) {
       throw createReadFailure(entry.key(), failure);
     }
+  }
+
+  List<String> readColumnNames(Entry entry) throws IOException {
+    try {
+      return ParquetRowReader.readColumnNames(
+          new RangeInputFile(entry.descriptor().getByteCount(), createSource(entry)));
+    } catch (IOException | RuntimeException failure) {
+      throw createReadFailure(entry.key(), failure);
+    }
+  }
+
+  private RangeSource createSource(Entry entry) {
+    return (offset, byteCount) -> store.readRange(entry.key(), new ByteRange(offset, byteCount));
   }
 
   private void createDescriptor(

@@ -82,8 +82,13 @@ public final class RecordFinder {
     List<RecordFiles.Entry> entries = new RecordFiles(store).listFiles();
     Columns records = new Columns(schema, 0);
     RowPredicate matchesAll = (rows, row) -> true;
+    Consumer<Columns> replayConsumer =
+        rows -> appendMatches(storedColumns.convertRecords(rows), hasKey, records);
+    List<RecordFiles.Entry> replayedEntries = listFilesWithoutIds(entries);
+    List<IntervalSet.Interval> missingBatches =
+        new ArrayList<>(replayFiles(replayedEntries, partition, lastBatch, replayConsumer, acceptedRuns -> {}));
     ParallelReads.readAll(
-            entries,
+            entries.subList(replayedEntries.size(), entries.size()),
             entry -> {
               Columns matches = new Columns(schema, 0);
               readFile(
@@ -94,14 +99,8 @@ public final class RecordFinder {
               return matches;
             })
         .forEach(matches -> appendMatches(matches, matchesAll, records));
-    return new Result(
-        records,
-        replayBatches(
-            entries,
-            partition,
-            lastBatch,
-            rows -> appendMatches(storedColumns.convertRecords(rows), hasKey, records),
-            acceptedRuns -> {}));
+    missingBatches.addAll(replayBatches(entries, partition, lastBatch, replayConsumer, acceptedRuns -> {}));
+    return new Result(records, missingBatches);
   }
 
   /**
@@ -146,8 +145,15 @@ public final class RecordFinder {
         };
     RecordIdSet acceptedIds = new RecordIdSet();
     List<RecordFiles.Entry> entries = new RecordFiles(store).listFiles();
+    Consumer<ByteString> runsConsumer = acceptedRuns -> addCommonIds(acceptedRuns, ids, acceptedIds);
+    List<RecordFiles.Entry> replayedEntries = listFilesWithoutIds(entries);
+    List<IntervalSet.Interval> missingBatches = new ArrayList<>();
+    if (replayedEntries.stream()
+        .anyMatch(entry -> addCommonIds(entry.descriptor().getIdRuns(), ids, new RecordIdSet()))) {
+      missingBatches.addAll(replayFiles(replayedEntries, OptionalInt.empty(), lastBatch, filter, runsConsumer));
+    }
     List<RecordFiles.Entry> matchingEntries = new ArrayList<>();
-    for (RecordFiles.Entry entry : entries) {
+    for (RecordFiles.Entry entry : entries.subList(replayedEntries.size(), entries.size())) {
       if (addCommonIds(entry.descriptor().getIdRuns(), ids, acceptedIds)) {
         matchingEntries.add(entry);
       }
@@ -158,13 +164,7 @@ public final class RecordFinder {
           readFile(entry, new Columns(Schema.of(), 0), lastBatch, filter);
           return entry;
         });
-    List<IntervalSet.Interval> missingBatches =
-        replayBatches(
-            entries,
-            OptionalInt.empty(),
-            lastBatch,
-            filter,
-            acceptedRuns -> addCommonIds(acceptedRuns, ids, acceptedIds));
+    missingBatches.addAll(replayBatches(entries, OptionalInt.empty(), lastBatch, filter, runsConsumer));
     if (!consumerFailures.isEmpty()) {
       throw consumerFailures.get(0);
     }
@@ -207,6 +207,41 @@ public final class RecordFinder {
               }
               consumer.accept(visible);
             });
+  }
+
+  /**
+   * Returns {@code entries} through the last file of release 0.4.0 in which an output field has
+   * replaced a part of the record id.
+   */
+  private List<RecordFiles.Entry> listFilesWithoutIds(List<RecordFiles.Entry> entries) throws IOException {
+    List<String> requiredNames = storedColumns.listRequiredCopies();
+    if (requiredNames.isEmpty()) {
+      return List.of();
+    }
+    RecordFiles files = new RecordFiles(store);
+    List<Boolean> hasIds =
+        ParallelReads.readAll(
+            entries,
+            entry -> entry.descriptor().getRowCount() == 0 || files.readColumnNames(entry).containsAll(requiredNames));
+    return entries.subList(0, hasIds.lastIndexOf(false) + 1);
+  }
+
+  /** Replays the batches of the first files, {@code entries}, and returns those that are deleted. */
+  private List<IntervalSet.Interval> replayFiles(
+      List<RecordFiles.Entry> entries,
+      OptionalInt partition,
+      long lastBatch,
+      Consumer<Columns> recordConsumer,
+      Consumer<ByteString> acceptedRunsConsumer)
+      throws IOException {
+    return entries.isEmpty()
+        ? List.of()
+        : replayBatches(
+            List.of(),
+            partition,
+            Math.min(lastBatch, RecordFiles.getEnd(entries).getBatch()),
+            recordConsumer,
+            acceptedRunsConsumer);
   }
 
   /** Replays the batches after {@code entries}, and returns those that neither source yields. */
