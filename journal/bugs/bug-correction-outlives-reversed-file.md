@@ -14,7 +14,7 @@
 - **Symptom.** Reversing a file that reused an id credited the correction of the id's first record. A file with a filtered row in each of 120,000 streams filled the source registry with closed ids, and was not credited.
 - **Fix.** For the ids that a file states itself, `FileRejects` compares the ledger's stored rejects with the file's rows. Only the corrections of equal ones are reversed and closed, and at most 4,096 runs are closed.
 - **Tests.** `regressions/reversal_credits_correction_of_other_record.py`, `regressions/reversal_of_filtered_file_fills_registry.py`, `regressions/reversal_limits_closed_ids.py`.
-- **Cost.** One scan of the stored rejects. A correction whose reject is deleted must be reversed by its id. Above the limit, open rejects must be dismissed first. Closed ids are still never deleted.
+- **Cost.** One scan of the stored rejects. A correction whose reject is deleted must be reversed by its id. Above the limit, the file must be reversed in parts. Closed ids are still never deleted.
 
 ## A conflict that was billed with `--bill-anyway` stayed billed
 
@@ -33,5 +33,6 @@ The stored rejects of assigned ids are now compared too (`regressions/reversal_c
 
 ## Closed ids are never deleted
 
-An export of rejects can be sent at any later time, so no entry can be deleted safely, and their number must be limited. Above 4,096 runs, the corrections of dismissed rejects stay billable.
-That is open (`known-bugs/dismissed_rejects_of_reversed_file_are_billed.py`). Closing whole correction streams would also reject the corrections of other records, and storing every run filled the registry, as above.
+An export of rejects can be sent at any later time, so no entry can be deleted safely, and their number must be limited. Above 4,096 runs, a reversal first left the corrections of dismissed rejects billable, as its own refusal advised.
+It now counts those rejects too, and its refusal says to reverse the file in parts. In `regressions/reversal_limits_closed_ids.py`, the second reversal was not refused without that.
+By reading, a dismissed reject that the ledger has deleted before the reversal is not closed, under an id that the file states. Closing whole correction streams would also reject the corrections of other records, and storing every run filled the registry, as above.

@@ -29,7 +29,7 @@ final class FileRejects {
   private final List<BilledConflict> billedConflicts = new ArrayList<>();
   private final RecordIdSet statedIds;
   private final RecordIdSet matchingIds = new RecordIdSet();
-  private final RecordIdSet openMatchingIds = new RecordIdSet();
+  private final RecordIdSet uncorrectedIds = new RecordIdSet();
   private final RecordIdSet differingIds = new RecordIdSet();
 
   /** The accepted corrections of those rows of the file that were rejected for a reused id. */
@@ -63,8 +63,8 @@ final class FileRejects {
       if (statedIds.containsId(stream, sequence)) {
         (matches[row] ? matchingIds : differingIds).addIds(stream, sequence, 1);
         if (matches[row]
-            && page.getString(AddedField.RESOLUTION.getIndex(page), row).equals("open")) {
-          openMatchingIds.addIds(stream, sequence, 1);
+            && !page.getString(AddedField.RESOLUTION.getIndex(page), row).equals("corrected")) {
+          uncorrectedIds.addIds(stream, sequence, 1);
         }
       }
     }
@@ -149,17 +149,18 @@ final class FileRejects {
 
   /**
    * Returns the runs of the stated ids in {@code archivedIds} whose corrections are to be closed.
-   * Above the limit, those are only the runs with an open reject.
+   * Above the limit, those are only the runs with an open or dismissed reject, whose export
+   * can still be sent.
    */
   RecordIdSet listCorrectableRuns(RecordIdSet archivedIds) {
     RecordIdSet candidateIds = archivedIds.intersectIds(statedIds).subtractIds(listForeignIds());
     RecordIdSet runs = FileIds.selectRuns(candidateIds, matchingIds);
     if (runs.countIntervals() > MAX_CLOSED_RUN_COUNT) {
-      runs = FileIds.selectRuns(candidateIds, openMatchingIds);
+      runs = FileIds.selectRuns(candidateIds, uncorrectedIds);
     }
     if (runs.countIntervals() > MAX_CLOSED_RUN_COUNT) {
       throw new MalformedDataException(
-          "the file has open rejects in %d runs of consecutive ids, and the limit is %d; run 'tally ledger dismiss' for them, send no export of them, and repeat the command"
+          "the file has open or dismissed rejects in %d runs of consecutive ids, and one reversal prevents the corrections of at most %d; split the file, for example by site_id, and reverse each part"
               .formatted(runs.countIntervals(), MAX_CLOSED_RUN_COUNT));
     }
     return runs;
