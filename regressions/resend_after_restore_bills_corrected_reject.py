@@ -1,4 +1,4 @@
-"""During an archive pause, a site's clock is ahead, so its 100 records are rejected. The operator corrects their times, and they are billed.
+"""During an archive pause, a site's clock is ahead, so its 100 records are rejected. The operator corrects their times with --allow-unarchived, and they are billed.
 After a restore by the steps of docs/backup.md, the site's resend is no longer in the future, and must not be billed beside the rescued corrections.
 Half of the records are resent before those corrections, and all of them afterwards.
 
@@ -8,6 +8,8 @@ import time
 
 from harness import IS_CONTROL, format_records, read_file, report_result, require_condition, run_isolated, wait_until
 from operator_support import LocalCluster, count_billed_records
+
+OMISSION_TEXTS = ("50 corrections were left out", "site_id=1 stream_id=1 sequence=25 count=50", "either billed", "dismissed and then deleted")
 
 
 def correct_event_times(path, event_time):
@@ -33,7 +35,7 @@ def run_case(work_directory):
     former.post_records(site_body)
     former.require_outcomes(101)
     require_condition(former.read_audit_totals()["rejected"] == 100, "the site's records were not rejected")
-    former.run_tally("ledger", "rejects", "--output", f"{work_directory}/rejects.csv", check=True)
+    former.run_tally("ledger", "rejects", "--allow-unarchived", "--output", f"{work_directory}/rejects.csv", check=True)
     correct_event_times(f"{work_directory}/rejects.csv", now_millis)
     former.run_tally("send", f"{work_directory}/rejects.csv", "--publication-timeout", "1s")
     require_condition(wait_until(lambda: count_billed_records(former) == 101, 30), "the corrections were not billed")
@@ -58,7 +60,7 @@ def run_case(work_directory):
     restored.wait_for_outcomes(201 if IS_CONTROL else 151, timeout=20)
     restored.run_tally("audit", "reconcile", check=True)
     expected = {"billed": 101, "is_omission_reported": not IS_CONTROL}
-    actual = {"billed": count_billed_records(restored), "is_omission_reported": result.returncode == 1 and "50 corrections were left out" in result.stderr}
+    actual = {"billed": count_billed_records(restored), "is_omission_reported": result.returncode == 1 and all(text in result.stderr for text in OMISSION_TEXTS)}
     return report_result(expected, actual, actual == expected)
 
 

@@ -10,4 +10,5 @@ An independent, model-run trial corrected a rejected correction in a restored cl
 
 **Cost.** A second search of the index for a chain. `send` keeps the ids of the corrected rejects in memory. An original that was billed after its rejected correction, as at feature level 4, no longer stops a second correction.
 
-**Open, by reading.** The correction of a reject that was dismissed and then deleted is still left out, with the same message.
+**A dismissed and deleted reject.** Its correction was left out too, and its original called billed; that was found by reading. The ledger keeps nothing that tells the two cases apart, and the archive does only by a replay.
+`send` still refuses that correction, but names the original, both causes, and how to bill the usage. `regressions/resend_after_restore_bills_corrected_reject.py` checks that the message names the original and both causes.

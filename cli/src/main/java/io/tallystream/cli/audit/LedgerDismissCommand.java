@@ -33,6 +33,12 @@ final class LedgerDismissCommand extends ReadCommand {
   @Option(names = "--all", description = "Dismiss every open reject.")
   private boolean all;
 
+  @Option(
+      names = "--allow-unarchived",
+      description =
+          "Also dismiss rejects that the archive lacks. A restore loses the dismissal, and may bill their resent records.")
+  private boolean allowsUnarchived;
+
   LedgerDismissCommand() {
     super(RowPrinter.Format.TABLE);
   }
@@ -57,7 +63,9 @@ final class LedgerDismissCommand extends ReadCommand {
           new JobClient(
               ledger.getConfig(),
               getTimeout().plusMillis(ledger.getConfig().spec().batchIntervalMillis()));
-      batch = client.dismissRejects(filter.toBuilder().setLastBatch(lastBatch).build());
+      batch =
+          client.dismissRejects(
+              filter.toBuilder().setLastBatch(lastBatch).build(), allowsUnarchived);
       ledger.waitUntilVisible(batch);
       client.checkCommandsKept(batch);
     }

@@ -48,8 +48,15 @@ final class LedgerRejectsCommand extends ReadCommand {
           "Give new ids to the records of --site and --reason that may already be billed, so that sending them bills them.")
   private boolean billAnyway;
 
+  @Option(
+      names = "--allow-unarchived",
+      description =
+          "Also give new ids to rejects that the archive lacks. After a restore, their resent records may be billed beside the corrections.")
+  private boolean allowsUnarchived;
+
   private final Set<RowKey> writtenRows = new HashSet<>();
   private long ownIdCount;
+  private long unarchivedCount;
 
   LedgerRejectsCommand() {
     super(RowPrinter.Format.CSV);
@@ -64,7 +71,8 @@ final class LedgerRejectsCommand extends ReadCommand {
     String path =
         filterOptions.formatPath()
             + (includeClosed ? "&include_closed=1" : "")
-            + (billAnyway ? "&bill_anyway=1" : "");
+            + (billAnyway ? "&bill_anyway=1" : "")
+            + (allowsUnarchived ? LedgerConnection.ALLOW_UNARCHIVED_PARAMETER : "");
     outputOption
         .writeOutput(
             output -> {
@@ -81,7 +89,7 @@ final class LedgerRejectsCommand extends ReadCommand {
       throws IOException {
     RowPrinter printer = new RowPrinter(getFormat(), source.schema(), source.batch(), output);
     for (Columns page = new Columns(source.schema(), 0); source.readPage(page); page.clear()) {
-      printer.printRows(selectNewRows(page));
+      printer.printRows(selectNewRows(page, source.firstUnarchivedBatch()));
     }
     printer.finishOutput();
     List<String> notes = new ArrayList<>();
@@ -98,6 +106,11 @@ final class LedgerRejectsCommand extends ReadCommand {
           "%d of them may already be billed, so they keep their ids and sending them bills nothing. Export them with --bill-anyway, or dismiss them."
               .formatted(ownIdCount));
     }
+    if (unarchivedCount > 0) {
+      notes.add(
+          "%d of them are in batches that a restore would lose, from batch %d on, so they keep their ids and sending them bills nothing. Export them again after 'tally archive resume' and 'tally backup', or add --allow-unarchived."
+              .formatted(unarchivedCount, source.firstUnarchivedBatch()));
+    }
     return notes;
   }
 
@@ -108,7 +121,7 @@ final class LedgerRejectsCommand extends ReadCommand {
   }
 
   /** Drops the repeats of a record, which one correction resolves together with the first. */
-  private Columns selectNewRows(Columns page) {
+  private Columns selectNewRows(Columns page, long firstUnarchivedBatch) {
     long[] hashes = new long[page.getRowCount()];
     int reasonField = AddedField.BATCH.getIndex(page) - 1;
     KeyHash.hashRows(page, reasonField, 0, hashes.length, 0, hashes);
@@ -121,7 +134,12 @@ final class LedgerRejectsCommand extends ReadCommand {
           writtenRows.add(key);
         }
         selected.appendRow(page, row);
-        ownIdCount += hasOwnId(page, row) ? 1 : 0;
+        if (firstUnarchivedBatch > 0
+            && page.getLong(AddedField.BATCH.getIndex(page), row) >= firstUnarchivedBatch) {
+          unarchivedCount++;
+        } else if (hasOwnId(page, row)) {
+          ownIdCount++;
+        }
       }
     }
     return selected;

@@ -12,7 +12,8 @@ public record OpenRejects(ClusterConfig config, Duration timeout) {
   public long countUnbilledRejects(long siteId) throws IOException, InterruptedException {
     long count = 0;
     try (LedgerConnection.RowSource source =
-        new LedgerConnection(config, timeout).openRows("/v1/rejects?site_id=" + siteId)) {
+        new LedgerConnection(config, timeout)
+            .openUnarchivedRejects("/v1/rejects?site_id=" + siteId)) {
       for (Columns page = new Columns(source.schema(), 0); source.readPage(page); page.clear()) {
         int rejectedStreamField = AddedField.STREAM_ID.getIndex(page);
         for (int row = 0; row < page.getRowCount(); row++) {

@@ -25,7 +25,7 @@ public record StoredRejects(ClusterConfig config, Duration timeout) {
     ledger.waitUntilVisible(batch);
     String filter = siteIds.size() == 1 ? "&site_id=" + siteIds.get(0) : "";
     try (LedgerConnection.RowSource source =
-        ledger.openRows("/v1/rejects?include_closed=1&bill_anyway=1" + filter)) {
+        ledger.openUnarchivedRejects("/v1/rejects?include_closed=1&bill_anyway=1" + filter)) {
       for (Columns page = new Columns(source.schema(), 0); source.readPage(page); page.clear()) {
         consumer.accept(page);
       }

@@ -39,8 +39,13 @@ final class BilledOriginalCheck {
   private final Duration timeout;
   private final Consumer<String> onWarning;
 
-  /** The corrections that were found before the send, and whose originals were billed then. */
+  /** The corrections that were found before the send, and whose originals had no reject then. */
   private RecordIdSet omittedIds = new RecordIdSet();
+
+  /**
+   * The accepted originals without a stored reject. The ledger may have deleted a dismissed one.
+   */
+  private final RecordIdSet unrejectedIds = new RecordIdSet();
 
   /** The originals that were rejects before the send. The ledger may delete a closed reject. */
   private final RecordIdSet rejectedIds = new RecordIdSet();
@@ -93,8 +98,8 @@ final class BilledOriginalCheck {
     List<String> problems = new ArrayList<>();
     if (hasUnsentIds) {
       problems.add(
-          "%d corrections were left out, because their originals were resent after a restore and are billed with their own values: %s. If those values are wrong, reverse the originals with 'tally records reverse', and send the usage under new ids"
-              .formatted(omittedIds.countIds(), describeIds(omittedIds)));
+          "%d corrections were left out, because their originals are accepted and have no stored reject: %s. Such an original is either billed, after a resend that followed a restore, or its reject was dismissed and then deleted; 'tally records get' lists it only if it is billed. To bill a correction, reverse its original if that is billed, and send the usage under a new id"
+              .formatted(omittedIds.countIds(), describeIds(unrejectedIds)));
     }
     RecordIdSet repeatedIds = published && isNeeded() ? findCorrections() : new RecordIdSet();
     if (!repeatedIds.isEmpty()) {
@@ -150,6 +155,7 @@ final class BilledOriginalCheck {
     }
     new StoredRejects(config, timeout)
         .visitPages(billedIds, readPlannedBatch(), page -> removeRejects(page, billedIds));
+    unrejectedIds.addAll(billedIds);
     rejectedIds.addAll(originalIds.subtractIds(billedIds));
     for (CorrectedRun run : runs) {
       run.selectOriginals(billedIds).forEach(part -> found.addIds(part.toCorrectionRange()));

@@ -149,8 +149,8 @@ final class FileRejects {
 
   /**
    * Returns the runs of the stated ids in {@code archivedIds} whose corrections are to be closed.
-   * Above the limit, those are only the runs with an open or dismissed reject, whose export
-   * can still be sent.
+   * Above the limit, those are only the runs with an open or dismissed reject, whose export can
+   * still be sent.
    */
   RecordIdSet listCorrectableRuns(RecordIdSet archivedIds) {
     RecordIdSet candidateIds = archivedIds.intersectIds(statedIds).subtractIds(listForeignIds());

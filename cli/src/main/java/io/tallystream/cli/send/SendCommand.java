@@ -193,7 +193,8 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   /** First reports the errors of the file as {@code --check} does, unless it is a pipe. */
-  private void waitForInputSchema(ClusterConfig config, LoadedJob job) throws IOException, InterruptedException {
+  private void waitForInputSchema(ClusterConfig config, LoadedJob job)
+      throws IOException, InterruptedException {
     String outcome = "nothing was sent";
     if (!InputFile.isPipe(file)) {
       try (ChunkSpool spool = new ChunkSpool(senderOptions.readInputSchema(config));

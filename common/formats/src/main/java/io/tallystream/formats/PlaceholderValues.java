@@ -1,10 +1,10 @@
 package io.tallystream.formats;
 
-import io.tallystream.api.data.Schema;
 import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Digits;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
+import io.tallystream.api.data.Schema;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,7 +42,8 @@ public final class PlaceholderValues {
    * @param list the row's result of {@link #formatList}; an export of release 0.4 has none
    * @param initialSchema the input schema of job version 0
    */
-  static boolean hasOnlyPlaceholders(Columns rows, int rowIndex, int fieldCount, String list, Schema initialSchema) {
+  static boolean hasOnlyPlaceholders(
+      Columns rows, int rowIndex, int fieldCount, String list, Schema initialSchema) {
     List<String> entries = list.startsWith(LIST_PREFIX) ? List.of(list.split(" ")) : List.of();
     return IntStream.range(0, fieldCount)
         .allMatch(
@@ -51,7 +52,9 @@ public final class PlaceholderValues {
               return isZero(rows, fieldIndex, rowIndex)
                   || (field.type() != FieldType.STRING
                       && (rows.getLong(fieldIndex, rowIndex) == getPlaceholder(field)
-                          || (entries.isEmpty() && mayBeEarlierPlaceholder(field, rows.getLong(fieldIndex, rowIndex), initialSchema))
+                          || (entries.isEmpty()
+                              && mayBeEarlierPlaceholder(
+                                  field, rows.getLong(fieldIndex, rowIndex), initialSchema))
                           || entries.contains(formatEntry(rows, fieldIndex, rowIndex))));
             });
   }

@@ -111,7 +111,9 @@ public final class RecordReader {
     missingIdListener = listener;
   }
 
-  /** Sets the input schema of job version 0, by whose ranges an unfilled source error is recognized. */
+  /**
+   * Sets the input schema of job version 0, by whose ranges an unfilled source error is recognized.
+   */
   public void setInitialSchema(Schema initialSchema) {
     this.initialSchema = initialSchema;
   }
@@ -162,7 +164,8 @@ public final class RecordReader {
         && reader.readRow(rows)) {
       int rowIndex = rows.getRowCount() - 1;
       boolean isUnfilled =
-          names.isRejectExport() && names.getRejectedId().isUnfilled(rows, rowIndex, siteField, initialSchema);
+          names.isRejectExport()
+              && names.getRejectedId().isUnfilled(rows, rowIndex, siteField, initialSchema);
       if (names.isRejectExport() && !isUnfilled) {
         names
             .getRejectedId()

@@ -1,7 +1,7 @@
 package io.tallystream.formats;
 
-import io.tallystream.api.data.Schema;
 import io.tallystream.api.data.Columns;
+import io.tallystream.api.data.Schema;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -62,7 +62,8 @@ final class RejectedId {
   /** Returns whether the current row is a source error with only placeholder values. */
   boolean isUnfilled(Columns rows, int rowIndex, int inputFieldCount, Schema initialSchema) {
     return PlaceholderValues.isSourceError(reason)
-        && PlaceholderValues.hasOnlyPlaceholders(rows, rowIndex, inputFieldCount, acceptedRecord, initialSchema);
+        && PlaceholderValues.hasOnlyPlaceholders(
+            rows, rowIndex, inputFieldCount, acceptedRecord, initialSchema);
   }
 
   /** Returns whether the current row was rejected under this id, and clears the fields. */

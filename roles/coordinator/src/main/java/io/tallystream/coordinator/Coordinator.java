@@ -168,12 +168,17 @@ public final class Coordinator implements MetadataLog.StateMachine {
     return getLeader().map(Leader::getArchive);
   }
 
-  /** Returns the applied metadata, which the caller must not modify. */
   /** Returns the latest batch that is published and that a restore would keep, or 0. */
   public long getArchivedBatch() {
     return getLeader().map(Leader::getArchivedBatch).orElse(0L);
   }
 
+  /** Returns the first batch that may be visible although a restore would lose it, or 0. */
+  public long getFirstUnarchivedBatch() {
+    return getLeader().map(Leader::getFirstUnarchivedBatch).orElse(0L);
+  }
+
+  /** Returns the applied metadata, which the caller must not modify. */
   public Metadata getMetadata() {
     return state.getMetadata();
   }

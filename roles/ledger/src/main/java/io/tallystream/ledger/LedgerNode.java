@@ -51,6 +51,7 @@ public final class LedgerNode {
   private final SchemaTracker schemaTracker;
   private final boolean sharesSink;
   private boolean fenceReceived;
+  private long firstUnarchivedBatch;
 
   private LedgerNode(
       NodeEnvironment environment,
@@ -210,6 +211,9 @@ public final class LedgerNode {
       adoptSchemas(envelope.getFence().getSchemas());
       fenceReceived = true;
       router.handleFence(envelope.getFence());
+      firstUnarchivedBatch = envelope.getFence().getFirstUnarchivedBatch();
+    } else if (envelope.getPublish().getFirstUnarchivedBatch() > 0) {
+      firstUnarchivedBatch = envelope.getPublish().getFirstUnarchivedBatch();
     }
     if (getRequiredSchemaNumber(envelope) > schemaTracker.getVersion().getNumber()) {
       WriteQueue.refuseRequest(messenger, sender, envelope);
@@ -295,8 +299,18 @@ public final class LedgerNode {
   private void executeQuery(ShardQuery query, Consumer<ShardResult> onResult) {
     findSession(query.getShardIndex())
         .ifPresentOrElse(
-            session -> session.executeQuery(query, onResult),
+            session ->
+                session.executeQuery(query, result -> onResult.accept(addUnarchivedBatch(result))),
             () -> onResult.accept(QueryExecutor.UNAVAILABLE));
+  }
+
+  private ShardResult addUnarchivedBatch(ShardResult result) {
+    return firstUnarchivedBatch == 0 || !result.hasProgress()
+        ? result
+        : result.toBuilder()
+            .setProgress(
+                result.getProgress().toBuilder().setFirstUnarchivedBatch(firstUnarchivedBatch))
+            .build();
   }
 
   private Optional<HostedShard> findShard(int shardIndex) {

@@ -36,7 +36,7 @@ class ContractTest {
     PartitionOutput different = output.toBuilder().clearRows().setOutputHash(5).build();
     assertThat(ledger.commitOutput(different)).isEqualTo(COMMIT_STATUS_CHECKSUM_CONFLICT);
     assertThat(ledger.fenceShard(0).getConflict()).contains("batch=1, partition=0");
-    assertThat(ledger.readStatus(0).value()).contains(new LedgerStatus(0, 1, 1, 0, 1));
+    assertThat(ledger.readStatus(0).value()).contains(new LedgerStatus(0, 1, 1, 0, 1, 0));
 
     ledger.publishThrough(1);
     assertThat(ledger.commitOutput(different)).isEqualTo(COMMIT_STATUS_CHECKSUM_CONFLICT);

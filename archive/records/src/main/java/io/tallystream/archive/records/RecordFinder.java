@@ -86,7 +86,8 @@ public final class RecordFinder {
         rows -> appendMatches(storedColumns.convertRecords(rows), hasKey, records);
     List<RecordFiles.Entry> replayedEntries = listFilesWithoutIds(entries);
     List<IntervalSet.Interval> missingBatches =
-        new ArrayList<>(replayFiles(replayedEntries, partition, lastBatch, replayConsumer, acceptedRuns -> {}));
+        new ArrayList<>(
+            replayFiles(replayedEntries, partition, lastBatch, replayConsumer, acceptedRuns -> {}));
     ParallelReads.readAll(
             entries.subList(replayedEntries.size(), entries.size()),
             entry -> {
@@ -99,7 +100,8 @@ public final class RecordFinder {
               return matches;
             })
         .forEach(matches -> appendMatches(matches, matchesAll, records));
-    missingBatches.addAll(replayBatches(entries, partition, lastBatch, replayConsumer, acceptedRuns -> {}));
+    missingBatches.addAll(
+        replayBatches(entries, partition, lastBatch, replayConsumer, acceptedRuns -> {}));
     return new Result(records, missingBatches);
   }
 
@@ -145,12 +147,14 @@ public final class RecordFinder {
         };
     RecordIdSet acceptedIds = new RecordIdSet();
     List<RecordFiles.Entry> entries = new RecordFiles(store).listFiles();
-    Consumer<ByteString> runsConsumer = acceptedRuns -> addCommonIds(acceptedRuns, ids, acceptedIds);
+    Consumer<ByteString> runsConsumer =
+        acceptedRuns -> addCommonIds(acceptedRuns, ids, acceptedIds);
     List<RecordFiles.Entry> replayedEntries = listFilesWithoutIds(entries);
     List<IntervalSet.Interval> missingBatches = new ArrayList<>();
     if (replayedEntries.stream()
         .anyMatch(entry -> addCommonIds(entry.descriptor().getIdRuns(), ids, new RecordIdSet()))) {
-      missingBatches.addAll(replayFiles(replayedEntries, OptionalInt.empty(), lastBatch, filter, runsConsumer));
+      missingBatches.addAll(
+          replayFiles(replayedEntries, OptionalInt.empty(), lastBatch, filter, runsConsumer));
     }
     List<RecordFiles.Entry> matchingEntries = new ArrayList<>();
     for (RecordFiles.Entry entry : entries.subList(replayedEntries.size(), entries.size())) {
@@ -164,7 +168,8 @@ public final class RecordFinder {
           readFile(entry, new Columns(Schema.of(), 0), lastBatch, filter);
           return entry;
         });
-    missingBatches.addAll(replayBatches(entries, OptionalInt.empty(), lastBatch, filter, runsConsumer));
+    missingBatches.addAll(
+        replayBatches(entries, OptionalInt.empty(), lastBatch, filter, runsConsumer));
     if (!consumerFailures.isEmpty()) {
       throw consumerFailures.get(0);
     }
@@ -213,7 +218,8 @@ public final class RecordFinder {
    * Returns {@code entries} through the last file of release 0.4.0 in which an output field has
    * replaced a part of the record id.
    */
-  private List<RecordFiles.Entry> listFilesWithoutIds(List<RecordFiles.Entry> entries) throws IOException {
+  private List<RecordFiles.Entry> listFilesWithoutIds(List<RecordFiles.Entry> entries)
+      throws IOException {
     List<String> requiredNames = storedColumns.listRequiredCopies();
     if (requiredNames.isEmpty()) {
       return List.of();
@@ -222,11 +228,15 @@ public final class RecordFinder {
     List<Boolean> hasIds =
         ParallelReads.readAll(
             entries,
-            entry -> entry.descriptor().getRowCount() == 0 || files.readColumnNames(entry).containsAll(requiredNames));
+            entry ->
+                entry.descriptor().getRowCount() == 0
+                    || files.readColumnNames(entry).containsAll(requiredNames));
     return entries.subList(0, hasIds.lastIndexOf(false) + 1);
   }
 
-  /** Replays the batches of the first files, {@code entries}, and returns those that are deleted. */
+  /**
+   * Replays the batches of the first files, {@code entries}, and returns those that are deleted.
+   */
   private List<IntervalSet.Interval> replayFiles(
       List<RecordFiles.Entry> entries,
       OptionalInt partition,

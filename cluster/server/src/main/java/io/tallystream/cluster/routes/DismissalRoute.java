@@ -19,6 +19,11 @@ import io.tallystream.protocol.proto.RejectFilter;
 public final class DismissalRoute {
   public static final String PATH = "/v1/dismissals";
 
+  /**
+   * With the value 1, this query parameter allows a dismissal of rejects that a restore would lose.
+   */
+  public static final String ALLOW_UNARCHIVED_NAME = "allow_unarchived";
+
   /** A browser cannot send this type to another origin without a preflight request. */
   private static final String MEDIA_TYPE = "application/x-protobuf";
 
@@ -36,10 +41,13 @@ public final class DismissalRoute {
             Access.ADMIN,
             (request, responder) -> {
               ControlCommand dismissal = parseDismissal(request);
+              boolean allowsUnarchived =
+                  request.findQueryParameter(ALLOW_UNARCHIVED_NAME).filter("1"::equals).isPresent();
               context
                   .environment()
                   .getEventLoop()
-                  .execute(() -> submitDismissal(coordinator, dismissal, responder));
+                  .execute(
+                      () -> submitDismissal(coordinator, dismissal, allowsUnarchived, responder));
             });
   }
 
@@ -58,8 +66,33 @@ public final class DismissalRoute {
         .build();
   }
 
+  /** Without a pause, the archive catches up by itself, so the client retries. */
+  private static HttpResponse createArchiveRefusal(Coordinator coordinator, long firstBatch) {
+    String cause =
+        "a restore would lose the rejects from batch %d on with their dismissal, and could bill their resent records"
+            .formatted(firstBatch);
+    return coordinator.getMetadata().getArchive().isPaused()
+        ? HttpResponse.createError(
+            409,
+            cause
+                + ". Run 'tally archive resume' and repeat the command, or add --allow-unarchived (nothing was dismissed)")
+        : HttpResponse.createUnavailable(cause);
+  }
+
   private static void submitDismissal(
-      Coordinator coordinator, ControlCommand dismissal, HttpResponder responder) {
+      Coordinator coordinator,
+      ControlCommand dismissal,
+      boolean allowsUnarchived,
+      HttpResponder responder) {
+    long firstBatch = coordinator.getFirstUnarchivedBatch();
+    if (!allowsUnarchived
+        && firstBatch > 0
+        && RejectFilters.parseDismissal(dismissal).getLastBatch() >= firstBatch
+        && coordinator.getMetadata().findCommandBatch(dismissal.getId()).isEmpty()
+        && !coordinator.getJobs().isPending(dismissal.getId())) {
+      responder.sendResponse(createArchiveRefusal(coordinator, firstBatch));
+      return;
+    }
     coordinator
         .getJobs()
         .submitCommand(

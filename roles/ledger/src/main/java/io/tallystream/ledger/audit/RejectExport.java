@@ -5,6 +5,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.JobSchemas;
 import io.tallystream.api.data.Schema;
+import io.tallystream.api.sink.PackedRows;
 import io.tallystream.formats.FormulaEscape;
 import io.tallystream.formats.PlaceholderValues;
 import io.tallystream.protocol.CorrectionIds;
@@ -74,6 +75,22 @@ public final class RejectExport {
       fields.add(new Field(name, added.type, Long.MIN_VALUE, Long.MAX_VALUE, false));
     }
     return new Schema(fields);
+  }
+
+  /**
+   * Gives the exported rejects from {@code firstBatch} on their own ids again. If a restore lost
+   * such a reject, its record could be resent and billed beside the correction.
+   */
+  public static PackedRows removeCorrectionIds(Schema schema, PackedRows chunk, long firstBatch) {
+    Columns rows = new Columns(schema, 0);
+    chunk.appendTo(rows);
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      if (rows.getLong(AddedField.BATCH.getIndex(rows), row) >= firstBatch) {
+        rows.setLong(1, row, rows.getLong(AddedField.STREAM_ID.getIndex(rows), row));
+        rows.setLong(2, row, rows.getLong(AddedField.SEQUENCE.getIndex(rows), row));
+      }
+    }
+    return PackedRows.encodeRows(rows);
   }
 
   void readPage(RejectPager pager, ShardResult.Builder result) throws IOException {

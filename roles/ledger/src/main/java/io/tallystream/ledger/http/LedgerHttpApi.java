@@ -15,7 +15,9 @@ import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.http.HttpRoutes;
+import io.tallystream.ledger.audit.RejectExport;
 import io.tallystream.ledger.read.AuditReader;
+import io.tallystream.ledger.read.BinaryRows;
 import io.tallystream.ledger.read.LedgerReader;
 import io.tallystream.ledger.read.LedgerStatus;
 import io.tallystream.ledger.read.ReadFailure;
@@ -24,6 +26,7 @@ import io.tallystream.protocol.proto.RejectFilter;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
@@ -263,7 +266,46 @@ public final class LedgerHttpApi {
             filter.build(),
             parameters.findInteger("include_closed", 1).orElse(0L) == 1,
             parameters.findInteger("bill_anyway", 1).orElse(0L) == 1);
-    return prepareScan(query, parameters, responder);
+    if (parameters.findInteger("allow_unarchived", 1).orElse(0L) == 1) {
+      return prepareScan(query, parameters, responder);
+    }
+    RowFormat format = parameters.getFormat();
+    Consumer<ReadFailure> onFailure = createScanFailureSender(query, responder);
+    return () ->
+        reader.readStatus(
+            status -> startRejectScan(query, status, format, responder, onFailure), onFailure);
+  }
+
+  private void startRejectScan(
+      RowQuery query,
+      LedgerStatus status,
+      RowFormat format,
+      HttpResponder responder,
+      Consumer<ReadFailure> onFailure) {
+    long firstBatch = status.firstUnarchivedBatch();
+    reader.openScan(
+        query.withBatch(status.visibleBatch()),
+        (schema, chunks) ->
+            format.encodePage(
+                schema,
+                firstBatch == 0
+                    ? chunks
+                    : chunks.stream()
+                        .map(chunk -> RejectExport.removeCorrectionIds(schema, chunk, firstBatch))
+                        .toList()),
+        scan ->
+            new RowStream(environment.getEventLoop(), scan, format, responder, onFailure)
+                .startStream(
+                    firstBatch == 0
+                        ? Map.of()
+                        : Map.of(BinaryRows.UNARCHIVED_BATCH_HEADER, Long.toString(firstBatch))),
+        onFailure);
+  }
+
+  private static Consumer<ReadFailure> createScanFailureSender(
+      RowQuery query, HttpResponder responder) {
+    return failure ->
+        responder.sendResponse(createFailureResponse(failure.adaptToRequest(query.batch())));
   }
 
   private static RowQuery applyBatch(RowQuery query, QueryParameters parameters) {
@@ -273,16 +315,14 @@ public final class LedgerHttpApi {
   private Runnable prepareScan(
       RowQuery query, QueryParameters parameters, HttpResponder responder) {
     RowFormat format = parameters.getFormat();
-    Consumer<ReadFailure> sendFailure = createFailureSender(responder);
-    Consumer<ReadFailure> onFailure =
-        failure -> sendFailure.accept(failure.adaptToRequest(query.batch()));
+    Consumer<ReadFailure> onFailure = createScanFailureSender(query, responder);
     return () ->
         reader.openScan(
             query,
             format::encodePage,
             scan ->
                 new RowStream(environment.getEventLoop(), scan, format, responder, onFailure)
-                    .startStream(),
+                    .startStream(Map.of()),
             onFailure);
   }
 

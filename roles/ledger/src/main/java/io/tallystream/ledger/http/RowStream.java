@@ -7,6 +7,7 @@ import io.tallystream.http.HttpResponse;
 import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowScan;
 import io.tallystream.runtime.EventLoop;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -21,6 +22,7 @@ final class RowStream {
   private final RowFormat format;
   private final HttpResponder responder;
   private final Consumer<ReadFailure> onEarlyFailure;
+  private Map<String, String> addedHeaders = Map.of();
   private boolean started;
 
   RowStream(
@@ -36,7 +38,8 @@ final class RowStream {
     this.onEarlyFailure = onEarlyFailure;
   }
 
-  void startStream() {
+  void startStream(Map<String, String> headers) {
+    addedHeaders = headers;
     responder.setCloseListener(() -> eventLoop.execute(scan::close));
     readPage();
   }
@@ -49,6 +52,9 @@ final class RowStream {
     if (!started) {
       started = true;
       HttpResponse head = format.createHead(scan.getBatch(), scan.getSchema());
+      for (Map.Entry<String, String> header : addedHeaders.entrySet()) {
+        head = head.withHeader(header.getKey(), header.getValue());
+      }
       if (scan.isExhausted()) {
         scan.close();
         responder.sendResponse(appendBody(head, page.orElse(ByteSlice.EMPTY)));

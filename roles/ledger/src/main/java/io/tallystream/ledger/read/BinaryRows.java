@@ -34,6 +34,9 @@ public final class BinaryRows {
   /** The response header with the last batch whose events are no longer retained, or 0. */
   public static final String EXPIRED_BATCH_HEADER = "Tally-Expired-Batch";
 
+  /** In an export of rejects: the batch from which they keep their own ids, if there is one. */
+  public static final String UNARCHIVED_BATCH_HEADER = "Tally-Unarchived-Batch";
+
   private static final int HEADER_BYTES = 12;
 
   private BinaryRows() {}

@@ -177,7 +177,12 @@ public final class LedgerReader {
             shards.stream().mapToLong(ShardProgress::getEpoch).max().orElseThrow(),
             nodes.stream().mapToLong(ShardProgress::getDuplicateWrites).sum(),
             nodes.stream().mapToLong(ShardProgress::getStaleEpochWrites).sum(),
-            nodes.stream().mapToLong(ShardProgress::getChecksumConflictWrites).sum()));
+            nodes.stream().mapToLong(ShardProgress::getChecksumConflictWrites).sum(),
+            shards.stream()
+                .mapToLong(ShardProgress::getFirstUnarchivedBatch)
+                .filter(batch -> batch > 0)
+                .min()
+                .orElse(0)));
   }
 
   /**

@@ -201,13 +201,14 @@ public final class JobClient {
   }
 
   /** Dismisses the rejects that match {@code filter}, and returns the batch that does so. */
-  public long dismissRejects(RejectFilter filter) {
+  public long dismissRejects(RejectFilter filter, boolean allowsUnarchived) {
     ControlCommand dismissal = RejectFilters.createDismissal(UUID.randomUUID().toString(), filter);
     return recordBatch(
         sendCommand(
-            DismissalRoute.PATH,
+            DismissalRoute.PATH
+                + (allowsUnarchived ? "?" + DismissalRoute.ALLOW_UNARCHIVED_NAME + "=1" : ""),
             dismissal,
-            "it is cancelled, unless it is already in the metadata log; 'tally ledger rejects' shows the outcome once publication has caught up"));
+            "it is cancelled, unless it is already in the metadata log; 'tally ledger rejects' shows the outcome once publication has caught up. A dismissal also waits until the archive and a backup have its rejects"));
   }
 
   /** Returns once the ledger shows {@code batch}, and this client's commands up to it. */

@@ -17,14 +17,14 @@ import org.junit.jupiter.api.Test;
 class JobClientTest extends FakeLeaderTestBase {
   @Test
   void sendsACommandFirstToTheLeaderThatGaveItsDeadline() {
-    client.dismissRejects(RejectFilter.getDefaultInstance());
+    client.dismissRejects(RejectFilter.getDefaultInstance(), /* allowsUnarchived= */ false);
 
     assertThat(followerRequestCount).hasValue(0);
   }
 
   @Test
   void sendsItsDeadlineWithADismissal() {
-    client.dismissRejects(RejectFilter.getDefaultInstance());
+    client.dismissRejects(RejectFilter.getDefaultInstance(), /* allowsUnarchived= */ false);
 
     assertThat(commands).map(ControlCommand::getDeadlineMillis).containsOnly(30_000L);
   }

@@ -426,12 +426,14 @@ public final class ArchiveController {
           unlimited,
           unlimited,
           blocked,
-          archive.isPaused());
+          archive.isPaused(),
+          0);
     }
     long archivedBatch = getNextBatch() - 1;
     // A release also drops plans, which a later leader needs from the logged position on.
     long loggedBatch = archive.getNextBatch(0) - 1;
     boolean awaitsBackup = !backups.hasContinuousBackup();
+    long firstUnarchivedBatch = findFirstUnarchivedBatch(archivedBatch, awaitsBackup);
     return archive.isPaused()
         ? new ArchiveLimits(
             archivedBatch,
@@ -439,14 +441,26 @@ public final class ArchiveController {
             unlimited,
             keepsPausedBatches() ? loggedBatch : unlimited,
             false,
-            awaitsBackup)
+            awaitsBackup,
+            firstUnarchivedBatch)
         : new ArchiveLimits(
             archivedBatch,
             current == ArchiveStatus.State.FENCED ? 0 : unlimited,
             archivedBatch,
             loggedBatch,
             blocked,
-            awaitsBackup);
+            awaitsBackup,
+            firstUnarchivedBatch);
+  }
+
+  private long findFirstUnarchivedBatch(long archivedBatch, boolean awaitsBackup) {
+    // A restore ends before the gap, and the log does not keep the batch at which that started.
+    if (awaitsBackup && archive.getContinuousBatch() > 1) {
+      return 1;
+    }
+    return archive.isPaused() || archivedBatch < state.publication.getPublishedBatch()
+        ? archivedBatch + 1
+        : 0;
   }
 
   /** Once a batch is missing, only a new backup helps, and keeping later ones gains nothing. */

@@ -194,6 +194,12 @@ public final class Publisher {
                       ? EMPTY_MANIFEST
                       : metadata.getPlans().getPublishedManifest(batch, shard.index))
               .setLogMark(context.committedLog.getEnd().getMark())
+              .setFirstUnarchivedBatch(
+                  state
+                      .publication
+                      .getArchiveLimits()
+                      .getFirstUnarchivedBatch(
+                          context.environment.getFeatureLevel().getActiveLevel()))
               .addAllShardTotals(totals);
       metadata.getPlans().findOutputDigest(batch, shard.index).ifPresent(publish::setOutputDigest);
       context.sendMessage(shard.name, Envelope.newBuilder().setPublish(publish));

@@ -3,6 +3,7 @@ package io.tallystream.coordinator.leader.placement;
 import io.tallystream.coordinator.leader.context.LeaderContext;
 import io.tallystream.coordinator.leader.state.BackgroundBudget;
 import io.tallystream.coordinator.leader.state.ClusterState;
+import io.tallystream.coordinator.leader.state.PublicationProgress;
 import io.tallystream.coordinator.leader.state.RepairProgress;
 import io.tallystream.coordinator.leader.state.ShardReplicas;
 import io.tallystream.coordinator.leader.state.ShardTable;
@@ -54,6 +55,7 @@ public final class ShardRegistry {
   private final ShardTable shards;
   private final BackgroundBudget budget;
   private final RepairProgress repair;
+  private final PublicationProgress publication;
   private final List<ShardReplicas> replicaSets;
 
   private final RefusedSiteUnion refusedSites;
@@ -80,6 +82,7 @@ public final class ShardRegistry {
     shards = state.shards;
     budget = state.budget;
     repair = state.repair;
+    publication = state.publication;
     replicaSets = shards.getReplicaSets();
 
     refusedSites = new RefusedSiteUnion(replicaSets.size());
@@ -330,6 +333,11 @@ public final class ShardRegistry {
                     : 0)
             .setLoggedProcess(getLoggedProcess(shard.name))
             .setLoggedBatch(context.metadata.getIntentBatch())
+            .setFirstUnarchivedBatch(
+                publication
+                    .getArchiveLimits()
+                    .getFirstUnarchivedBatch(
+                        context.environment.getFeatureLevel().getActiveLevel()))
             .setRequestNumber(shards.takeRequestNumber());
     schemas.get().ifPresent(fence::setSchemas);
     shardAlarms.findConflict(shard.index).ifPresent(fence::setPublishedConflict);

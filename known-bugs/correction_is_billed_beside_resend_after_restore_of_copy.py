@@ -1,8 +1,9 @@
-"""During an archive pause, a site's clock is ahead, so its 100 records are rejected. The operator corrects their times, and they are billed.
-After a restore by the steps of docs/backup.md, the site's resend is no longer in the future, and is billed beside the rescued corrections if those are posted over HTTP after dismiss-loss.
+"""After the archive was copied, a site's clock is ahead, so its 100 records are rejected. The operator corrects their times, and they are billed.
+After a restore from that copy, the site's resend is no longer in the future, and is billed beside the exported corrections if those are posted over HTTP after dismiss-loss.
 
---control lets the archive catch up before the loss. max_future_time=PT10S only shortens the wait; the default is a day."""
+--control copies the archive just before the loss. max_future_time=PT10S only shortens the wait; the default is a day."""
 import csv
+import shutil
 import time
 
 from harness import IS_CONTROL, format_records, read_file, report_result, require_condition, run_isolated, wait_until
@@ -25,7 +26,10 @@ def run_case(work_directory):
     former.post_records(format_records([(2, 1, 0, 2000, int(time.time() * 1000), 1, 1)]))
     former.require_outcomes(1)
     former.run_tally("backup", check=True)
-    former.run_tally("archive", "pause", check=True)
+    copy_directory = f"{work_directory}/copy"
+    former.stop_cluster()
+    shutil.copytree(archive_directory, copy_directory)
+    former.start_cluster()
     now_millis = int(time.time() * 1000)
     site_body = format_records([(1, 1, sequence, 1000, now_millis + 25_000, 10, 100) for sequence in range(100)])
     former.post_records(site_body)
@@ -35,18 +39,17 @@ def run_case(work_directory):
     correct_event_times(f"{work_directory}/rejects.csv", now_millis)
     former.run_tally("send", f"{work_directory}/rejects.csv", "--publication-timeout", "1s")
     require_condition(wait_until(lambda: count_billed_records(former) == 101, 30), "the corrections were not billed")
-    if IS_CONTROL:
-        former.run_tally("archive", "resume", check=True)
-        former.run_tally("backup", check=True)
     former.stop_cluster()
+    if IS_CONTROL:
+        shutil.rmtree(copy_directory)
+        shutil.copytree(archive_directory, copy_directory)
 
-    restored = former.restore_archive(f"{work_directory}/restored", archive_directory, "--coordinators", "1", "--workers", "3")
-    former.run_tally("cluster", "export-records", "--output", f"{work_directory}/rescued", *([] if IS_CONTROL else ["--after-batch", "1"]), check=True)
+    restored = former.restore_archive(f"{work_directory}/restored", copy_directory, "--from-copy", "--coordinators", "1", "--workers", "3")
     restored.start_cluster()
     time.sleep(max(0, now_millis / 1000 + 25 - time.time()))
     restored.post_records(site_body)
     restored.run_tally("cluster", "dismiss-loss", "1", check=True)
-    corrections = read_file(f"{work_directory}/rescued/records.csv")
+    corrections = read_file(f"{work_directory}/rejects.csv")
     wait_until(lambda: restored.send_request("worker-0", "/v1/records", corrections)[0] == 200, 10)
     time.sleep(5)
     restored.run_tally("audit", "reconcile")

@@ -1,0 +1,19 @@
+# A restore lost a reject that was corrected or dismissed
+
+Independent, model-run tests corrected or dismissed rejects during an archive pause, and then restored. The resent records were valid by then.
+They were billed beside corrections that were [posted over HTTP](bug-resent-original-billed-beside-correction.md) (201 records for 101), beside [those of conflicts](bug-conflict-correction-billed-beside-resend.md), and despite their dismissal.
+
+**Cause.** A correction and a dismissal both rely on the original staying a reject, but were possible for rejects that a restore would lose.
+
+**Fix.** Both need the reject's batch to be restorable, as an invoice does. The leader refuses the dismissal. It also names the first unarchived batch in its fences and publications, and the ledger exports later rejects under their own ids.
+No sender then has a correction id, whichever route it uses. `--allow-unarchived` overrides both, and says what a restore may do.
+
+**Not built.** The restored cluster could reject each correction whose accepted original has no stored reject. The leader would have to hold blocks until the ledger has answered for them, and could still not know a lost dismissal.
+
+**Test.** `regressions/restore_loses_dismissals_of_archive_pause.py`, in which the dismissal succeeded and the export had correction ids without the fix.
+The two scripts with a restore, adapted so that their corrections may be left out, billed 201 records for 101 and 200 bytes for 100 without the fix, and the expected totals with it. They take too long for `regressions/`.
+
+**Cost.** Rejects of a pause stay open until it ends. After a gap or `archive enable`, all rejects wait for the next backup, and a new leader may withhold ids until it has read the archive's position.
+An export reads the shards' progress twice. Three messages have a new field at feature level 5; at level 4, only the dismissal is refused.
+
+**Open.** A restore from an earlier copy of the archive loses archived rejects too, so their corrections can still be billed twice unless `tally send` checks them (`known-bugs/correction_is_billed_beside_resend_after_restore_of_copy.py`).
