@@ -1,6 +1,8 @@
 package io.tallystream.metering;
 
 import static io.tallystream.metering.RecentUpdates.COUNTER_DECREASED;
+import static io.tallystream.metering.SessionTotalsJob.SESSION_ID;
+import static io.tallystream.metering.SessionTotalsJob.SESSION_START_DATE;
 import static io.tallystream.metering.UsageRecord.DOWNLINK_BYTES;
 import static io.tallystream.metering.UsageRecord.EVENT_TIME;
 import static io.tallystream.metering.UsageRecord.RATING_GROUP;
@@ -14,12 +16,15 @@ import io.tallystream.api.job.KeyedStream;
 import io.tallystream.api.job.MutableRow;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.RecordRejectedException;
+import io.tallystream.api.job.RecordStream;
 import io.tallystream.api.job.Row;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +47,7 @@ final class SessionCounters {
       Schema.of(
           SUBSCRIBER_ID, BILLING_PERIOD, RATING_GROUP, UPLINK_DELTA, DOWNLINK_DELTA, RECORD_COUNT);
 
+  private static final Field UPDATE_RATING_GROUP = Field.ofInteger("update_rating_group");
   private static final Field LATEST_PERIOD = Field.ofDate("latest_period");
   private static final Field LATEST_EVENT_TIME = Field.ofTimestamp("latest_event_time");
 
@@ -75,27 +81,98 @@ final class SessionCounters {
                 RecentUpdates.listPrivateFields().stream())
             .toList(),
         (update, session) -> {
-          checkUpdate(update, session);
-          RecentUpdates.addUpdate(update, session);
-          session.setLong(RATING_GROUP, update.getLong(RATING_GROUP));
-          applyUpdate(update, session, selectAccount(update, session));
+          long ratingGroup = update.getLong(RATING_GROUP);
+          if (!session.isNew()) {
+            checkUpdate(update, session, ratingGroup, session.getLong(RATING_GROUP));
+          }
+          RecentUpdates recent = RecentUpdates.readFields(session);
+          recent.addUpdate(update);
+          recent.writeFields(session);
+          session.setLong(RATING_GROUP, ratingGroup);
+          applyUpdate(update, session, ratingGroup, selectAccount(update, session));
         });
   }
 
   /** The key of {@code sessions} has the rating group, and the next stage joins the accounts. */
   static Pipeline defineVersion1Stage(KeyedStream sessions) {
+    return processVersion1State(
+        sessions,
+        (update, session) -> applyUpdate(update, session, update.getLong(RATING_GROUP), null));
+  }
+
+  /**
+   * As {@link #defineVersion1Stage}, with the checks of state version 2. The sessions that start on
+   * or after {@code firstStartDate} have the rating group 0 in their key.
+   */
+  static Pipeline defineCheckedVersion1Stage(RecordStream updates, LocalDate firstStartDate) {
+    long firstStartDay = firstStartDate.toEpochDay();
+    List<Field> copiedFields =
+        List.of(
+            SUBSCRIBER_ID,
+            SESSION_START_DATE,
+            EVENT_TIME,
+            UPLINK_BYTES,
+            DOWNLINK_BYTES,
+            BILLING_PERIOD);
+    return processVersion1State(
+        updates
+            .map(
+                new Schema(copiedFields)
+                    .appendFields(List.of(SESSION_ID, RATING_GROUP, UPDATE_RATING_GROUP)),
+                (update, output) -> {
+                  copiedFields.forEach(field -> output.setLong(field, update.getLong(field)));
+                  long ratingGroup = update.getLong(RATING_GROUP);
+                  output
+                      .setString(SESSION_ID, update.getString(SESSION_ID))
+                      .setLong(UPDATE_RATING_GROUP, ratingGroup)
+                      .setLong(
+                          RATING_GROUP,
+                          update.getLong(SESSION_START_DATE) < firstStartDay ? ratingGroup : 0);
+                })
+            .keyBy(SUBSCRIBER_ID, SESSION_ID, RATING_GROUP, SESSION_START_DATE),
+        SessionCounters::applyCheckedUpdate);
+  }
+
+  private static Pipeline processVersion1State(
+      KeyedStream sessions, BiConsumer<Row, KeyedState> function) {
     return sessions.process(
         List.of(UPLINK_BYTES, DOWNLINK_BYTES),
         List.of(LATEST_PERIOD, LATEST_EVENT_TIME, EARLIER_PERIODS),
-        (update, session) -> applyUpdate(update, session, null));
+        function);
   }
 
-  private static void checkUpdate(Row update, KeyedState session) {
-    if (session.isNew()) {
-      return;
+  /**
+   * An upgrade cannot add fields, so the rating group and the {@link RecentUpdates} follow the text
+   * of {@link #EARLIER_PERIODS}, each after a semicolon.
+   */
+  private static void applyCheckedUpdate(Row update, KeyedState session) {
+    long ratingGroup = update.getLong(UPDATE_RATING_GROUP);
+    RecentUpdates recent = new RecentUpdates();
+    if (!session.isNew()) {
+      String[] parts = session.getString(EARLIER_PERIODS).split(";", -1);
+      session.setString(EARLIER_PERIODS, parts[0]);
+      boolean wasChecked = parts.length > 1;
+      checkUpdate(
+          update,
+          session,
+          ratingGroup,
+          wasChecked ? Long.parseLong(parts[1]) : session.getLong(RATING_GROUP));
+      recent =
+          wasChecked
+              ? RecentUpdates.parseText(parts[2])
+              : RecentUpdates.createFromCounters(session, LATEST_EVENT_TIME);
     }
+    recent.addUpdate(update);
+    applyUpdate(update, session, ratingGroup, null);
+    session.setString(
+        EARLIER_PERIODS,
+        session.getString(EARLIER_PERIODS) + ";" + ratingGroup + ";" + recent.formatText());
+  }
+
+  private static void checkUpdate(
+      Row update, KeyedState session, long ratingGroup, long sessionRatingGroup) {
     // The update does not say whether its counters continue the session's or are the group's own.
-    if (update.getLong(RATING_GROUP) != session.getLong(RATING_GROUP)) {
+    if (ratingGroup != sessionRatingGroup) {
       throw new RecordRejectedException("rating_group_changed");
     }
     if (update.getLong(EVENT_TIME) <= session.getLong(LATEST_EVENT_TIME)) {
@@ -128,7 +205,8 @@ final class SessionCounters {
     return accountId;
   }
 
-  private static void applyUpdate(Row update, KeyedState session, @Nullable String accountId) {
+  private static void applyUpdate(
+      Row update, KeyedState session, long ratingGroup, @Nullable String accountId) {
     long period = update.getLong(BILLING_PERIOD);
     Counters previous = readCounters(session);
     Counters latest = previous.takeMaximum(readCounters(update));
@@ -141,9 +219,10 @@ final class SessionCounters {
     }
     if (session.isNew() || period == session.getLong(LATEST_PERIOD)) {
       session.setLong(LATEST_PERIOD, period);
-      forwardDelta(update, session, period, latest.subtractCounters(previous), accountId);
+      forwardDelta(
+          update, session, period, latest.subtractCounters(previous), ratingGroup, accountId);
     } else {
-      applyAcrossPeriods(update, session, accountId);
+      applyAcrossPeriods(update, session, ratingGroup, accountId);
     }
     session
         .setLong(UPLINK_BYTES, latest.uplinkBytes())
@@ -151,7 +230,7 @@ final class SessionCounters {
   }
 
   private static void applyAcrossPeriods(
-      Row update, KeyedState session, @Nullable String accountId) {
+      Row update, KeyedState session, long ratingGroup, @Nullable String accountId) {
     long period = update.getLong(BILLING_PERIOD);
     NavigableMap<Long, Counters> countersByPeriod = readPeriods(session);
     Map.Entry<Long, Counters> floor = countersByPeriod.floorEntry(period);
@@ -162,7 +241,12 @@ final class SessionCounters {
       Counters increase = raised.subtractCounters(entry.setValue(raised));
       if (entry.getKey() == period || !increase.equals(earlierIncrease)) {
         forwardDelta(
-            update, session, entry.getKey(), increase.subtractCounters(earlierIncrease), accountId);
+            update,
+            session,
+            entry.getKey(),
+            increase.subtractCounters(earlierIncrease),
+            ratingGroup,
+            accountId);
       }
       earlierIncrease = increase;
     }
@@ -197,13 +281,18 @@ final class SessionCounters {
   }
 
   private static void forwardDelta(
-      Row update, KeyedState session, long period, Counters delta, @Nullable String accountId) {
+      Row update,
+      KeyedState session,
+      long period,
+      Counters delta,
+      long ratingGroup,
+      @Nullable String accountId) {
     MutableRow forwarded =
         session
             .forwardRow()
             .setLong(SUBSCRIBER_ID, update.getLong(SUBSCRIBER_ID))
             .setLong(BILLING_PERIOD, period)
-            .setLong(RATING_GROUP, update.getLong(RATING_GROUP))
+            .setLong(RATING_GROUP, ratingGroup)
             .setLong(UPLINK_DELTA, delta.uplinkBytes())
             .setLong(DOWNLINK_DELTA, delta.downlinkBytes())
             .setLong(RECORD_COUNT, period == update.getLong(BILLING_PERIOD) ? 1 : 0);

@@ -22,10 +22,12 @@ import io.tallystream.api.job.LookupTable;
 import io.tallystream.api.job.Pipeline;
 import io.tallystream.api.job.RecordStream;
 import io.tallystream.api.job.Row;
+import io.tallystream.api.job.TimeOptions;
 import java.time.LocalDate;
 import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -52,6 +54,12 @@ public final class SessionTotalsJob implements Job {
   public static final String STATE_VERSION = "state_version";
 
   public static final int LATEST_STATE_VERSION = 2;
+
+  /**
+   * The parameter that gives state version 1 the checks of version 2. Its date is the first start
+   * date of the sessions that have one rating group. It changes their key, so it is permanent.
+   */
+  public static final String CHECK_SESSIONS_FROM = "check_sessions_from";
 
   public static final Field SESSION_ID = Field.ofString("session_id");
   public static final Field SESSION_START_DATE = Field.ofDate("session_start_date").asOptional();
@@ -93,7 +101,8 @@ public final class SessionTotalsJob implements Job {
         PeriodTotalsJob.CLOSED_THROUGH,
         SESSIONS_CLOSED_THROUGH,
         REQUIRE_START_DATE,
-        STATE_VERSION);
+        STATE_VERSION,
+        CHECK_SESSIONS_FROM);
     return defineSessions(updates, parameters)
         .forwardTo(defineSubscribers(parameters))
         .forwardTo(defineAccounts(parameters));
@@ -102,6 +111,39 @@ public final class SessionTotalsJob implements Job {
   @Override
   public void checkParameterChange(JobParameters current, JobParameters next) {
     new PeriodTotalsJob().checkParameterChange(current, next);
+    Optional<LocalDate> firstCheckedDate = findFirstCheckedDate(current);
+    if (firstCheckedDate.isPresent() && !firstCheckedDate.equals(findFirstCheckedDate(next))) {
+      throw new IllegalArgumentException(
+          "%s=%s cannot change: running sessions would get another key, and be billed again"
+              .formatted(CHECK_SESSIONS_FROM, firstCheckedDate.get()));
+    }
+  }
+
+  /**
+   * Refuses a new {@link #CHECK_SESSIONS_FROM} that would change the key of an accepted session.
+   *
+   * @param nowMillis the time at which the upgrade from {@code current} is submitted
+   */
+  public static void checkFirstCheckedDate(
+      JobParameters current, JobParameters next, long nowMillis) {
+    long maxEventTimeMillis = TimeOptions.parseOptions(current).getMaxEventTimeMillis(nowMillis);
+    // One more day covers the records that are accepted until the upgrade is planned.
+    LocalDate minimum = LocalDate.ofEpochDay(getMaxStartDay(maxEventTimeMillis + DAY_MILLIS) + 1);
+    Optional<LocalDate> date = findFirstCheckedDate(next);
+    if (findFirstCheckedDate(current).isEmpty() && date.filter(minimum::isAfter).isPresent()) {
+      throw new IllegalArgumentException(
+          "%s=%s must be %s or later, because an accepted session can have an earlier session_start_date"
+              .formatted(CHECK_SESSIONS_FROM, date.orElseThrow(), minimum));
+    }
+  }
+
+  private static Optional<LocalDate> findFirstCheckedDate(JobParameters parameters) {
+    return parameters.findValue(CHECK_SESSIONS_FROM, LocalDate::parse);
+  }
+
+  /** A local date is at most a day after UTC's. */
+  private static long getMaxStartDay(long eventTimeMillis) {
+    return Math.floorDiv(eventTimeMillis, DAY_MILLIS) + 1;
   }
 
   private static Pipeline defineSessions(RecordStream updates, JobParameters parameters) {
@@ -124,13 +166,26 @@ public final class SessionTotalsJob implements Job {
                             row.getLong(EVENT_TIME),
                             row.getBatchContext().zoneRules().orElse(localRules)),
                         1));
-    Pipeline sessions =
-        hasVersion1State(parameters)
-            ? SessionCounters.defineVersion1Stage(
-                checked.keyBy(SUBSCRIBER_ID, SESSION_ID, RATING_GROUP, SESSION_START_DATE))
-            : SessionCounters.defineStage(
-                checked.join(ACCOUNTS).keyBy(SUBSCRIBER_ID, SESSION_ID, SESSION_START_DATE));
-    return sessions.closeBy(SESSION_START_DATE, bound).nameOutput("sessions");
+    return defineCounters(checked, parameters)
+        .closeBy(SESSION_START_DATE, bound)
+        .nameOutput("sessions");
+  }
+
+  private static Pipeline defineCounters(RecordStream updates, JobParameters parameters) {
+    Optional<LocalDate> firstCheckedDate = findFirstCheckedDate(parameters);
+    if (hasVersion1State(parameters)) {
+      return firstCheckedDate.isPresent()
+          ? SessionCounters.defineCheckedVersion1Stage(updates, firstCheckedDate.get())
+          : SessionCounters.defineVersion1Stage(
+              updates.keyBy(SUBSCRIBER_ID, SESSION_ID, RATING_GROUP, SESSION_START_DATE));
+    }
+    if (firstCheckedDate.isPresent()) {
+      throw new IllegalArgumentException(
+          "%s needs %s=1: later versions check every session"
+              .formatted(CHECK_SESSIONS_FROM, STATE_VERSION));
+    }
+    return SessionCounters.defineStage(
+        updates.join(ACCOUNTS).keyBy(SUBSCRIBER_ID, SESSION_ID, SESSION_START_DATE));
   }
 
   private static boolean hasVersion1State(JobParameters parameters) {
@@ -146,12 +201,10 @@ public final class SessionTotalsJob implements Job {
   }
 
   private static RecordStream checkStartDates(RecordStream updates, JobParameters parameters) {
-    // No bound could reach a date in the future. A local date is at most a day after UTC's.
+    // No bound could reach a date in the future.
     RecordStream plausible =
         updates.rejectIf(
-            row ->
-                row.getLong(SESSION_START_DATE)
-                    > Math.floorDiv(row.getLong(EVENT_TIME), DAY_MILLIS) + 1,
+            row -> row.getLong(SESSION_START_DATE) > getMaxStartDay(row.getLong(EVENT_TIME)),
             "session_start_date_after_event_time");
     if (parameters.findValue(REQUIRE_START_DATE, SessionTotalsJob::parseBoolean).orElse(false)) {
       return plausible.rejectIf(

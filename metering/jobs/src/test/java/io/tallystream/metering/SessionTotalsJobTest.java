@@ -168,13 +168,35 @@ class SessionTotalsJobTest extends AbstractSessionTotalsTest {
     assertThat(tester.getLedgerRows()).containsExactly(createRow("1", JANUARY, 0, 0, 9000, 0, 4));
   }
 
-  /** Expected to fail; see the known issues in README.md. */
   @Test
   void reportsRestartThatArrivesAfterFourLaterUpdates() {
     addHourlyUpdate(0, 5000);
     IntStream.range(2, 6).forEach(hour -> addHourlyUpdate(hour, 6000));
     addHourlyUpdate(1, 100);
-    assertRestartIsReported(6000, 6);
+    assertThat(tester.runBatch().getRejectReasons()).containsExactly("counter_decreased");
+  }
+
+  @Test
+  void checksEveryDelayedUpdateOfAnOutage() {
+    IntStream.range(0, 6).forEach(hour -> addHourlyUpdate(hour, 1000L * hour));
+    IntStream.range(10, 20).forEach(hour -> addHourlyUpdate(hour, 9000));
+    addHourlyUpdate(6, 7000);
+    addHourlyUpdate(7, 6000);
+    addHourlyUpdate(8, 9500);
+    addHourlyUpdate(9, 8000);
+    assertThat(tester.runBatch().getRejectReasons())
+        .containsExactlyInAnyOrder("counter_decreased", "counter_exceeds_later_update");
+  }
+
+  /** Expected to fail; see the known issues in README.md. */
+  @Test
+  void reportsLateRestartOutsideTheLongestGap() {
+    addHourlyUpdate(0, 10);
+    addHourlyUpdate(5, 20);
+    addHourlyUpdate(6, 5000);
+    IntStream.range(8, 12).forEach(hour -> addHourlyUpdate(hour, 6000));
+    addHourlyUpdate(7, 100);
+    assertRestartIsReported(6000, 8);
   }
 
   /** Expected to fail; see the known issues in README.md. */

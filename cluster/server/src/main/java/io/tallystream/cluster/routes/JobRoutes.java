@@ -14,6 +14,7 @@ import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.leader.state.JobAlarms;
 import io.tallystream.coordinator.metadata.HoldView;
 import io.tallystream.coordinator.metadata.jobs.JobRegistry;
+import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.SealedKeys;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpHandler;
@@ -21,6 +22,7 @@ import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.metering.BuiltInJobs;
+import io.tallystream.metering.SessionTotalsJob;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.TimelineMarks;
@@ -59,6 +61,9 @@ public final class JobRoutes {
 
   /** A browser cannot send this type to another origin without a preflight request. */
   public static final String COMMAND_MEDIA_TYPE = "application/x-protobuf";
+
+  /** Release 0.4 cannot load a job version with the option of those checks. */
+  private static final int SESSION_CHECKS_LEVEL = 5;
 
   private static final int MAX_VALIDATION_COUNT = 8;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
@@ -227,6 +232,14 @@ public final class JobRoutes {
     if (refusalReason.isPresent()) {
       return Optional.of(HttpResponse.createError(422, refusalReason.get()));
     }
+    if (coordinator.getMetadata().getFormatVersion() < SESSION_CHECKS_LEVEL
+        && enablesSessionChecks(command)) {
+      return Optional.of(
+          HttpResponse.createError(
+              409,
+              "nothing was changed, because %s needs feature_level=%d; first run `tally cluster finalize-upgrade`"
+                  .formatted(SessionTotalsJob.CHECK_SESSIONS_FROM, SESSION_CHECKS_LEVEL)));
+    }
     if (JobCommands.closesPeriod(command)
         && new HoldView(coordinator.getMetadata()).isBillingHeld()) {
       return Optional.of(
@@ -241,6 +254,17 @@ public final class JobRoutes {
             sourceName ->
                 HttpResponse.createError(
                     409, "nothing was closed, because " + FileKeys.describeUnfinished(sourceName)));
+  }
+
+  private static boolean enablesSessionChecks(ControlCommand command) {
+    if (!command.getType().equals(JobCommands.UPGRADE)) {
+      return false;
+    }
+    JobVersion version = JobCommands.parseUpgrade(command).getVersion();
+    return version.getJobName().equals(SessionTotalsJob.NAME)
+        && JobVersions.getParameters(version)
+            .values()
+            .containsKey(SessionTotalsJob.CHECK_SESSIONS_FROM);
   }
 
   private static Optional<HttpResponse> findDeferral(HttpRequest request, ControlCommand command) {
