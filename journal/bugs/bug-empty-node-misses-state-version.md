@@ -1,4 +1,4 @@
-# An empty node that started before the coordinators exited (partly fixed)
+# An empty node that started before the coordinators exited
 
 An independent, model-run trial of recent fixes found it. An emptied `session-totals` worker whose file omitted `state_version` exited with status 2, which systemd does not restart.
 
@@ -6,5 +6,6 @@ It asked the coordinators for the [omitted option](bug-add-ledger-hangs-with-sta
 `regressions/empty_node_misses_state_version.py` shows it, and got exit code 2 without the fix.
 Cost: such a node logs each attempt, and serves nothing meanwhile, not even `/health`.
 
-Open: an emptied coordinator still asks once, because the coordinators of a new cluster would wait for each other. If all others are down, it exits when they return, and a second start repairs it. No fix has been tried.
-Test: `known-bugs/empty_coordinator_misses_state_version.py`.
+An emptied coordinator exited in the same way. It now waits too. So that the coordinators of a new cluster do not wait for each other, a waiting one accepts and closes connections to its HTTP port, and each stops waiting once a majority accepts connections and none answers.
+Behind a proxy that accepts connections for stopped nodes, it still exits, and a second start repairs it.
+`regressions/empty_coordinator_misses_state_version.py` was an expected failure before. `regressions/session_checks_in_earlier_cluster.py` starts a new cluster in this way.

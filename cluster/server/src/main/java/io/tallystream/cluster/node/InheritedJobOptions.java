@@ -13,23 +13,31 @@ import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Membership;
+import io.tallystream.runtime.Endpoint;
+import io.tallystream.runtime.net.PortReservation;
 import io.tallystream.runtime.security.Credential;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
+import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,7 +79,7 @@ final class InheritedJobOptions {
    * coordinator if the node has not joined yet.
    */
   static ClusterConfig completeConfig(
-      ClusterConfig config, Role role, Membership stored, @Nullable Credential credential) {
+      ClusterConfig config, NodeSpec node, Membership stored, @Nullable Credential credential) {
     JobConfig job = config.job();
     Set<String> names = listNames(job);
     if (job.options().keySet().containsAll(names)) {
@@ -80,7 +88,7 @@ final class InheritedJobOptions {
     JsonNode definition =
         Members.isLogged(stored)
             ? Json.convertToTree(stored.getDefinitionMap())
-            : waitForEntries(config, role, credential);
+            : waitForEntries(config, node, credential);
     Map<String, String> options = new TreeMap<>(job.options());
     for (String name : names) {
       JsonNode value = definition.path(JobConfig.getDefinitionKey(name));
@@ -96,17 +104,52 @@ final class InheritedJobOptions {
   }
 
   /**
-   * Retries until a coordinator is reachable. A coordinator tries once, because those of a new
-   * cluster would wait for each other.
+   * Retries until a coordinator answers. Those of a new cluster would wait for each other, so a
+   * waiting coordinator accepts and closes connections, and stops waiting once a majority does so.
    */
   private static JsonNode waitForEntries(
-      ClusterConfig config, Role role, @Nullable Credential credential) {
-    Optional<JsonNode> entries = fetchEntries(config, credential);
-    while (entries.isEmpty() && role != Role.COORDINATOR) {
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_INTERVAL_MILLIS));
-      entries = fetchEntries(config, credential);
+      ClusterConfig config, NodeSpec node, @Nullable Credential credential) {
+    if (node.role() != Role.COORDINATOR) {
+      return pollEntries(config, credential, () -> false);
     }
-    return entries.orElse(NO_ENTRIES);
+    List<NodeSpec> coordinators = config.spec().getNodes(Role.COORDINATOR);
+    PortReservation reservation =
+        PortReservation.reservePort(node.getHttpEndpoint(), credential != null);
+    try {
+      return pollEntries(
+          config,
+          credential,
+          () ->
+              coordinators.stream()
+                      .filter(other -> other.equals(node) || acceptsConnections(other))
+                      .count()
+                  > coordinators.size() / 2);
+    } finally {
+      reservation.releasePort();
+    }
+  }
+
+  private static JsonNode pollEntries(
+      ClusterConfig config, @Nullable Credential credential, BooleanSupplier hasListeningMajority) {
+    while (true) {
+      // Tested first, so that a coordinator which starts to serve meanwhile is still asked.
+      boolean isLastAttempt = hasListeningMajority.getAsBoolean();
+      Optional<JsonNode> entries = fetchEntries(config, credential);
+      if (entries.isPresent() || isLastAttempt) {
+        return entries.orElse(NO_ENTRIES);
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_INTERVAL_MILLIS));
+    }
+  }
+
+  private static boolean acceptsConnections(NodeSpec coordinator) {
+    Endpoint endpoint = coordinator.getHttpEndpoint();
+    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()), TIMEOUT_MILLIS);
+      return true;
+    } catch (IOException unreachable) {
+      return false;
+    }
   }
 
   /**
@@ -141,7 +184,11 @@ final class InheritedJobOptions {
             coordinator.name(),
             failure.toString());
       } catch (IOException failure) {
-        reachable = true;
+        // A waiting coordinator closes the connection during the handshake.
+        reachable |=
+            !(failure instanceof SSLException
+                && (failure.getCause() instanceof EOFException
+                    || failure.getCause() instanceof SocketException));
         LOGGER.info(
             "Cannot read the job options of {}: {}", coordinator.name(), failure.toString());
       }

@@ -96,10 +96,7 @@ public final class NodeMain {
                 credential));
     ClusterConfig completedConfig =
         InheritedJobOptions.completeConfig(
-            parsedConfig,
-            node.role(),
-            MembershipFile.readMembership(environment.getDisk()),
-            credential);
+            parsedConfig, node, MembershipFile.readMembership(environment.getDisk()), credential);
     // The copies are hashed, so that the node runs the code that it has shown to the cluster.
     ClusterConfig config =
         completedConfig
