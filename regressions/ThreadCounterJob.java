@@ -9,7 +9,8 @@ public final class ThreadCounterJob implements Job {
   static final Field ACCOUNT = Field.ofInteger("account");
   static final Field FEE = Field.ofInteger("fee");
   static final Field CHARGE = Field.ofInteger("charge");
-  static final ThreadLocal<byte[]> CALL_COUNT = ThreadLocal.withInitial(() -> new byte[Long.BYTES]);
+  static final ThreadLocal<ByteBuffer> CALL_COUNT =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocate(Long.BYTES));
 
   @Override
   public Pipeline definePipeline(JobParameters parameters) {
@@ -17,7 +18,7 @@ public final class ThreadCounterJob implements Job {
         .withLong(
             CHARGE,
             row -> {
-              ByteBuffer callCount = ByteBuffer.wrap(CALL_COUNT.get());
+              ByteBuffer callCount = CALL_COUNT.get().clear();
               callCount.putLong(0, callCount.getLong(0) + 1);
               return row.getLong(FEE) * callCount.getLong(0);
             })

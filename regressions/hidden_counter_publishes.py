@@ -1,4 +1,4 @@
-"""A job counts its calls in the byte array of a ThreadLocal, which no check detects. As docs/job-api.md defines, its values are outside
+"""A job counts its calls in a ThreadLocal's ByteBuffer, whose clear() erases nothing; no check detects that. As docs/job-api.md defines, its values are outside
 the promises, but each record has one outcome and the records that do not use the counter have their exact charge.
 
 --control sends no record that uses the counter."""

@@ -3,6 +3,7 @@ package io.tallystream.cluster.job.analysis;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
@@ -47,8 +48,22 @@ final class SharedStateAnalysis extends MethodAnalysis {
               "java/util/(Random|SplittableRandom|random/RandomGenerator|Iterator)\\.(next\\w*|ints|longs|doubles)",
               "java/util/Map\\$Entry\\.setValue",
               "java/lang/(Inheritable)?ThreadLocal\\.set",
-              "java/util/(Arrays|Collections)\\.(fill|sort|reverse|rotate|swap|shuffle|addAll)",
+              "java/util/(Arrays|Collections)\\.(fill|sort|reverse|rotate|swap|shuffle|addAll|setAll|copy|replaceAll|parallel\\w+)",
+              "java/util/BitSet\\.(flip|and|andNot|or|xor)",
+              "java/util/(StringJoiner|\\w+SummaryStatistics)\\.(add|merge|accept|combine)",
+              "java/util/zip/(CRC32C?|Adler32|Checksum)\\.update",
+              "java/nio/\\w*Buffer\\.(put\\w*|append|compact)",
+              "java/io/(ByteArrayOutputStream|CharArrayWriter|StringWriter)\\.(write|writeBytes|append)",
               "java/lang/StringBu(ilder|ffer)\\.(append|insert|delete\\w*|set\\w+|replace|reverse)"));
+
+  /** The methods that write to an argument other than the first, with that argument's index. */
+  private static final Map<String, Integer> DESTINATION_INDEXES =
+      Map.of(
+          "java/lang/System.arraycopy", 2,
+          "java/lang/String.getChars", 3,
+          "java/lang/StringBuilder.getChars", 3,
+          "java/nio/ByteBuffer.get", 1,
+          "java/util/Random.nextBytes", 1);
 
   /** The void methods of other libraries that change their receiver, if not an argument. */
   private static final Pattern CHANGES_LIBRARY_OBJECT =
@@ -57,7 +72,8 @@ final class SharedStateAnalysis extends MethodAnalysis {
 
   private static final Pattern RETURNS_CONTENT =
       Pattern.compile(
-          "java/(util/.*|lang/Iterable)\\.(get|getOrDefault|getValue|computeIfAbsent|peek|keySet|values|entrySet)");
+          "java/(util/.*|lang/Iterable)\\.(get|getOrDefault|getValue|computeIfAbsent|peek|keySet|values|entrySet|subList|asList)"
+              + "|java/nio/\\w*Buffer\\.(wrap|duplicate|slice|order|array|as\\w+Buffer)");
   private static final Pattern CHANGES_ITERATED_COLLECTION =
       Pattern.compile("java/util/(List)?Iterator\\.(remove|set|add)");
   private static final Pattern RETURNS_SAME_ELEMENTS =
@@ -80,6 +96,7 @@ final class SharedStateAnalysis extends MethodAnalysis {
   private final List<MethodNode> functions;
   private final AllocationAnalysis allocations;
   private final SupplierAnalysis suppliers;
+  private final LibraryAnalysis libraries;
 
   /** The functions and the methods that they call. */
   private final Set<MethodNode> functionCode;
@@ -98,6 +115,11 @@ final class SharedStateAnalysis extends MethodAnalysis {
     functions = graph.listFunctions();
     functionCode = graph.findTransitiveCallees(functions);
     functionCode.addAll(functions);
+    libraries = new LibraryAnalysis(loader);
+    streamInstructions(functionCode)
+        .filter(instruction -> graph.listCallees(instruction).isEmpty())
+        .filter(MethodInsnNode.class::isInstance)
+        .forEach(call -> libraries.addCall((MethodInsnNode) call));
     for (ClassNode node : classes) {
       if (!node.interfaces.isEmpty() || !node.superName.matches("java/lang/(Object|Record)")) {
         node.methods.stream().filter(functions::contains).forEach(overridingFunctions::add);
@@ -223,7 +245,25 @@ final class SharedStateAnalysis extends MethodAnalysis {
       }
     }
     result = markIfShared(result, returnsShared);
+    checkLibraryCall(call, arguments);
     return arguments.isEmpty() ? result : analyzeLibraryCall(call, arguments.get(0), result);
+  }
+
+  /** Refuses a copy into a shared array, and a call that advances a library's shared counter. */
+  private void checkLibraryCall(MethodInsnNode call, List<? extends BasicValue> arguments) {
+    String name = call.owner + "." + call.name;
+    String description = "calls " + name.replace('/', '.');
+    Integer destinationIndex = DESTINATION_INDEXES.get(name);
+    if (destinationIndex != null && destinationIndex < arguments.size()) {
+      checkNotShared(call, arguments.get(destinationIndex), description + " to fill an array");
+    }
+    BasicValue receiver = call.getOpcode() == Opcodes.INVOKESTATIC ? SHARED : arguments.get(0);
+    libraries
+        .findAccumulatedField(call)
+        .ifPresent(
+            field ->
+                checkNotShared(
+                    call, receiver, "%s to update the field %s".formatted(description, field)));
   }
 
   /** Refuses a change of a shared {@code receiver}, and returns the value of {@code call}. */
@@ -374,7 +414,7 @@ final class SharedStateAnalysis extends MethodAnalysis {
       throw createRefusal(
           instruction,
           change
-              + ", which is shared between calls; keep values in the key's state or in local variables, fill a cache with computeIfAbsent, and reset the buffer of a ThreadLocal right after get()");
+              + ", which is shared between calls; keep values in the key's state or in local variables, fill a cache with computeIfAbsent, and reset the buffer of a ThreadLocal right after get(), with clear(), reset(), setLength(0) or Arrays.fill");
     }
   }
 }

@@ -14,7 +14,6 @@ import org.objectweb.asm.tree.VarInsnNode;
 final class ThreadLocalBuffers {
   private static final Set<String> THREAD_LOCAL_NAMES =
       Set.of("java/lang/ThreadLocal", "java/lang/InheritableThreadLocal");
-  private static final Set<String> BUFFER_ARRAY_TYPES = Set.of("[B", "[C");
   private static final Set<String> RESET_METHOD_NAMES = Set.of("clear", "reset");
   private static final Set<String> ZEROING_METHOD_NAMES = Set.of("setLength", "fill");
 
@@ -24,15 +23,10 @@ final class ThreadLocalBuffers {
     return THREAD_LOCAL_NAMES.contains(internalName);
   }
 
-  /**
-   * Returns whether {@code get} returns bytes or characters, or an object that is reset at once.
-   */
+  /** Returns whether {@code get} returns an object that is reset at once. */
   static boolean returnsBuffer(MethodInsnNode get) {
     AbstractInsnNode next = findNextInstruction(get);
     if (next instanceof TypeInsnNode cast && cast.getOpcode() == Opcodes.CHECKCAST) {
-      if (BUFFER_ARRAY_TYPES.contains(cast.desc)) {
-        return !isCompoundAssignment(findNextInstruction(cast));
-      }
       next = findNextInstruction(cast);
     }
     if (next instanceof VarInsnNode store && store.getOpcode() == Opcodes.ASTORE) {
@@ -43,16 +37,6 @@ final class ThreadLocalBuffers {
           && isReset(findNextInstruction(load));
     }
     return isReset(next);
-  }
-
-  /** Returns whether {@code index} starts an expression such as {@code array[0]++}. */
-  private static boolean isCompoundAssignment(@Nullable AbstractInsnNode index) {
-    AbstractInsnNode next = findNextInstruction(index);
-    // The opcodes up to ILOAD push a constant or an int variable.
-    return index != null
-        && index.getOpcode() <= Opcodes.ILOAD
-        && next != null
-        && next.getOpcode() == Opcodes.DUP2;
   }
 
   /** Returns whether the instructions from {@code start} reset the object on the stack. */

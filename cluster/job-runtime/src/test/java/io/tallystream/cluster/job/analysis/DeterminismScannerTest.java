@@ -17,6 +17,7 @@ import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.cluster.config.JobConfig;
 import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.job.LoadedJob;
+import io.tallystream.cluster.job.library.Counters;
 import io.tallystream.cluster.job.library.NumberAppender;
 import io.tallystream.metering.PeriodTotalsJob;
 import io.tallystream.metering.UsageTotalsJob;
@@ -56,6 +57,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -1195,7 +1197,9 @@ class DeterminismScannerTest {
             List<Long> values = VALUES.get();
             values.clear();
             values.add(row.getLong(KEY));
-            BYTES.get()[0] = 1;
+            byte[] bytes = BYTES.get();
+            Arrays.fill(bytes, (byte) 0);
+            bytes[0] = 1;
             return text.append(values).length() > 7;
           }
         });
@@ -1312,10 +1316,10 @@ class DeterminismScannerTest {
         });
   }
 
-  /** Expected to fail; see the known issues in README.md. */
   @Test
   void refusesStateInAWrappedByteArrayOfAThreadLocal() {
-    assertHiddenStateIsRefused(
+    assertRefusedAsNewCode(
+        "shared between calls",
         new FilterJob() {
           private static final ThreadLocal<byte[]> COUNT =
               ThreadLocal.withInitial(() -> new byte[Long.BYTES]);
@@ -1328,16 +1332,101 @@ class DeterminismScannerTest {
         });
   }
 
-  /** Expected to fail; see the known issues in README.md. */
   @Test
   void refusesStateInALibraryObjectWhoseMethodReturnsAValue() {
-    assertHiddenStateIsRefused(
+    assertRefusedAsNewCode(
+        "shared between calls",
         new FilterJob() {
           private static final ClassWriter CONSTANTS = new ClassWriter(0);
 
           @Override
           boolean keepRow(Row row) {
             return CONSTANTS.newConst(row.getLong(KEY)) > 7;
+          }
+        });
+  }
+
+  @Test
+  void refusesStateInASharedArrayBufferOrChecksum() {
+    assertRefusedAsNewCode(
+        "shared between calls",
+        new FilterJob() {
+          private static final long[] PREVIOUS = new long[1];
+
+          @Override
+          boolean keepRow(Row row) {
+            boolean isRepeated = PREVIOUS[0] == row.getLong(KEY);
+            System.arraycopy(new long[] {row.getLong(KEY)}, 0, PREVIOUS, 0, 1);
+            return isRepeated;
+          }
+        },
+        new FilterJob() {
+          private static final ByteBuffer COUNT = ByteBuffer.allocate(1);
+
+          @Override
+          boolean keepRow(Row row) {
+            return COUNT.put(0, (byte) (COUNT.get(0) + 1)).get(0) > 7;
+          }
+        },
+        new FilterJob() {
+          private static final ThreadLocal<CRC32> CHECKSUM = ThreadLocal.withInitial(CRC32::new);
+
+          @Override
+          boolean keepRow(Row row) {
+            CHECKSUM.get().update((int) row.getLong(KEY));
+            return CHECKSUM.get().getValue() > 7;
+          }
+        },
+        new FilterJob() {
+          @Override
+          boolean keepRow(Row row) {
+            return Counters.incrementCount() > 7;
+          }
+        });
+  }
+
+  @Test
+  void acceptsReadsOfSharedBytesAndLibrariesWithCachesOrBuffers() {
+    assertAccepted(
+        new FilterJob() {
+          private static final byte[] TABLE = new byte[16];
+          private static final ThreadLocal<CRC32> CHECKSUM = ThreadLocal.withInitial(CRC32::new);
+
+          @Override
+          boolean keepRow(Row row) {
+            byte[] copy = new byte[8];
+            System.arraycopy(TABLE, 0, copy, 0, 8);
+            ByteBuffer.wrap(copy).putLong(ByteBuffer.wrap(TABLE).getLong());
+            CRC32 checksum = CHECKSUM.get();
+            checksum.reset();
+            checksum.update(TABLE);
+            return checksum.getValue() > copy[0];
+          }
+        },
+        new FilterJob() {
+          private static final Counters CACHE = new Counters();
+          private static final ThreadLocal<Counters> PARSER =
+              ThreadLocal.withInitial(Counters::new);
+
+          @Override
+          boolean keepRow(Row row) {
+            return CACHE.formatCached(row.getLong(KEY)).length() + CACHE.getSeed(1)
+                > PARSER.get().countDigits(row.getLong(KEY))
+                    + new ClassWriter(0).newConst(row.getLong(KEY));
+          }
+        });
+  }
+
+  /** Expected to fail; see the known issues in README.md. */
+  @Test
+  void refusesStateThatALibraryKeepsUnderALock() {
+    assertHiddenStateIsRefused(
+        new FilterJob() {
+          private static final Counters SEEN = new Counters();
+
+          @Override
+          boolean keepRow(Row row) {
+            return SEEN.countDistinct(row.getLong(KEY)) > 7;
           }
         });
   }
