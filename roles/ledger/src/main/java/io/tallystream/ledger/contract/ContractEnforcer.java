@@ -303,6 +303,9 @@ public final class ContractEnforcer {
       if (sink instanceof StateSink states) {
         states.commitStates(token, List.copyOf(bufferedCommits));
       } else {
+        for (StateCommit commit : bufferedCommits) {
+          commit.verifyChecksum();
+        }
         sink.commitPartitions(token, bufferedCommits.stream().map(StateCommit::commit).toList());
       }
       bufferedCommits.clear();

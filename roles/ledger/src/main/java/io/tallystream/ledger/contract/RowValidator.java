@@ -55,12 +55,15 @@ final class RowValidator {
           "omitted_row_count=%d requires state_changes and no rows"
               .formatted(output.getOmittedRowCount()));
     }
-    return new StateCommit(createCommit(epoch, commit), changes, output.getOmittedRowCount() > 0);
+    StateCommit created =
+        new StateCommit(createCommit(epoch, commit), changes, output.getOmittedRowCount() > 0);
+    // After the commit's checksum is computed, so that one of the two always covers the totals.
+    OutputChecksums.checkOutput(output);
+    return created;
   }
 
   Commit createCommit(long epoch, PartitionCommit commit) {
     PartitionOutput output = commit.getOutput();
-    OutputChecksums.checkOutput(output);
     PackedRows changedRows = checkRows(output.getRows());
     PackedRows finalRows = checkRows(output.getFinalRows());
     PackedRows rejectRows = EncodedRowsCodec.toPacked(output.getRejects());

@@ -193,6 +193,8 @@ public final class FileSink implements StateSink {
       Iterator<RecordReference> references = commitLog.appendAll(records).iterator();
       StoredCommitList.Builder stored = StoredCommitList.newBuilder();
       for (StateCommit commit : commits) {
+        // After the append, because a record's own checksum covers only later changes.
+        commit.verifyChecksum();
         stored.addCommits(describeCommit(commit, references).setFirstFileId(firstFileId));
       }
       commitLog.sync();

@@ -2,7 +2,6 @@ package io.tallystream.ledger.contract;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
@@ -110,13 +109,13 @@ class RowValidatorTest {
                     .hasMessageContaining("_checksum"));
   }
 
-  /** Expected to fail; see the known issues in README.md. */
   @Test
   void detectsABitThatFlipsBetweenTheValidationAndTheWrite(@TempDir Path directory)
       throws IOException {
     PartitionOutput.Builder output =
         PartitionOutput.newBuilder().setBatch(1).setRows(encodeTotal(2));
     OutputChecksums.addChecksums(output);
+    PartitionOutput.Builder intact = output.clone().setRows(encodeTotal(2));
     StateCommit commit = createCommit(output);
     ByteSlice bytes = commit.commit().rows().bytes();
     byte[] expected = bytes.toByteArray();
@@ -133,17 +132,16 @@ class RowValidatorTest {
                 new SinkSpec("cluster", 0, 1, 1, SCHEMAS),
                 new StoreContext(disk, new Metrics(), 1 << 20, 1),
                 new FileSink.Options(600, 1 << 20))) {
-      sink.commitStates(token, List.of(commit));
+      assertThatThrownBy(() -> sink.commitStates(token, List.of(commit)))
+          .hasMessageContaining("batch=1, partition=0 changed in memory");
+      sink.commitStates(token, List.of(createCommit(intact)));
       sink.publishBatch(
           token, 1, 1, new SinkManifest(ByteSlice.EMPTY, 0, PackedRows.EMPTY, 0, 0, 0, 0));
       Columns rows = new Columns(SCHEMA, 0);
       sink.readTotals(1, 0, new KeyFilter(List.of(), rows))
           .orElseThrow()
           .forEach(chunk -> chunk.appendTo(rows));
-      assumeTrue(
-          rows.getLong(1, 0) == 2,
-          "failed as expected: the ledger serves total=%d instead of 2"
-              .formatted(rows.getLong(1, 0)));
+      assertThat(rows.getLong(1, 0)).isEqualTo(2);
     }
   }
 
