@@ -1,5 +1,5 @@
-"""Every node of a new cluster starts with a clock that is two days behind. Current records are rejected, and no alarm names the
-clocks. The script then runs the recovery of docs/time.md, and logs its result, which does not change the verdict.
+"""Every node of a new cluster starts with a clock that is two days behind. Current records are rejected, under the alarm
+site_clocks_ahead. The script then runs the recovery of docs/time.md, and logs its result, which does not change the verdict.
 
 --control starts with the right time."""
 from harness import IS_CONTROL, create_records, format_records, log_step, report_result, require_condition, run_isolated, wait_until

@@ -136,6 +136,14 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
           .anyMatch(
               node -> node.getHost().getMaxClockErrorMillis() > PlanClock.TOLERANCE_MILLIS / 2);
     }
+    if (alarm.startsWith("Most sites send event times in the future")) {
+      long nowMillis =
+          SimulatedHost.START_WALL_CLOCK_MILLIS + cluster.getSimulator().getNowMillis();
+      return records.streamRecords().anyMatch(record -> record.getUsage().eventTime() > nowMillis)
+          || cluster.listNodes(Role.COORDINATOR).stream()
+              .anyMatch(
+                  node -> node.getHost().getMaxClockErrorMillis() > PlanClock.TOLERANCE_MILLIS / 2);
+    }
     if (alarm.startsWith("Started nodes refuse") || alarm.startsWith("The alarms of shard")) {
       return hasOccurred(LINK_FAULTS) || hasOccurred(NODE_FAULTS) || cluster.hasHadFileError();
     }

@@ -186,6 +186,7 @@ public final class BatchPlanner {
             .addAllComparisonResults(comparisonResults.comparisonResults())
             .addAllRanges(selection.ranges())
             .build();
+    timePlanner.compareSiteClocks(allocation);
     if (allocation.getRangesCount() == 0
         && allocation.getCommandsCount() == 0
         && allocation.getComparisonResultsCount() == 0

@@ -49,6 +49,7 @@ public final class TimePlanner {
   private final String nodeName;
   private final PlanClock clock;
   private final WorkerClocks workerClocks;
+  private final SiteClocks siteClocks = new SiteClocks();
   private final WaitingSenders waitingSenders;
   private final InputProgress progress;
 
@@ -277,6 +278,16 @@ public final class TimePlanner {
         || BatchTimeRules.hasDisputedEventTime(ranges, times, readClock())
         || context.alarms.isRaised(INVALID_OPTION)
         || context.metadata.getSourceRegistry().awaitsEvictedKeyDecision();
+  }
+
+  /** Raises an alarm while most sites send event times that {@code allocation} would reject. */
+  public void compareSiteClocks(BatchAllocation allocation) {
+    siteClocks.sampleRanges(allocation.getRangesList(), context.getMonotonicMillis());
+    siteClocks
+        .findAlarmCause(allocation.getTimes().getMaxEventTimeMillis())
+        .ifPresentOrElse(
+            cause -> context.alarms.raiseAlarm(SiteClocks.SITE_CLOCKS_AHEAD, "", cause),
+            () -> context.alarms.clearAlarm(SiteClocks.SITE_CLOCKS_AHEAD, ""));
   }
 
   public TimeStatus getStatus() {
