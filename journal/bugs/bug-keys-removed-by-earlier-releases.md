@@ -25,3 +25,4 @@ of the metadata log still ends at the last batch of 0.1.0, so nothing new is sto
 **An absent key in a JAR built for 0.1** is no bug: a value range that includes 0 states the default, as [the manual](../../docs/job-api.md#lookup-tables) says. On a real cluster, a JAR compiled against 0.1.0 joined an absent key as 0 with the range 0 to 100, and rejected it as `lookup_key_absent` with 1 to 100.
 
 **A key without output** that a release before 0.4.0 evicted (`FinalTotalsTest.billsOnlyTheIncreaseOfACounterThatWasEvictedWithoutOutput`) cannot be fixed. It left no row in the ledger and no tombstone, so the stored data equals that of a cluster that never had the key. The same record must then count in full in one cluster, and only with its increase in the other.
+A refusal does not help either: it would have to cover every key that the cluster has not seen, and so every new subscriber. Only an archive that reaches back to the key's first record still has the information, and a cluster need not have one.
