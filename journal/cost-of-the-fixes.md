@@ -99,3 +99,16 @@ Faults and 300 workers at later commits, the peak rate, Kafka, PostgreSQL and th
 | Whole command, s | 183, 184, 183 | 192, 189, 188 |
 
 The measured phases show no cost. The whole command takes about 6 s longer; where was not measured.
+
+`workers-300.json` ran in the same way on 07c69d4c and 61b2aaae, with 100 s after the warm-up and its four faults at 50, 70, 90 and 110 s. All totals were exact.
+
+| Figure | 07c69d4c | 61b2aaae |
+|---|---|---|
+| Cores | 8.97, 8.53, 8.34 | 8.74, 8.61, 8.54 |
+| Peak resident memory, GB | 55.2, 55.8, 53.9 | 55.6, 55.5, 55.3 |
+| Acknowledged, p99, ms | 261, 258, 256 | 259, 258, 258 |
+| Visible, p99 with the faults, ms | 1,985, 1,897, 1,635 | 2,017, 1,893, 1,784 |
+| Longest stall, ms | 2,598, 2,335, 2,236 | 2,499, 2,491, 2,418 |
+| Start of the cluster, s | 32.7, 24.3, 26.0 | **37.6, 33.1, 32.9** |
+
+The start takes about 7 s longer. It now includes the finalization of the new cluster, whose share was not measured. The other medians are within the range of 07c69d4c. Both versions miss the workload's limit of 8 cores.
