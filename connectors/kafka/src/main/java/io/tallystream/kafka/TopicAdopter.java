@@ -4,17 +4,24 @@ import io.tallystream.kafka.registry.Adoption;
 import io.tallystream.kafka.registry.ReceivedOffsets;
 import io.tallystream.kafka.registry.TopicIdentity;
 import io.tallystream.kafka.registry.TopicRefusedException;
+import io.tallystream.protocol.IntervalSet.Interval;
 import io.tallystream.protocol.TimelineStatus;
 import io.tallystream.protocol.proto.KafkaTopic;
 import io.tallystream.protocol.sources.SourceStore;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Completes an operator's request with what Kafka knows, and runs the {@link Adoption}. */
 public final class TopicAdopter {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicAdopter.class);
+
   private TopicAdopter() {}
 
   /**
@@ -59,7 +66,9 @@ public final class TopicAdopter {
       return Adoption.adoptTopic(
           store,
           topic,
-          request.withStartOffsets(startOffsets),
+          request.withStartOffsets(
+              startOffsets,
+              store.hasLevel5() ? readStartChecksums(options, partitions, startOffsets) : Map.of()),
           original -> {
             if (verifiesMirror) {
               MirrorCheck.checkOffsets(
@@ -75,5 +84,30 @@ public final class TopicAdopter {
     } catch (KafkaException | TopicRefusedException failure) {
       throw new KafkaSourceException(failure);
     }
+  }
+
+  /**
+   * Returns the checksums by which {@link MirrorCheck} verifies a later move of the partitions that
+   * have billed nothing by then. Without one, it refuses that move as unverifiable.
+   */
+  private static Map<Integer, Integer> readStartChecksums(
+      KafkaOptions options,
+      List<TopicInspector.Progress> partitions,
+      Map<Integer, Long> startOffsets) {
+    Map<TopicPartition, Interval> ranges = new HashMap<>();
+    for (TopicInspector.Progress progress : partitions) {
+      long startOffset = startOffsets.getOrDefault(progress.partition().partition(), 0L);
+      if (startOffset > 0) {
+        ranges.put(progress.partition(), MirrorCheck.createSearchRange(startOffset));
+      }
+    }
+    Map<Integer, Integer> checksums = new TreeMap<>();
+    try {
+      LastMessageReader.readLastMessages(options, ranges, MessageFingerprint::computeValueChecksum)
+          .forEach((partition, checksum) -> checksums.put(partition.partition(), checksum));
+    } catch (KafkaException unreadable) {
+      LOG.warn("Cannot read the messages before offsets={}: {}", startOffsets, unreadable.toString());
+    }
+    return checksums;
   }
 }

@@ -41,9 +41,35 @@ class MirrorCheckTest {
   }
 
   @Test
-  void acceptsAPartitionWithoutABilledMessage() {
-    assertThatCode(() -> checkOffsets(createEntry(" start=100 v1=0", OptionalInt.empty()), 80, 100))
-        .doesNotThrowAnyException();
+  void acceptsAPartitionWithoutAKnownMessageOnlyIfBothTopicsAreAtOffset0() {
+    PositionLog.Entry skipped = createEntry(" start=100 v1=0", OptionalInt.empty());
+    assertThatThrownBy(() -> checkOffsets(skipped, 80, 100)).hasMessageContaining("no checksum");
+    PositionLog.Entry empty =
+        new PositionLog.Entry(
+            0,
+            StoredPosition.parseText("tallystream-3 cluster kafka A 0 -1 0"),
+            OptionalInt.empty());
+    assertThatThrownBy(() -> checkOffsets(empty, 20, 0)).hasMessageContaining("no checksum");
+    assertThatCode(() -> checkOffsets(empty, 0, 0)).doesNotThrowAnyException();
+  }
+
+  /** The original was adopted again at offset 130, after the position {@link #CONFIRMED}. */
+  @Test
+  void comparesAnIdlePartitionWithTheMessageBeforeItsAdoptedOffset() {
+    KafkaTopic.Partition.Builder partition =
+        KafkaTopic.Partition.newBuilder().addIntervals(KafkaTopic.Interval.newBuilder().setStart(130));
+    KafkaTopic withoutChecksum = KafkaTopic.newBuilder().addPartitions(partition).build();
+    KafkaTopic original = KafkaTopic.newBuilder().addPartitions(partition.setStartChecksum(109)).build();
+    List<Map<Integer, PositionLog.Entry>> positionCases = List.of(Map.of(), Map.of(0, CONFIRMED));
+    for (Map<Integer, PositionLog.Entry> confirmed : positionCases) {
+      checkOffsets(original, confirmed, 110, 130);
+      for (long wrongOffset : List.of(80L, 120L)) {
+        assertThatThrownBy(() -> checkOffsets(original, confirmed, wrongOffset, 130))
+            .hasMessageContaining("not the last billed message");
+      }
+      assertThatThrownBy(() -> checkOffsets(withoutChecksum, confirmed, 80, 130))
+          .hasMessageContaining("no checksum");
+    }
   }
 
   @Test
@@ -66,9 +92,17 @@ class MirrorCheckTest {
   }
 
   private static void checkOffsets(PositionLog.Entry entry, long startOffset, long endOffset) {
+    checkOffsets(KafkaTopic.getDefaultInstance(), Map.of(0, entry), startOffset, endOffset);
+  }
+
+  private static void checkOffsets(
+      KafkaTopic original,
+      Map<Integer, PositionLog.Entry> confirmed,
+      long startOffset,
+      long endOffset) {
     MirrorCheck.checkOffsets(
-        KafkaTopic.getDefaultInstance(),
-        Map.of(0, entry),
+        original,
+        confirmed,
         "copy",
         new Adoption.Request(
             Map.of(0, startOffset),

@@ -33,15 +33,26 @@ public final class Adoption {
    * @param replacedTopic the id or the name of the topic whose messages this one continues
    * @param endOffsets by partition, the first message that is not billed from the replaced topic
    * @param independent whether the topic is known to copy no topic of another Kafka cluster
+   * @param startChecksums by partition, the value checksum of the message before the start offset
    */
   public record Request(
       Map<Integer, Long> startOffsets,
       DefaultStart defaultStart,
       @Nullable String replacedTopic,
       Map<Integer, Long> endOffsets,
-      boolean independent) {
-    public Request withStartOffsets(Map<Integer, Long> offsets) {
-      return new Request(offsets, defaultStart, replacedTopic, endOffsets, independent);
+      boolean independent,
+      Map<Integer, Integer> startChecksums) {
+    public Request(
+        Map<Integer, Long> startOffsets,
+        DefaultStart defaultStart,
+        @Nullable String replacedTopic,
+        Map<Integer, Long> endOffsets,
+        boolean independent) {
+      this(startOffsets, defaultStart, replacedTopic, endOffsets, independent, Map.of());
+    }
+
+    public Request withStartOffsets(Map<Integer, Long> offsets, Map<Integer, Integer> checksums) {
+      return new Request(offsets, defaultStart, replacedTopic, endOffsets, independent, checksums);
     }
   }
 
@@ -189,6 +200,11 @@ public final class Adoption {
     }
     KafkaTopic.Builder opened =
         TopicIntervals.openIntervals(current, startOffsets).setAdopted(true);
+    request
+        .startChecksums()
+        .forEach(
+            (partition, checksum) ->
+                opened.setPartitions(partition, opened.getPartitions(partition).toBuilder().setStartChecksum(checksum)));
     registered
         .findTopic(topic.topicId())
         .ifPresent(previous -> addExtensions(opened, previous, startOffsets));
