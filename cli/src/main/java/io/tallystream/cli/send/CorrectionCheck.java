@@ -7,8 +7,7 @@ import io.tallystream.protocol.CorrectionIds.CorrectionId;
 import io.tallystream.protocol.site.IdRange;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * Refuses the second correction of one reject. A reject has two correction ids if a fork abandoned
@@ -18,13 +17,12 @@ import java.util.function.Function;
 final class CorrectionCheck {
   private static final int MAX_PAGE_ID_COUNT = 100_000;
 
-  private final Function<List<IdRange>, OptionalLong> acceptedIdCounter;
+  private final ToLongFunction<List<IdRange>> acceptedIdCounter;
   private final List<IdRange> alternativeIds = new ArrayList<>();
   private final List<IdRange> messageIds = new ArrayList<>();
-  private boolean leaderAnswers = true;
 
-  /** {@code acceptedIdCounter} returns nothing if no leader answers, which ends the check. */
-  CorrectionCheck(Function<List<IdRange>, OptionalLong> acceptedIdCounter) {
+  /** {@code acceptedIdCounter} throws if no leader answers. A file without corrections needs none. */
+  CorrectionCheck(ToLongFunction<List<IdRange>> acceptedIdCounter) {
     this.acceptedIdCounter = acceptedIdCounter;
   }
 
@@ -66,12 +64,8 @@ final class CorrectionCheck {
   }
 
   private long countAndClearIds(List<IdRange> ids) {
-    OptionalLong acceptedCount = OptionalLong.empty();
-    if (leaderAnswers && !ids.isEmpty()) {
-      acceptedCount = acceptedIdCounter.apply(ids);
-      leaderAnswers = acceptedCount.isPresent();
-    }
+    long acceptedCount = ids.isEmpty() ? 0 : acceptedIdCounter.applyAsLong(ids);
     ids.clear();
-    return acceptedCount.orElse(0);
+    return acceptedCount;
   }
 }

@@ -230,7 +230,7 @@ public final class SendCommand implements Callable<Integer> {
         spool,
         fileRows,
         /* prefixes= */ null,
-        new CorrectionCheck(ids -> OptionalLong.empty()));
+        new CorrectionCheck(ids -> 0));
   }
 
   /** Parses the file into {@code spool}, and adds its records without an id to {@code fileRows}. */
@@ -297,6 +297,7 @@ public final class SendCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     ClientOptions options = senderOptions.createClientOptions(config);
     AcceptedIds acceptedIds = new AcceptedIds(config, options.credential());
+    IdStore ids = new ClusterIdStore(config, acceptedIds, timeout);
     CheckResult checked =
         checkFile(
             path,
@@ -304,7 +305,7 @@ public final class SendCommand implements Callable<Integer> {
             spool,
             fileRows,
             job.pipeline().window().isPresent() ? prefixes : null,
-            new CorrectionCheck(ids -> acceptedIds.countIds(ids, Duration.ZERO)));
+            new CorrectionCheck(ids::countIds));
     boolean hasOwnIds = fileRows.getRowCount() < spool.getRecordCount();
     if (hasOwnIds) {
       checkNotTruncated(checked);
@@ -336,7 +337,6 @@ public final class SendCommand implements Callable<Integer> {
             runs -> acceptedIds.countAccepted(runs, Duration.ZERO).orElse(0));
     SourceStore registry = new SourceRegistryClient(config, httpClient, timeout);
     ReplacementNames names = new ReplacementNames(registry);
-    IdStore ids = new ClusterIdStore(config, acceptedIds, timeout);
     if (!assignIds && !HoldPlan.isSiteCredential(options.credential())) {
       checkAddedIdsAtOnce(
           path, new SourceRegistryClient(config, httpClient, Duration.ZERO), fileRows);

@@ -12,10 +12,10 @@ import io.tallystream.protocol.site.IdRange;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.OptionalLong;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CorrectionCheckTest {
   @ParameterizedTest
@@ -56,6 +56,21 @@ class CorrectionCheckTest {
     checkMessageReject(format, 3, reason, new IdRange(1, 5, 9, 1));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"{\\\"site_id\\\": 7, \\\"stream_id\\\": 2, \\\"sequence\\\": \\\"34\\\"}\"",
+        "{'site_id': 7, 'stream_id': 2, 'charging_sequence': 3, 'sequence': 34}"
+      })
+  void findsAnIdWithEscapedOrSingleQuotes(String value) throws IOException {
+    String reason =
+        "source_error: undecodable_message offset=9: found {'site_id':7,'stream_id':2,'sequence':3...; value="
+            + value;
+    assertThatThrownBy(() -> checkMessageReject(TextFormat.CSV, 3, reason, 34))
+        .hasMessageContaining("1 records of Kafka messages");
+    checkMessageReject(TextFormat.CSV, 3, reason, 3);
+  }
+
   private static void checkMessageReject(
       TextFormat format, int planVersion, String reason, long acceptedSequence) throws IOException {
     checkMessageReject(format, planVersion, reason, new IdRange(7, 2, acceptedSequence, 1));
@@ -85,7 +100,7 @@ class CorrectionCheckTest {
   private static void checkText(TextFormat format, String export, IdRange acceptedRange)
       throws IOException {
     CorrectionCheck check =
-        new CorrectionCheck(ids -> OptionalLong.of(ids.contains(acceptedRange) ? 1 : 0));
+        new CorrectionCheck(ids -> ids.contains(acceptedRange) ? 1 : 0);
     RecordReader reader =
         new RecordReader(
             format,
