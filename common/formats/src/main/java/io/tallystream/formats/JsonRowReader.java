@@ -56,11 +56,13 @@ final class JsonRowReader implements RowReader {
             .map(field -> new SerializedString(field.name()))
             .toArray(SerializedString[]::new);
     successorFields = new int[fieldNames.length + 1];
-    // A factory per input, so that no input's field names stay in a shared symbol table.
+    // A factory per input, so that no input's field names stay in a shared symbol table. Kafka
+    // messages do share one, so its overflow, which depends on earlier names, must be no error.
     factory =
         JsonFactory.builder()
             .streamReadConstraints(LIMITS)
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
             .build();
     try {
       parser = factory.createParser(input);

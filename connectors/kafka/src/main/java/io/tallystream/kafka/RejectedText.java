@@ -31,8 +31,10 @@ final class RejectedText {
 
   private static final Pattern BINARY_CHARACTER = Pattern.compile("[\\p{Cc}&&[^\\t\\n\\r]]");
   private static final Pattern LINE_WHITESPACE = Pattern.compile("[\\t\\n\\r]");
+
+  /** Requires no quotes, which may be escaped or single. */
   private static final Pattern ID_NAME =
-      Pattern.compile("\"(?:stream_id|sequence)\"", Pattern.CASE_INSENSITIVE);
+      Pattern.compile("(?<![a-z_])(?:stream_id|sequence)(?!\\w)", Pattern.CASE_INSENSITIVE);
 
   /** Each requires the delimiter after the number, which a truncation may have shortened. */
   private static final List<Pattern> ID_MEMBERS =
