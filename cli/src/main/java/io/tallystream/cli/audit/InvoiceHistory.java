@@ -35,6 +35,14 @@ record InvoiceHistory(List<Invoice> invoices) {
     return invoices.stream().map(Invoice::period).max(Comparator.naturalOrder());
   }
 
+  /** Returns whether {@code period} may have been closed before a forced invoice. */
+  boolean mayHaveUnloggedInvoice(String period) {
+    return invoices.stream()
+        .filter(Invoice::forced)
+        .map(Invoice::closedThrough)
+        .anyMatch(closedThrough -> closedThrough == null || period.compareTo(closedThrough) <= 0);
+  }
+
   /** Returns the periods with rows that precede an invoiced period, and are on no invoice. */
   SortedSet<String> listOmittedPeriods() {
     SortedSet<String> periods = new TreeSet<>();

@@ -45,7 +45,7 @@ final class InvoiceRegistrar {
         paramLabel = "DATE",
         split = ",",
         description =
-            "For the first logged invoice, if it has a position: the earlier periods that are on no invoice, or 'none'.")
+            "After invoices that the log may lack: the earlier periods that are on no invoice, or 'none'.")
     List<String> uninvoicedPeriods = new ArrayList<>();
   }
 
@@ -118,7 +118,8 @@ final class InvoiceRegistrar {
             afterBatch,
             lastBatch,
             List.of(),
-            /* forced= */ false),
+            /* forced= */ false,
+            /* closedThrough= */ null),
         new TreeSet<>(),
         /* logged= */ false);
   }
@@ -150,7 +151,10 @@ final class InvoiceRegistrar {
         afterBatch,
         lastBatch,
         listPassedPeriods(history, period, afterBatch),
-        overrides.ignoresEarlierInvoices);
+        overrides.ignoresEarlierInvoices,
+        overrides.ignoresEarlierInvoices && !status.closedThrough().isEmpty()
+            ? status.closedThrough()
+            : null);
   }
 
   /** Returns the periods with rows before {@code period} that no earlier invoice has or lists. */
@@ -159,16 +163,24 @@ final class InvoiceRegistrar {
     Optional<LocalDate> latestPeriod = history.findLatestPeriod().map(LocalDate::parse);
     boolean followsUnloggedInvoices =
         latestPeriod.isEmpty() && afterBatch != 0 && !overrides.ignoresEarlierInvoices;
-    if (followsUnloggedInvoices) {
-      return selectUninvoicedPeriods(listPeriodsBetween(latestPeriod, period));
-    }
-    if (!overrides.uninvoicedPeriods.isEmpty()) {
+    List<String> periods =
+        !overrides.ignoresEarlierInvoices && latestPeriod.map(period::isAfter).orElse(true)
+            ? listPeriodsBetween(latestPeriod, period)
+            : List.of();
+    List<String> unknownPeriods =
+        periods.stream()
+            .filter(passed -> followsUnloggedInvoices || history.mayHaveUnloggedInvoice(passed))
+            .toList();
+    if (!followsUnloggedInvoices
+        && unknownPeriods.isEmpty()
+        && !overrides.uninvoicedPeriods.isEmpty()) {
       throw new MalformedDataException(
-          "--uninvoiced-periods applies only to the first logged invoice, with a position other than 0 and without --ignore-earlier-invoices (nothing was exported)");
+          "--uninvoiced-periods applies only to the first logged invoice with a position other than 0, or to one that passes periods which were closed before a forced invoice, and excludes --ignore-earlier-invoices (nothing was exported)");
     }
-    return !overrides.ignoresEarlierInvoices && latestPeriod.map(period::isAfter).orElse(true)
-        ? listPeriodsBetween(latestPeriod, period)
-        : List.of();
+    List<String> uninvoicedPeriods = selectUninvoicedPeriods(unknownPeriods);
+    return periods.stream()
+        .filter(passed -> !unknownPeriods.contains(passed) || uninvoicedPeriods.contains(passed))
+        .toList();
   }
 
   /** Only the operator knows which of {@code earlierPeriods} an export without a log invoiced. */
@@ -179,7 +191,7 @@ final class InvoiceRegistrar {
     }
     if (statedPeriods.isEmpty() && !earlierPeriods.isEmpty()) {
       throw new MalformedDataException(
-          "the log has no earlier invoice, so it is unknown whether the closed periods from %s are invoiced. Give those that are on no invoice with --uninvoiced-periods, or --uninvoiced-periods=none (nothing was exported; see docs/invoicing.md)"
+          "the log may lack earlier invoices, so it is unknown whether the closed periods from %s are invoiced. Give those that are on no invoice with --uninvoiced-periods, or --uninvoiced-periods=none (nothing was exported; see docs/invoicing.md)"
               .formatted(String.join(", ", earlierPeriods)));
     }
     if (!earlierPeriods.containsAll(statedPeriods)) {

@@ -56,7 +56,7 @@ class InvoiceHistoryTest {
   @Test
   void continuesFromAForcedInvoice() {
     InvoiceHistory history =
-        createHistory(MARCH, new Invoice("", "2026-04-01", 3, 20, List.of(), true));
+        createHistory(MARCH, new Invoice("", "2026-04-01", 3, 20, List.of(), true, null));
 
     assertThat(history.listOmittedPeriods()).isEmpty();
     history.checkNext("2026-05-01", 20);
@@ -68,12 +68,23 @@ class InvoiceHistoryTest {
         createHistory(
             JANUARY,
             createInvoice("2026-03-01", 5, 9, "2026-02-01"),
-            new Invoice("", "2026-02-01", 5, 12, List.of(), true));
+            new Invoice("", "2026-02-01", 5, 12, List.of(), true, null));
 
     assertThat(history.findRepeated("2026-01-01", 0)).contains(JANUARY);
     assertThat(history.findRepeated("2026-03-01", 5)).isEmpty();
     assertThat(history.findLatestPeriod()).contains("2026-02-01");
     history.checkNext("2026-03-01", 12);
+  }
+
+  @Test
+  void doubtsOnlyThePeriodsThatWereClosedBeforeAForcedInvoice() {
+    InvoiceHistory history =
+        createHistory(
+            FEBRUARY, new Invoice("", "2026-01-01", 12, 13, List.of(), true, "2026-03-01"));
+
+    assertThat(history.mayHaveUnloggedInvoice("2026-03-01")).isTrue();
+    assertThat(history.mayHaveUnloggedInvoice("2026-03-02")).isFalse();
+    assertThat(createHistory(FEBRUARY).mayHaveUnloggedInvoice("2026-03-01")).isFalse();
   }
 
   private static InvoiceHistory createHistory(Invoice... invoices) {
@@ -82,6 +93,6 @@ class InvoiceHistoryTest {
 
   private static Invoice createInvoice(
       String period, long afterBatch, long lastBatch, String... passedPeriods) {
-    return new Invoice("", period, afterBatch, lastBatch, List.of(passedPeriods), false);
+    return new Invoice("", period, afterBatch, lastBatch, List.of(passedPeriods), false, null);
   }
 }

@@ -60,6 +60,8 @@ public final class InvoiceRoutes {
    * @param passedPeriods the earlier periods with rows that were on no invoice, and that no earlier
    *     entry lists
    * @param forced whether the export ignored the earlier entries
+   * @param closedThrough for a forced invoice, that option of the job at the export, if it was set.
+   *     The periods through it may be on invoices that the log lacks.
    */
   public record Invoice(
       String outputName,
@@ -67,7 +69,8 @@ public final class InvoiceRoutes {
       long afterBatch,
       long lastBatch,
       List<String> passedPeriods,
-      boolean forced) {}
+      boolean forced,
+      @Nullable String closedThrough) {}
 
   /**
    * The log, and what decides whether a further invoice can be exported.
@@ -225,6 +228,7 @@ public final class InvoiceRoutes {
           && invoice.passedPeriods() != null
           && isDate(invoice.period())
           && invoice.passedPeriods().stream().allMatch(InvoiceRoutes::isDate)
+          && (invoice.closedThrough() == null || isDate(invoice.closedThrough()))
           && invoice.afterBatch() >= 0
           && invoice.afterBatch() <= invoice.lastBatch()) {
         return invoice;
@@ -233,7 +237,7 @@ public final class InvoiceRoutes {
       throw new MalformedDataException("the invoice is invalid: " + invalid.getMessage());
     }
     throw new MalformedDataException(
-        "an invoice needs output_name, dates in period and passed_periods, and 0 <= after_batch <= last_batch");
+        "an invoice needs output_name, dates in period, passed_periods and closed_through, and 0 <= after_batch <= last_batch");
   }
 
   private static boolean isDate(@Nullable String text) {
