@@ -34,7 +34,7 @@ HELLO, WELCOME, DATA_FRAME, ACKNOWLEDGEMENT, RETRY_LATER, REFUSAL = range(1, 7)
 WORKER_LIST, SITE_LIMITED, BUSY = 7, 8, 9
 INTEGER, TIMESTAMP, DATE, DIGITS, STRING = range(1, 6)
 PROTOCOL_VERSION = 3
-UNSUPPORTED_VERSION_CODE, PROTOCOL_ERROR_CODE = 1, 2
+UNSUPPORTED_VERSION_CODE, PROTOCOL_ERROR_CODE, INVALID_FRAME_CODE = 1, 2, 3
 MAX_MESSAGE_BYTES = 4 << 20
 FRAME_RECORDS = 1000
 WORKER_REFRESH_SECONDS = 1.0
@@ -46,7 +46,20 @@ NO_LOCK = contextlib.nullcontext()
 
 
 class RefusedError(Exception):
-    """The cluster refused the request, and would refuse it again."""
+    """The cluster refused the request, and would refuse it again.
+
+    Nothing is stored, unless `unfinished_batch` is set: an earlier attempt may have stored that
+    batch, so remove the cause and pass it to `send_batch`.
+    """
+
+    def __init__(self, reason: str, code: int = INVALID_FRAME_CODE) -> None:
+        super().__init__(reason)
+        self.code = code
+        self.unfinished_batch: NumberedBatch | None = None
+
+    def __str__(self) -> str:
+        suffix = "; an earlier attempt may have stored the frame" if self.unfinished_batch else ""
+        return super().__str__() + suffix
 
 
 class NumberedBatch(NamedTuple):
@@ -67,6 +80,13 @@ class UnfinishedSendError(Exception):
             " interrupted, and new ids could bill them twice; send this error's batch to finish it"
         )
         self.batch = batch
+
+
+def excludes_storage(error: BaseException) -> bool:
+    """Returns whether `error` proves that no worker has stored the batch of the failed send."""
+    if isinstance(error, RefusedError):
+        return error.unfinished_batch is None
+    return isinstance(error, ValueError)
 
 
 class RetryLaterError(ConnectionError):
@@ -287,8 +307,9 @@ class Connection:
             raise RetryLaterError(reason, delay_seconds, False, next_receiver)
         if answer_type == REFUSAL:
             _, code = read_values(answer, "QB")
-            is_retryable = code in (UNSUPPORTED_VERSION_CODE, PROTOCOL_ERROR_CODE)
-            raise (ConnectionError if is_retryable else RefusedError)(read_text(answer))
+            if code in (UNSUPPORTED_VERSION_CODE, PROTOCOL_ERROR_CODE):
+                raise ConnectionError(read_text(answer))
+            raise RefusedError(read_text(answer), code)
         if answer_type != expected_type:
             raise ConnectionError(f"answer type={answer_type}, expected {expected_type}")
         return answer
@@ -435,7 +456,8 @@ class TallyClient:
     def send_records(self, records: Sequence[Mapping[str, Any]]) -> None:
         """Calls `assign_ids` and `send_batch`.
 
-        After an interrupt, it raises UnfinishedSendError on this thread until that batch is sent.
+        After an interrupt, or a RefusedError with an `unfinished_batch`, it raises
+        UnfinishedSendError on this thread until that batch is sent.
         """
         self.detect_fork()
         thread_id = threading.get_ident()
@@ -444,10 +466,9 @@ class TallyClient:
         batch = self.assign_ids(records)
         try:
             self.send_batch(batch)
-        except (RefusedError, ValueError):
-            raise
-        except BaseException:
-            self.unfinished_batches_by_thread[thread_id] = batch
+        except BaseException as error:
+            if not excludes_storage(error):
+                self.unfinished_batches_by_thread[thread_id] = batch
             raise
 
     def send_batch(self, batch: NumberedBatch) -> None:
@@ -467,8 +488,9 @@ class TallyClient:
                 if batch.records:
                     self.send_frame(batch)
                 self.last_send_time = time.monotonic()
-        except (RefusedError, ValueError):
-            self.mark_finished(batch)
+        except (RefusedError, ValueError) as error:
+            if excludes_storage(error):
+                self.mark_finished(batch)
             raise
         finally:
             del self.pending_sends[threading.get_ident()]
@@ -497,7 +519,9 @@ class TallyClient:
             "<BQQQQI", DATA_FRAME, 1, site_id, stream_id, first_sequence, len(records)
         )
         was_sent = False
+        is_unfinished = any(batch is other for other in self.unfinished_batches_by_thread.copy().values())
         for failure_count in itertools.count():
+            may_be_stored = was_sent or is_unfinished
             # Put back only after an answer, so that no later frame reads this one's.
             connection, self.connection = self.connection, None
             receiver = (
@@ -514,7 +538,11 @@ class TallyClient:
                 self.acknowledged_record_count += len(records)
                 return
             except RefusedError as refusal:
-                self.refused_record_count += len(records)
+                # Every worker refuses an invalid frame, but a credential can change.
+                if may_be_stored and refusal.code != INVALID_FRAME_CODE:
+                    refusal.unfinished_batch = batch
+                else:
+                    self.refused_record_count += len(records)
                 self.last_problem = f"{receiver}: {refusal}"
                 raise
             except (OSError, ValueError) as error:
