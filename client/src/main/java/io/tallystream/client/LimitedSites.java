@@ -28,10 +28,17 @@ final class LimitedSites {
     boolean releaseScheduled;
   }
 
+  /** Keeps the retries of many sites from taking the connection and the receiver's event loop. */
+  private static final int MAX_RETRIES_PER_MILLISECOND = 5;
+
   private final EventLoop eventLoop;
   private final Consumer<Entry> releaseHandler;
   private final Runnable transmitAction;
   private final Map<Long, SiteQueue> queuesBySite = new LinkedHashMap<>(0);
+
+  /** The memory of the frames without an outcome that a receiver has limited, while not held. */
+  private final Map<Long, Long> retriedBytesBySite = new LinkedHashMap<>(0);
+
   private Listener listener = (siteId, byteCount) -> {};
 
   /**
@@ -59,12 +66,14 @@ final class LimitedSites {
   }
 
   void limitSite(Entry entry, long delayMillis) {
+    countRetry(entry, -1);
+    entry.wasLimited = true;
     SiteQueue queue = queuesBySite.computeIfAbsent(entry.siteId, key -> new SiteQueue());
     addEntry(queue, entry);
     if (!queue.releaseScheduled) {
       queue.releaseScheduled = true;
       eventLoop.schedule(
-          delayMillis,
+          Math.max(delayMillis, queuesBySite.size() / MAX_RETRIES_PER_MILLISECOND),
           () -> {
             queue.releaseScheduled = false;
             releaseEntry(entry.siteId);
@@ -74,15 +83,17 @@ final class LimitedSites {
   }
 
   void handleCompletion(Entry entry) {
+    countRetry(entry, -1);
     if (entry.released) {
       releaseEntry(entry.siteId);
       releaseEntry(entry.siteId);
     }
   }
 
+  /** Includes the retries in flight, which may be all frames of a site. */
   Map<Long, Long> getMemoryBytesBySite() {
-    Map<Long, Long> bytesBySite = new LinkedHashMap<>();
-    queuesBySite.forEach((siteId, queue) -> bytesBySite.put(siteId, queue.memoryBytes));
+    Map<Long, Long> bytesBySite = new LinkedHashMap<>(retriedBytesBySite);
+    queuesBySite.forEach((siteId, queue) -> bytesBySite.merge(siteId, queue.memoryBytes, Long::sum));
     return bytesBySite;
   }
 
@@ -96,7 +107,17 @@ final class LimitedSites {
     queuesBySite.values().forEach(queue -> entries.addAll(queue.entries));
     queuesBySite.keySet().forEach(siteId -> listener.handleHeldBytes(siteId, 0));
     queuesBySite.clear();
+    retriedBytesBySite.clear();
     return entries;
+  }
+
+  private void countRetry(Entry entry, int sign) {
+    if (entry.wasLimited) {
+      retriedBytesBySite.merge(
+          entry.siteId,
+          sign * entry.memoryBytes,
+          (total, change) -> total + change == 0 ? null : Long.valueOf(total + change));
+    }
   }
 
   private void addEntry(SiteQueue queue, Entry entry) {
@@ -115,6 +136,7 @@ final class LimitedSites {
         queuesBySite.remove(siteId);
       }
       entry.released = true;
+      countRetry(entry, 1);
       releaseHandler.accept(entry);
     }
   }

@@ -30,6 +30,9 @@ final class PendingFrames {
     /** Whether {@link LimitedSites} has held it back and released it. */
     boolean released;
 
+    /** Whether a receiver has answered that its site is at a limit. */
+    boolean wasLimited;
+
     private final ByteSlice message;
     private final long createdMillis;
     private boolean sentOnFallback;

@@ -405,6 +405,42 @@ class SiteClientTest {
   }
 
   @Test
+  void countsTheRetryOfALimitedFrameAsLimitedUntilItIsAcknowledged() {
+    FakeReceiver receiver = receivers.get(0);
+    receiver.answerDelayMillis = 50;
+    receiver.responder = frame -> new SiteLimited(frame.requestId(), 10, "site_id=7");
+    SiteClient client = createClient(0, options -> options);
+    sendFrame(client, 7);
+    simulator.runFor(200);
+    for (int stepIndex = 0; stepIndex < 20; stepIndex++) {
+      simulator.runFor(10);
+      ClientStatus status = client.getStatus();
+      assertThat(status.limitedBytesBySite()).hasSize(1).containsEntry(7L, status.pendingBytes());
+    }
+    receiver.responder = FakeReceiver::acknowledgeFrame;
+    simulator.runFor(200);
+    assertThat(client.getStatus().limitedBytesBySite()).isEmpty();
+  }
+
+  @Test
+  void boundsTheRetryRateOfManyLimitedSites() {
+    FakeReceiver receiver = receivers.get(0);
+    receiver.responder = frame -> new SiteLimited(frame.requestId(), 500, "the table is full");
+    SiteClient client = createClient(0, options -> options);
+    for (int siteId = 1; siteId <= 10_000; siteId++) {
+      sendFrame(client, siteId);
+    }
+    simulator.runFor(5000);
+    receiver.frames.clear();
+    simulator.runFor(10_000);
+    assertThat(receiver.frames.size()).isBetween(10_000, 60_000);
+
+    receiver.responder = FakeReceiver::acknowledgeFrame;
+    simulator.runFor(3000);
+    assertThat(latenciesMillis).hasSize(10_000);
+  }
+
+  @Test
   void resendsALimitedSitesOldestFrameFirst() {
     long[] nextTokenMillis = {0};
     List<Long> acknowledgedRequestIds = new ArrayList<>();

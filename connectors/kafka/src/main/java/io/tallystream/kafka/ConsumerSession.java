@@ -51,6 +51,7 @@ final class ConsumerSession implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration TOPIC_CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final int MAX_LOGGED_SITE_COUNT = 20;
   private static final String REPAIR_ADVICE =
       "repair the broker's log or set the group's offset past the batch, as in docs/kafka.md";
 
@@ -277,7 +278,11 @@ final class ConsumerSession implements AutoCloseable {
     Set<Long> limitedSiteIds = new TreeSet<>(status.limitedBytesBySite().keySet());
     limitedSiteIds.addAll(deferral.getSiteIds());
     if (limitedSiteIds.size() > limitedSiteCount) {
-      LOG.warn("The cluster limits site_ids={}: {}", limitedSiteIds, status.lastProblem());
+      LOG.warn(
+          "The cluster limits {} sites, such as site_ids={}: {}",
+          limitedSiteIds.size(),
+          limitedSiteIds.stream().limit(MAX_LOGGED_SITE_COUNT).toList(),
+          status.lastProblem());
     }
     metrics.deferredSites.add(limitedSiteIds.size() - limitedSiteCount);
     limitedSiteCount = limitedSiteIds.size();
