@@ -36,13 +36,28 @@ Nothing was run for these, so they are unconfirmed.
 | the core | `ReversedIds.lastReversalBatch` ignores reversals of plan version 4, so a stale retry across `finalize-upgrade` may credit twice. |
 | the core | The check for an unfinished replacement runs when a close is submitted, not when it is planned. |
 | the clients | `adopt --replaces --from-committed` bypasses the check of a mirror. Refuted by reading: the command refuses it. |
-| the clients | The Kafka source shares one `FieldNames` among all messages, so one message could have later valid ones rejected. |
-| the clients | `MirrorCheck` compares nothing for a partition without a billed message, as in a failback from an unread mirror. |
-| the clients | After a forced invoice of an earlier period, the next invoice can name a period that was invoiced without the log. |
-| the clients | The Python client takes `RefusedError` to mean that nothing is stored, even after an unanswered attempt. |
 | the clients | `SharedStateAnalysis` does not count `System.arraycopy`, `ByteBuffer.put` or `CRC32.update` as changes. |
 | the tools | The leader rechecks its archive position only after a failed request. After a store's silent failover to a lagging replica, it would publish past a missing manifest, and a restore's claim would not fence it. |
 | the tools | A move of the archive that `resolve-fork` drops leaves the cluster fenced by its own claim. |
 | the tools | If 0.4.0 replaces a file again beside an unfinished replacement, the advice to repeat that command bills the older content. |
 | the tools | A reversal that the workers skipped for an overflow counts as `reversed` in an export. |
 | the tools | During a rolling upgrade, `cluster scrub` succeeds without reading the ledger nodes of 0.4.0. The manual says so. |
+
+## The clients and connectors at f7f4d5c2
+
+An independent, model-run test followed up these leads.
+
+| Lead | Result |
+|---|---|
+| [Kafka field names](bug-kafka-field-names-reject-later-messages.md); [failback from an unread mirror](bug-failback-of-idle-partition.md); [forced invoice](bug-forced-earlier-invoice.md); [Python's `RefusedError`](bug-python-refusal-follows-stored-frame.md) | Reproduced and fixed |
+| An unfilled `source_error` uses up its correction | Refuted: `send` (CSV, JSON Lines) and HTTP leave it out, and it stays open |
+| Deleted group offsets give a false range of lost offsets | Refuted |
+| A restarted source drops a field after a restore; a close under another option name; a reissued credential stalls the source; a static member ends it | Refuted, by one run each of the scripts in `regressions/` |
+| Lost leading zeros in a key | Reproduced, as documented: `00101` and `101` are two keys |
+| A record that a later stage refuses stays partly counted; a restore after `archive pause`; senders that drop their copy before publication; the order of resent files after a restore; a wrong `--billed-rows` or `--latest-event-time` after an upgrade | Not run |
+| `audit gaps` omits silent sites and the ends of streams; `ledger follow --cursor` with a truncated file; batches that the change feed loses; a delayed update of `session-totals` across a month; a delivery whose cursor Kafka has lost | Not run |
+| PostgreSQL without data checksums, or with a weak `sslmode`; tables that only grow; a corrupt Kafka batch; a delivery that blocks expiry; the open points of earlier journal entries | Not run |
+| Completions (only read); rolling upgrades from 0.4.0; a spool through a restore; PostgreSQL failover | Not run |
+| The Java client draws 63-bit stream ids, so one in 2^31 has the tag of completions, which `docs/protocol.md` does not reserve | Only read |
+| `tally spool export` lacks `tallystream_strict` | Only read |
+| A correction from an earlier export is billed after its reject was dismissed | Seen once; no promise forbids it |

@@ -13,8 +13,8 @@ import java.util.Map;
  * @param acknowledgedRecordCount the records that the cluster has acknowledged to this client
  * @param refusedRecordCount the refused records that the spool holds; without a spool, those that
  *     the cluster has refused to this client
- * @param limitedBytesBySite the memory of the frames that are held back or retried for each site
- *     at a limit
+ * @param limitedBytesBySite the memory of the frames that are held back or retried for each site at
+ *     a limit
  * @param losses descriptions of spool data that was deleted or damaged
  * @param lastProblem the latest reason for a resend, a reconnect or a refusal, or the empty string
  */

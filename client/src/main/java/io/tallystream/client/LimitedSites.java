@@ -93,7 +93,8 @@ final class LimitedSites {
   /** Includes the retries in flight, which may be all frames of a site. */
   Map<Long, Long> getMemoryBytesBySite() {
     Map<Long, Long> bytesBySite = new LinkedHashMap<>(retriedBytesBySite);
-    queuesBySite.forEach((siteId, queue) -> bytesBySite.merge(siteId, queue.memoryBytes, Long::sum));
+    queuesBySite.forEach(
+        (siteId, queue) -> bytesBySite.merge(siteId, queue.memoryBytes, Long::sum));
     return bytesBySite;
   }
 

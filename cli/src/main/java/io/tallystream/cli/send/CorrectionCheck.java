@@ -21,7 +21,9 @@ final class CorrectionCheck {
   private final List<IdRange> alternativeIds = new ArrayList<>();
   private final List<IdRange> messageIds = new ArrayList<>();
 
-  /** {@code acceptedIdCounter} throws if no leader answers. A file without corrections needs none. */
+  /**
+   * {@code acceptedIdCounter} throws if no leader answers. A file without corrections needs none.
+   */
   CorrectionCheck(ToLongFunction<List<IdRange>> acceptedIdCounter) {
     this.acceptedIdCounter = acceptedIdCounter;
   }

@@ -20,7 +20,8 @@ final class RejectedMessageIds {
           .map(
               field ->
                   Pattern.compile(
-                      "(?<![a-z_])%1$s%2$s\\s*[:=]\\s*%2$s(\\d{1,19})\\D".formatted(field.name(), QUOTES),
+                      "(?<![a-z_])%1$s%2$s\\s*[:=]\\s*%2$s(\\d{1,19})\\D"
+                          .formatted(field.name(), QUOTES),
                       Pattern.CASE_INSENSITIVE))
           .toList();
 

@@ -225,12 +225,7 @@ public final class SendCommand implements Callable<Integer> {
   private CheckResult checkFileOffline(LoadedJob job, ChunkSpool spool, FileRows fileRows)
       throws IOException, InterruptedException {
     return checkFile(
-        file,
-        job,
-        spool,
-        fileRows,
-        /* prefixes= */ null,
-        new CorrectionCheck(ids -> 0));
+        file, job, spool, fileRows, /* prefixes= */ null, new CorrectionCheck(ids -> 0));
   }
 
   /** Parses the file into {@code spool}, and adds its records without an id to {@code fileRows}. */

@@ -99,8 +99,7 @@ class CorrectionCheckTest {
 
   private static void checkText(TextFormat format, String export, IdRange acceptedRange)
       throws IOException {
-    CorrectionCheck check =
-        new CorrectionCheck(ids -> ids.contains(acceptedRange) ? 1 : 0);
+    CorrectionCheck check = new CorrectionCheck(ids -> ids.contains(acceptedRange) ? 1 : 0);
     RecordReader reader =
         new RecordReader(
             format,

@@ -112,7 +112,8 @@ final class MirrorCheck {
             ? original.getPartitions(partition)
             : KafkaTopic.Partition.getDefaultInstance();
     int intervalCount = adopted.getIntervalsCount();
-    long adoptedOffset = intervalCount == 0 ? 0 : adopted.getIntervals(intervalCount - 1).getStart();
+    long adoptedOffset =
+        intervalCount == 0 ? 0 : adopted.getIntervals(intervalCount - 1).getStart();
     long lastOffset = findLastOffset(entry);
     boolean isIdle = lastOffset < 0 ? endOffset == adoptedOffset : lastOffset < adoptedOffset;
     if (isIdle && adopted.hasStartChecksum()) {

@@ -106,7 +106,8 @@ public final class TopicAdopter {
       LastMessageReader.readLastMessages(options, ranges, MessageFingerprint::computeValueChecksum)
           .forEach((partition, checksum) -> checksums.put(partition.partition(), checksum));
     } catch (KafkaException unreadable) {
-      LOG.warn("Cannot read the messages before offsets={}: {}", startOffsets, unreadable.toString());
+      LOG.warn(
+          "Cannot read the messages before offsets={}: {}", startOffsets, unreadable.toString());
     }
     return checksums;
   }

@@ -278,8 +278,7 @@ class FrameEncoderTest {
   @Test
   void marksARecordWithEscapedOrSingleQuotesAsAPossibleCopy() {
     String line = formatLine(0, "1").trim();
-    for (String text :
-        List.of('"' + line.replace("\"", "\\\"") + '"', line.replace('"', '\''))) {
+    for (String text : List.of('"' + line.replace("\"", "\\\"") + '"', line.replace('"', '\''))) {
       addMessage(0, 0, text);
       assertThat(takeReasons()).singleElement().asString().contains("possible_copy");
     }
@@ -293,8 +292,11 @@ class FrameEncoderTest {
     for (int offset = 0; offset < messageCount; offset++) {
       // Jackson's hash of a long name is the same for these permutations of its 4-byte groups.
       String suffix =
-          Integer.toBinaryString(1 << 15 | offset).replace("0", "aaaabbbb").replace("1", "bbbbaaaa");
-      addMessage(0, offset, "{\"volume\": 1, \"counters\": {\"counter_name%s\": 1}}".formatted(suffix));
+          Integer.toBinaryString(1 << 15 | offset)
+              .replace("0", "aaaabbbb")
+              .replace("1", "bbbbaaaa");
+      addMessage(
+          0, offset, "{\"volume\": 1, \"counters\": {\"counter_name%s\": 1}}".formatted(suffix));
     }
     assertThat(describeFrames()).isNotEmpty().allMatch(frame -> frame.endsWith(" data"));
   }

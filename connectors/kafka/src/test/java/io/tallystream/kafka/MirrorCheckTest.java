@@ -57,9 +57,11 @@ class MirrorCheckTest {
   @Test
   void comparesAnIdlePartitionWithTheMessageBeforeItsAdoptedOffset() {
     KafkaTopic.Partition.Builder partition =
-        KafkaTopic.Partition.newBuilder().addIntervals(KafkaTopic.Interval.newBuilder().setStart(130));
+        KafkaTopic.Partition.newBuilder()
+            .addIntervals(KafkaTopic.Interval.newBuilder().setStart(130));
     KafkaTopic withoutChecksum = KafkaTopic.newBuilder().addPartitions(partition).build();
-    KafkaTopic original = KafkaTopic.newBuilder().addPartitions(partition.setStartChecksum(109)).build();
+    KafkaTopic original =
+        KafkaTopic.newBuilder().addPartitions(partition.setStartChecksum(109)).build();
     List<Map<Integer, PositionLog.Entry>> positionCases = List.of(Map.of(), Map.of(0, CONFIRMED));
     for (Map<Integer, PositionLog.Entry> confirmed : positionCases) {
       checkOffsets(original, confirmed, 110, 130);

@@ -204,7 +204,9 @@ public final class Adoption {
         .startChecksums()
         .forEach(
             (partition, checksum) ->
-                opened.setPartitions(partition, opened.getPartitions(partition).toBuilder().setStartChecksum(checksum)));
+                opened.setPartitions(
+                    partition,
+                    opened.getPartitions(partition).toBuilder().setStartChecksum(checksum)));
     registered
         .findTopic(topic.topicId())
         .ifPresent(previous -> addExtensions(opened, previous, startOffsets));
