@@ -51,6 +51,15 @@ final class FileRefusals {
             .formatted(sentRowCount));
   }
 
+  static MalformedDataException createReplacementOfOtherFile(FileEntryOrBuilder other) {
+    return new MalformedDataException(
+        "it has many rows of the registered file %s, which --replace would not reverse; correct --source-name, or give --billed-rows=0 if that file is reversed or the rows are new usage"
+            .formatted(
+                other.hasSourceName()
+                    ? "with --source-name=" + AlarmCommands.quoteArgument(other.getSourceName())
+                    : "without a name"));
+  }
+
   static MalformedDataException createNamedExcerpt() {
     return new MalformedDataException(
         "all its rows are rows of another registered file, and would be billed again; send that whole file instead, or give --billed-rows=0 if that file is reversed or the rows are new usage");

@@ -40,7 +40,7 @@ final class FileRegistrar {
    *
    * @param billedRowCount the number of first rows that are billed already. It also states that all
    *     other unregistered rows are new usage.
-   * @param allowsCopyOf whether the file may start with all rows of another registered file
+   * @param allowsCopyOf whether the file may repeat rows of another registered file
    */
   record Declaration(
       @Nullable String sourceName,
@@ -200,8 +200,21 @@ final class FileRegistrar {
     if (billedRowCount != null) {
       checkRowsWereSent(entry, billedRowCount);
     }
+    boolean gainsOwnIds =
+        !entry.getHasOwnIds() && rows.getRowCount() < rows.getRecordCount() && registry.hasLevel5();
+    if (gainsOwnIds) {
+      entry.setHasOwnIds(true);
+    }
     if (isRegistered) {
-      return new Registration(selectIds(entry));
+      // No version covers the records with ids, so a registered one can gain them.
+      SourceUpdate.Change change =
+          SourceCommands.createChange(entryKey, value, entry.build().toByteString());
+      return new Registration(
+          selectIds(entry),
+          gainsOwnIds
+              ? Optional.of(SourceUpdate.newBuilder().addChanges(change).build())
+              : Optional.empty(),
+          Optional.empty());
     }
     List<FileEntry> originals =
         listedEntries.stream()
@@ -350,7 +363,7 @@ final class FileRegistrar {
       if (sourceName == null && summaries.mayBeExcerpt(hashedCount)) {
         throw FileRefusals.createPossibleExcerpt(hashedCount);
       }
-      if (summaries.hasManyRowsOfOtherFile(hashedCount)) {
+      if (!summaries.listCopiedFiles(hashedCount).isEmpty()) {
         throw FileRefusals.createPartialCopy(hashedCount);
       }
       if (sourceName != null && hashedCount == 0 && summaries.isProbableExcerpt()) {
@@ -383,6 +396,13 @@ final class FileRegistrar {
         throw FileRefusals.createRaisedCount(billedRowCount, hashedCount);
       }
       entry.setFirstSequence(billedRowCount);
+    } else {
+      // A replacement declares only the rows of its own predecessors to be new usage.
+      for (FileEntry other : summaries.listCopiedFiles(hashedCount)) {
+        if (!allowsCopyOf.test(other)) {
+          throw FileRefusals.createReplacementOfOtherFile(other);
+        }
+      }
     }
   }
 

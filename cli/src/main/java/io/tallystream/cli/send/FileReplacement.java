@@ -54,7 +54,7 @@ final class FileReplacement {
    * What the user states.
    *
    * @param sourceName the name of the original or of any of its replacements
-   * @param isNewUsage whether the file may start with all rows of an unrelated file
+   * @param isNewUsage whether the file may repeat rows of an unrelated file
    */
   record Request(String sourceName, boolean isNewUsage, boolean allowsRejects) {}
 
@@ -84,10 +84,15 @@ final class FileReplacement {
           "no file with --source-name=%s is registered; see 'tally files list'"
               .formatted(originalName));
     }
+    FileEntry latest = entries.get(entries.size() - 1);
+    if (latest.getHasOwnIds()) {
+      throw createRefusal(
+          "the file with --source-name=%s also had records with their own ids, which the registry lacks and --replace cannot reverse; run 'tally records reverse --file' with that file and name, and send this one under a new name with --billed-rows=0"
+              .formatted(AlarmCommands.quoteArgument(latest.getSourceName())));
+    }
     batch = target.reverser().waitForEarlierInput();
     // A replacement bills the values of every column, also of one that was unknown.
-    List<FileVersion> prefixes =
-        rows.hashPrefixes(entries.get(entries.size() - 1).getVersionsList(), List.of());
+    List<FileVersion> prefixes = rows.hashPrefixes(latest.getVersionsList(), List.of());
     version = prefixes.get(prefixes.size() - 1);
     number = entries.size() - (continuesLatestEntry(rows, prefixes) ? 1 : 0);
   }

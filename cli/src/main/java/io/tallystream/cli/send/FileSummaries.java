@@ -3,6 +3,7 @@ package io.tallystream.cli.send;
 import com.google.protobuf.ByteString;
 import io.tallystream.formats.RecordReader;
 import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.proto.FileSummary;
 import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.sources.FileKeys;
@@ -97,10 +98,10 @@ final class FileSummaries {
   }
 
   /**
-   * Returns whether the rows from {@code startIndex} on include a quarter of the sampled rows of
-   * another file, and at least two. Unlike a filter, a sample matches no row that its file lacks.
+   * Returns the other files of whose sampled rows those from {@code startIndex} on include a
+   * quarter, and at least two. Unlike a filter, a sample matches no row that its file lacks.
    */
-  boolean hasManyRowsOfOtherFile(long startIndex) throws IOException {
+  List<FileEntry> listCopiedFiles(long startIndex) throws IOException {
     LongSet absentHashes = collectSampledHashes();
     rows.visitCells(
         startIndex,
@@ -108,7 +109,11 @@ final class FileSummaries {
           absentHashes.remove(RowSummary.hashCells(cells));
           return !absentHashes.isEmpty();
         });
-    return hasMatchingSample(absentHashes, 2);
+    List<String> entryKeys =
+        listMatchingSummaries(absentHashes, 2).stream()
+            .map(stored -> FileKeys.formatEntryKey(FileKeys.parseSourceHash(stored.key())))
+            .toList();
+    return entryKeys.stream().map(registry::readValue).map(FileKeys::parseEntry).toList();
   }
 
   /**
@@ -134,7 +139,7 @@ final class FileSummaries {
           }
           return !absentHashes.isEmpty();
         });
-    return hasMatchingSample(absentHashes, 1);
+    return !listMatchingSummaries(absentHashes, 1).isEmpty();
   }
 
   /** Returns the part of {@link #MAX_TOTAL_FILTER_BYTES} that is left for {@link FilterShards}. */
@@ -247,13 +252,17 @@ final class FileSummaries {
     return hashes;
   }
 
-  private boolean hasMatchingSample(LongSet absentHashes, int minMatchCount) {
+  private List<StoredSummary> listMatchingSummaries(LongSet absentHashes, int minMatchCount) {
     return summaries.stream()
-        .map(stored -> stored.summary().getLeastHashesList())
-        .anyMatch(
-            hashes ->
-                hashes.stream().filter(hash -> !absentHashes.contains(hash.longValue())).count()
-                    >= Math.max(minMatchCount, hashes.size() / 4));
+        .filter(
+            stored -> {
+              List<Long> hashes = stored.summary().getLeastHashesList();
+              return hashes.stream()
+                      .filter(hash -> !absentHashes.contains(hash.longValue()))
+                      .count()
+                  >= Math.max(minMatchCount, hashes.size() / 4);
+            })
+        .toList();
   }
 
   private long sumFilterBytes() {

@@ -1,0 +1,16 @@
+# `send --replace` kept the earlier file's records that had their own ids
+
+**Found by** an independent, model-run test of the clients and connectors, at f7f4d5c2.
+
+**How it showed.** A named file had records with and without ids. Its replacement exited with 0, and left `uplink_bytes=9015` instead of 15.
+
+**Cause.** The command checked only the new file for ids. The registry describes only the rows without ids, so it reversed only those.
+
+**Fix.** The entry logs `has_own_ids`, also when a registered version gains nothing but such records. `--replace` then refuses, and advises `records reverse --file`.
+
+**Still open** for a file that was last sent below feature level 5. Nothing that the cluster stored relates that file's ids to its name, and refusing every such entry would end `--replace` for all files of release 0.4.0.
+Sending the earlier file again at level 5 logs the fact. `known-bugs/replacement_keeps_own_ids_of_level_4.py` shows it.
+
+**Test.** `regressions/replacement_checks_both_files.py`; without the fix, its first replacement exits with 0.
+
+**Cost.** One field, from feature level 5.
