@@ -93,6 +93,7 @@ public final class RecordReverser {
   private final SourceStore registry;
   private final JobClient client;
   private final LoadedJob currentJob;
+  private final long loadedVersionNumber;
   private long versionNumber;
 
   /** Throws {@link MalformedDataException} unless the job's current version allows reversals. */
@@ -105,7 +106,8 @@ public final class RecordReverser {
     this.timeout = timeout;
     client = new JobClient(config, timeout);
     JobStatus status = client.getStatus();
-    versionNumber = status.version();
+    loadedVersionNumber = status.version();
+    versionNumber = loadedVersionNumber;
     currentJob =
         new JobLoader(config.job())
             .loadVersion(
@@ -120,6 +122,16 @@ public final class RecordReverser {
 
   public LoadedJob getCurrentJob() {
     return currentJob;
+  }
+
+  /** Returns the number of the version that {@link #getCurrentJob} returns. */
+  public long getLoadedVersionNumber() {
+    return loadedVersionNumber;
+  }
+
+  /** Returns whether an upgrade has been planned since {@link #getCurrentJob} was loaded. */
+  public boolean isJobOutdated() {
+    return client.getStatus().version() != loadedVersionNumber;
   }
 
   /** Returns an archived batch by which every record that is acknowledged by now is processed. */

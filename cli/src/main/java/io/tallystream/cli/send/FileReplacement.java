@@ -109,7 +109,7 @@ final class FileReplacement {
   /**
    * Checks that both the reversal and the new file can succeed, and then commits {@code
    * registration} and reverses the earlier files. Returns false, with nothing registered, if
-   * another sender came first.
+   * another sender or a job upgrade came first.
    */
   boolean commitAndReverse(Registration registration, ChunkSpool spool)
       throws IOException, InterruptedException {
@@ -149,6 +149,9 @@ final class FileReplacement {
     BilledIds before = target.reverser().findRecords(ids, batch);
     checkReversible(before, collectIds(entries.subList(firstUnreversedNumber, number)));
     if (!hasLevel5) {
+      if (target.reverser().isJobOutdated()) {
+        return false;
+      }
       reverseReplacedRecords(ids, before, before, "the new file was not sent");
     } else if (isNew) {
       UnfinishedReplacement unfinished =
@@ -158,6 +161,7 @@ final class FileReplacement {
               .build();
       update.addChanges(
           SourceCommands.createChange(unfinishedKey, unfinishedValue, unfinished.toByteString()));
+      update.setExpectedJobVersion(target.reverser().getLoadedVersionNumber());
       ids.addClosure(before, update);
     }
     if (!commitUpdate(registration, update)) {

@@ -35,6 +35,7 @@ import io.tallystream.protocol.proto.Membership;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.proto.Replan;
+import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.sources.SourceCommands;
 import io.tallystream.protocol.time.StreamTimes;
 import io.tallystream.runtime.Checksums;
@@ -235,7 +236,7 @@ public final class Metadata {
    */
   public JobVersion predictJobVersion(List<ControlCommand> commands) {
     return jobRegistry.predictVersion(
-        commands,
+        commands.stream().filter(command -> !isBlockedClose(command)).toList(),
         BatchHeader.newBuilder()
             .setBatch(getPlannedBatch() + 1)
             .setPlanVersion(Math.min(MAX_PLAN_VERSION, getFormatVersion())));
@@ -431,9 +432,21 @@ public final class Metadata {
     }
     boolean accepted =
         SourceCommands.isUpdate(command)
-            ? sources.applyUpdate(SourceCommands.parseUpdate(command), header.getBatch())
-            : jobRegistry.planCommand(reversedIds.planCommand(command, header), header);
+            ? applySourceUpdate(SourceCommands.parseUpdate(command), header.getBatch())
+            : !isBlockedClose(command)
+                && jobRegistry.planCommand(reversedIds.planCommand(command, header), header);
     commands.addCommand(command, accepted, header.getBatch());
+  }
+
+  private boolean applySourceUpdate(SourceUpdate update, long batch) {
+    return (!update.hasExpectedJobVersion()
+            || update.getExpectedJobVersion() == jobRegistry.getVersion().getNumber())
+        && sources.applyUpdate(update, batch);
+  }
+
+  /** A replacement may have started since the close was submitted. */
+  private boolean isBlockedClose(ControlCommand command) {
+    return JobCommands.closesPeriod(command) && !sources.listUnfinishedReplacements().isEmpty();
   }
 
   private void applyResolution(ForkResolution resolution) {

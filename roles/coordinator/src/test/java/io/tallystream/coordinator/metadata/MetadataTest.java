@@ -14,15 +14,26 @@ import io.tallystream.protocol.proto.BatchAllocation;
 import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Exclusion;
+import io.tallystream.protocol.proto.JobUpgrade;
+import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.Release;
 import io.tallystream.protocol.proto.SourceUpdate;
+import io.tallystream.protocol.proto.UnfinishedReplacement;
+import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.protocol.sources.SourceCommands;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MetadataTest {
   private static final SegmentId SEGMENT = new SegmentId(1, 2);
+  private static final ControlCommand CLOSE =
+      JobCommands.createUpgrade(
+          "close",
+          JobUpgrade.newBuilder()
+              .setVersion(JobVersion.newBuilder().setNumber(1))
+              .setClosesPeriod(true)
+              .build());
 
   private final Metadata metadata = new Metadata();
 
@@ -118,6 +129,24 @@ class MetadataTest {
   }
 
   @Test
+  void refusesCloseThatFollowsTheStartOfAReplacement() {
+    planCommands(createReplacementStart());
+    planCommands(CLOSE);
+
+    assertThat(metadata.predictJobVersion(List.of(CLOSE)).getNumber()).isZero();
+    assertThat(metadata.findCommandBatch(CLOSE.getId())).hasValue(JobCommands.REFUSED_BATCH);
+    assertThat(metadata.getJobRegistry().getVersion().getNumber()).isZero();
+  }
+
+  @Test
+  void refusesReplacementThatWasCheckedBeforeAClose() {
+    planCommands(CLOSE, createReplacementStart());
+
+    assertThat(metadata.findCommandBatch(CLOSE.getId())).hasValue(1);
+    assertThat(metadata.getSourceRegistry().listUnfinishedReplacements()).isEmpty();
+  }
+
+  @Test
   void remembersThatAnEarlierReleaseWroteAnEntry() {
     MetadataEntry.Builder entry =
         MetadataEntry.newBuilder().setFormatVersion(3).setIdleExpiryTimeMillis(1);
@@ -128,6 +157,32 @@ class MetadataTest {
                 .getSourceRegistry()
                 .isUpgraded())
         .isTrue();
+  }
+
+  private static ControlCommand createReplacementStart() {
+    return SourceCommands.createCommand(
+        "replacement",
+        SourceUpdate.newBuilder()
+            .setExpectedJobVersion(0)
+            .addChanges(
+                SourceUpdate.Change.newBuilder()
+                    .setKey(FileKeys.formatUnfinishedKey(1))
+                    .setValue(
+                        UnfinishedReplacement.newBuilder()
+                            .setSourceName("north")
+                            .build()
+                            .toByteString()))
+            .build());
+  }
+
+  private void planCommands(ControlCommand... commands) {
+    metadata.applyEntry(
+        Metadata.encodeEntry(
+            MetadataEntry.newBuilder()
+                .setAllocation(
+                    BatchAllocation.newBuilder()
+                        .setPreviousPlanHash(metadata.getLastHeader().getPlanHash())
+                        .addAllCommands(List.of(commands)))));
   }
 
   /** Returns the next batch: one block with one run. */

@@ -4,7 +4,9 @@ import io.tallystream.coordinator.leader.replication.PlanMemoryGuard;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.proto.ControlCommand;
+import io.tallystream.protocol.sources.SourceCommands;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -92,7 +94,12 @@ public final class ControlCommandQueue {
       commands.putIfAbsent(command.getId(), command);
       byteCount += command.getSerializedSize();
     }
-    return List.copyOf(commands.values());
+    List<ControlCommand> ordered = new ArrayList<>(commands.values());
+    if (submissions.stream().anyMatch(Submission::closesPeriod)) {
+      // The batch's predicted job version assumes that no source update precedes a close.
+      ordered.sort(Comparator.comparing(SourceCommands::isUpdate));
+    }
+    return ordered;
   }
 
   /**
