@@ -13,6 +13,7 @@ import io.tallystream.cluster.process.Json;
 import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.leader.state.JobAlarms;
 import io.tallystream.coordinator.metadata.HoldView;
+import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.jobs.JobRegistry;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.SealedKeys;
@@ -240,20 +241,30 @@ public final class JobRoutes {
               "nothing was changed, because %s needs feature_level=%d; first run `tally cluster finalize-upgrade`"
                   .formatted(SessionTotalsJob.CHECK_SESSIONS_FROM, SESSION_CHECKS_LEVEL)));
     }
-    if (JobCommands.closesPeriod(command)
-        && new HoldView(coordinator.getMetadata()).isBillingHeld()) {
+    return findCloseRefusal(command);
+  }
+
+  private Optional<HttpResponse> findCloseRefusal(ControlCommand command) {
+    return Optional.of(command)
+        .filter(JobCommands::closesPeriod)
+        .flatMap(close -> findCloseRefusalReason())
+        .map(reason -> HttpResponse.createError(409, "nothing was closed, because " + reason));
+  }
+
+  private Optional<String> findCloseRefusalReason() {
+    Metadata metadata = coordinator.getMetadata();
+    if (new HoldView(metadata).isBillingHeld()) {
       return Optional.of(
-          HttpResponse.createError(
-              409,
-              "nothing was closed, because billing is held and the held usage would become an adjustment or be rejected; first run `tally cluster end-hold`"));
+          "billing is held and the held usage would become an adjustment or be rejected; first run `tally cluster end-hold`");
     }
-    return coordinator.getMetadata().getSourceRegistry().listUnfinishedReplacements().stream()
-        .filter(sourceName -> JobCommands.closesPeriod(command))
+    if (metadata.getWorkerDisks().hasOpenLoss()) {
+      return Optional.of(
+          "the alarm input_possibly_lost is active, and resent records would become adjustments or be rejected; once they are resent, run `tally cluster dismiss-loss %d`"
+              .formatted(metadata.getWorkerDisks().getLatestLoss().getNumber()));
+    }
+    return metadata.getSourceRegistry().listUnfinishedReplacements().stream()
         .findFirst()
-        .map(
-            sourceName ->
-                HttpResponse.createError(
-                    409, "nothing was closed, because " + FileKeys.describeUnfinished(sourceName)));
+        .map(FileKeys::describeUnfinished);
   }
 
   private static boolean enablesSessionChecks(ControlCommand command) {
@@ -279,7 +290,13 @@ public final class JobRoutes {
     if (silentWorkers.isEmpty()) {
       coordinator
           .getJobs()
-          .submitCommand(command, batch -> responder.sendResponse(createResult(batch)));
+          .submitCommand(
+              command,
+              batch ->
+                  responder.sendResponse(
+                      batch.equals(OptionalLong.of(JobCommands.REFUSED_BATCH))
+                          ? findCloseRefusal(command).orElseGet(() -> createResult(batch))
+                          : createResult(batch)));
     } else {
       responder.sendResponse(
           HttpResponse.createError(
@@ -320,7 +337,7 @@ public final class JobRoutes {
     return batch.getAsLong() == JobCommands.REFUSED_BATCH
         ? HttpResponse.createError(
             409,
-            "another upgrade or load of the same table came first, so run the command again; or the upgrade reruns stalled batches, and must join the tables that they load and none that they drop, and none of them may close a period")
+            "another upgrade, a load of the same table or the replacement of a file came first, so run the command again; or the upgrade reruns stalled batches, and must join the tables that they load and none that they drop, and none of them may close a period")
         : createPlannedResponse(coordinator, batch.getAsLong());
   }
 
