@@ -1,5 +1,6 @@
 package io.tallystream.cli;
 
+import io.tallystream.archive.records.AbandonedExports;
 import io.tallystream.archive.restore.ArchiveRestorer;
 import io.tallystream.archive.store.ObjectStores;
 import io.tallystream.cli.common.DirectoryOption;
@@ -12,6 +13,7 @@ import io.tallystream.cluster.recovery.RestoreStaging;
 import io.tallystream.protocol.AlarmCommands;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -130,6 +132,9 @@ final class RestoreCommand implements Callable<Integer> {
           summary.lastBatch(),
           summary.timeline(),
           summary.lastBatch() - summary.checkpointBatch());
+      if (!rehearses) {
+        moveAbandonedExports(store, out);
+      }
       hostOptions.printNextSteps(config, directoryOption.directory, out);
       int ledgerNodeCount = config.spec().getNodes(Role.LEDGER).size();
       if (ledgerNodeCount < restorer.getLedgerNodeCount()) {
@@ -151,6 +156,21 @@ final class RestoreCommand implements Callable<Integer> {
           summary.lossNumber(), AlarmCommands.quoteArgument(directoryOption.directory.toString()));
     }
     return ExitCode.SUCCESS;
+  }
+
+  /** After a failure, lookups refuse the files until {@code records export} has moved them. */
+  private static void moveAbandonedExports(ObjectStore store, PrintWriter out) {
+    try {
+      for (ObjectKey key : new AbandonedExports(store).moveFilesIfRestored()) {
+        out.printf(
+            "Warning: an exported file has batches that the restore lacks, and is now %s. Make the senders resend its records, and run 'tally records export'.%n",
+            key.path());
+      }
+    } catch (IOException failure) {
+      out.printf(
+          "Warning: the exported records were not compared with the restored batches: %s. Run 'tally records export'.%n",
+          failure.getMessage());
+    }
   }
 
   private ClusterTemplate createTemplate(ClusterRestorer restorer, ParseResult given)

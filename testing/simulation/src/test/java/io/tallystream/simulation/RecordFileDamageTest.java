@@ -15,6 +15,10 @@ import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobCompiler;
 import io.tallystream.protocol.archive.ArchiveLayout;
 import io.tallystream.protocol.archive.ArchiveObjects;
+import io.tallystream.protocol.archive.ArchiveReader;
+import io.tallystream.protocol.archive.ManifestChain;
+import io.tallystream.protocol.proto.ArchiveClaim;
+import io.tallystream.protocol.proto.ArchiveManifest;
 import io.tallystream.protocol.proto.RecordFile;
 import io.tallystream.protocol.proto.ReplayCheckpoint;
 import io.tallystream.runtime.store.ObjectKey;
@@ -120,6 +124,33 @@ class RecordFileDamageTest extends ScenarioTestBase {
       store.createObject(key, intact);
       ExportVerifier.verifyExport(store);
     }
+  }
+
+  @Test
+  void movesAFileOfLostBatchesOnlyAfterARestore() throws IOException {
+    ArchiveReader reader = new ArchiveReader(store);
+    long lostIndex = descriptor.getEnd().getIndex();
+    ArchiveManifest previous = reader.readManifest(lostIndex - 1);
+    store.deleteObject(ArchiveLayout.getManifestKey(lostIndex));
+    assertThatIOException().isThrownBy(this::exportRecords).withMessageContaining(FILE.path());
+
+    ManifestChain.createManifest(
+        store,
+        ManifestChain.startManifest(ManifestChain.getPosition(previous), previous.getClusterId(), 0)
+            .setTimeline(previous.getTimeline() + 1)
+            .setClaim(ArchiveClaim.getDefaultInstance())
+            .build());
+    assertThatIOException().isThrownBy(this::countRecords).withMessageContaining(FILE.path());
+    assertThatIOException()
+        .isThrownBy(() -> ExportVerifier.verifyExport(store))
+        .withMessageContaining(FILE.path());
+    exportRecords();
+
+    ExportVerifier.verifyExport(store);
+    assertThat(readDescriptor().getEnd()).isEqualTo(ManifestChain.getPosition(previous));
+    List<ObjectKey> movedKeys = store.listObjects(new ObjectKey("abandoned-records"));
+    assertThat(movedKeys).hasSize(1);
+    assertThat(store.findObject(movedKeys.get(0))).hasValue(content);
   }
 
   private RecordFile readDescriptor() throws IOException {

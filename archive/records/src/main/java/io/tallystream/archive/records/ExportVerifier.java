@@ -19,6 +19,7 @@ public final class ExportVerifier {
   public static void verifyExport(ObjectStore store) throws IOException {
     RecordFiles files = new RecordFiles(store);
     for (RecordFiles.Entry entry : files.listCompleteFiles()) {
+      files.checkManifest(entry);
       files.readVerifiedContent(entry);
     }
     ReplayCheckpoints checkpoints = new ReplayCheckpoints(store);

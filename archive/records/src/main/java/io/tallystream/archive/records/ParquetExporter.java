@@ -61,6 +61,7 @@ public final class ParquetExporter {
       throws IOException {
     this.maxBufferBytes = maxBufferBytes;
     files = new RecordFiles(store);
+    new AbandonedExports(store).moveFilesIfRestored();
     List<RecordFiles.Entry> entries = files.listCompleteFiles();
     hasLevel5 = endsAtLevel5(new ArchiveReader(store));
     if (hasLevel5) {

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +39,7 @@ record RecordFiles(ObjectStore store) {
   private static final String CHECKSUM_PROPERTY = "tallystream.descriptor_checksum";
 
   private static final ObjectKey FILES = new ObjectKey("records");
+  private static final ObjectKey ABANDONED_FILES = new ObjectKey("abandoned-records");
   private static final ObjectKey DESCRIPTORS = new ObjectKey("record-descriptors");
 
   record Entry(ObjectKey key, RecordFile descriptor) {}
@@ -49,8 +51,46 @@ record RecordFiles(ObjectStore store) {
         : entries.get(entries.size() - 1).descriptor().getEnd();
   }
 
-  /** Returns all files in the order of their batches, and throws if one is missing. */
+  /**
+   * Returns all files in the order of their batches. Throws if one is missing, or if the last one
+   * has batches that the manifests lack.
+   */
   List<Entry> listFiles() throws IOException {
+    List<Entry> entries = listStoredFiles();
+    if (!entries.isEmpty()) {
+      checkManifest(entries.get(entries.size() - 1));
+    }
+    return entries;
+  }
+
+  /** Throws unless the chain of manifests includes the end of {@code entry}. */
+  void checkManifest(Entry entry) throws IOException {
+    ArchivePosition end = entry.descriptor().getEnd();
+    if (new AbandonedExports(store).isAbandoned(end)) {
+      throw new InvalidArchiveException(
+          store,
+          entry.key(),
+          "ends with batch=%d, whose manifest %s is missing or was replaced after a restore. Put a missing manifest back; after a restore, run 'tally records export'"
+              .formatted(end.getBatch(), ArchiveLayout.getManifestKey(end.getIndex()).path()));
+    }
+  }
+
+  /** Moves a file to {@link #ABANDONED_FILES}, and deletes its descriptor. It can be repeated. */
+  ObjectKey moveToAbandoned(Entry entry) throws IOException {
+    ObjectKey target =
+        ABANDONED_FILES.resolveChild(
+            "%s-%s.parquet"
+                .formatted(
+                    ArchiveLayout.formatNumber(entry.descriptor().getFirstBatch()),
+                    HexFormat.of().formatHex(entry.descriptor().getEnd().getHash().toByteArray())));
+    store.createObject(target, readContent(entry.key()));
+    store.deleteObject(getDescriptorKey(entry.key()));
+    store.deleteObject(entry.key());
+    return target;
+  }
+
+  /** Like {@link #listFiles}, without the comparison with the manifests. */
+  List<Entry> listStoredFiles() throws IOException {
     List<ObjectKey> keys =
         store.listObjects(FILES).stream()
             .filter(key -> ArchiveLayout.parseNumber(key).isPresent())

@@ -71,6 +71,17 @@ record ReplayCheckpoints(ObjectStore store) {
     deleteObsoleteCheckpoints();
   }
 
+  /** Deletes the checkpoints of the manifests after {@code lastIndex}, with their files. */
+  void deleteCheckpointsAfter(long lastIndex) throws IOException {
+    for (ObjectKey parent : List.of(ArchiveLayout.RECORD_CHECKPOINTS, FILES)) {
+      for (ObjectKey key : store.listObjects(parent)) {
+        if (ArchiveLayout.parseNumber(key).orElse(lastIndex) > lastIndex) {
+          store.deleteObject(key);
+        }
+      }
+    }
+  }
+
   private void deleteObsoleteCheckpoints() throws IOException {
     List<ObjectKey> keys = listKeysBefore(ArchiveLayout.RECORD_CHECKPOINTS, Long.MAX_VALUE);
     long firstIndex =
