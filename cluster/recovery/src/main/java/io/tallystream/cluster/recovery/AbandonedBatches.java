@@ -19,6 +19,7 @@ import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.proto.TimelineUpdate;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /** Collects what the audit trails say about the batches that the metadata log lacks. */
 final class AbandonedBatches {
@@ -35,12 +37,14 @@ final class AbandonedBatches {
   private final Schema rejectSchema;
   private final RecordIdSet ids = new RecordIdSet();
   private final Map<RejectGroup, RecordIdSet> rejectedIdsByGroup = new LinkedHashMap<>();
+  private final RecordIdSet subtractedIds = new RecordIdSet();
   private final RecordIdSet partlyCountedIds = new RecordIdSet();
 
   private final Set<RejectFilter> dismissals = new LinkedHashSet<>();
   private final LongSet conflictHashes = new LongOpenHashSet();
   private final IntervalSet listedBatches = new IntervalSet();
 
+  private final Map<Long, Map<TimelineMark, Integer>> shardCountsByBatch = new HashMap<>();
   private long lastBatch;
   private long rejectCount;
 
@@ -65,12 +69,18 @@ final class AbandonedBatches {
     return (mark, summary, runs, entries) -> {
       if (summary.isPresent()) {
         ids.addRuns(runs);
+        subtractedIds.addRuns(summary.get().getReversedRuns());
         dismissals.addAll(summary.get().getDismissalsList());
 
         listedBatches.addInterval(mark.getBatch(), mark.getBatch() + 1);
         lastBatch = Math.max(lastBatch, mark.getBatch());
       }
       if (visitedMarks.add(mark)) {
+        if (summary.isPresent()) {
+          shardCountsByBatch
+              .computeIfAbsent(mark.getBatch(), absent -> new HashMap<>())
+              .merge(mark, 1, Integer::sum);
+        }
         for (PartitionRows entry : entries) {
           Columns rejects = EncodedRowsCodec.decodeRows(entry.getRows(), rejectSchema);
           rejectWriter.writeRows(rejects);
@@ -98,6 +108,17 @@ final class AbandonedBatches {
     RecordIdSet rejectedIds = new RecordIdSet();
     rejectedIdsByGroup.values().forEach(rejectedIds::addAll);
     return ids.subtractIds(rejectedIds);
+  }
+
+  /** Returns the ids whose reversals the batches of plan version 5 or later have applied. */
+  RecordIdSet getSubtractedIds() {
+    return subtractedIds;
+  }
+
+  /** Returns whether the audit trails of {@code shardCount} shards list a batch that matches. */
+  boolean isListedByShards(long batch, int shardCount, Predicate<TimelineMark> condition) {
+    return shardCountsByBatch.getOrDefault(batch, Map.of()).entrySet().stream()
+        .anyMatch(entry -> entry.getValue() == shardCount && condition.test(entry.getKey()));
   }
 
   long getRejectCount() {

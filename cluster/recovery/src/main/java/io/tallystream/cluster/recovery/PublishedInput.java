@@ -3,6 +3,7 @@ package io.tallystream.cluster.recovery;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.Columns;
 import io.tallystream.coordinator.metadata.Metadata;
+import io.tallystream.coordinator.metadata.TimelineView;
 import io.tallystream.coordinator.metadata.plans.SegmentBlocks;
 import io.tallystream.protocol.FrameRange;
 import io.tallystream.protocol.RecordIdSet;
@@ -14,16 +15,18 @@ import io.tallystream.protocol.proto.BatchPlan;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.DeferredBlock;
 import io.tallystream.protocol.proto.Reversal;
+import io.tallystream.runtime.FeatureLevel;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongPredicate;
 
 /** The blocks and ids of the batches up to {@code publishedBatch} of a stored metadata log. */
 final class PublishedInput {
   private final Metadata metadata;
   private final SegmentBlocks unpublishedBlocks = new SegmentBlocks();
   private final RecordIdSet unpublishedIds = new RecordIdSet();
-  private final RecordIdSet laterReversedIds = new RecordIdSet();
+  private final Map<Long, RecordIdSet> reversedIdsByBatch = new HashMap<>();
   private final Map<BlockInterval, ByteString> awaitedRunsByBlock = new HashMap<>();
 
   PublishedInput(Metadata metadata, long publishedBatch) {
@@ -41,8 +44,10 @@ final class PublishedInput {
         BitSet repeatedRows = ReversalCommands.getRepeatedRows(reversal);
         for (int row = 0; row < rows.getRowCount(); row++) {
           if (!repeatedRows.get(row)) {
-            laterReversedIds.addIds(
-                StreamKey.fromRow(rows, row), rows.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1);
+            reversedIdsByBatch
+                .computeIfAbsent(batch, absent -> new RecordIdSet())
+                .addIds(
+                    StreamKey.fromRow(rows, row), rows.getLong(RecordIdSet.SEQUENCE_FIELD, row), 1);
           }
         }
       }
@@ -67,7 +72,7 @@ final class PublishedInput {
    * @param latestReversedIds those of the latest log, which may have batches that this one lacks
    */
   RecordIdSet collectAbandonedReversals(RecordIdSet latestReversedIds) {
-    RecordIdSet ids = laterReversedIds.subtractIds(unpublishedIds);
+    RecordIdSet ids = collectReversedIds(batch -> true).subtractIds(unpublishedIds);
     latestReversedIds
         .subtractIds(metadata.getReversedIds().getIds())
         .visitIds(
@@ -76,6 +81,32 @@ final class PublishedInput {
                 ids.addIds(stream, sequence, 1);
               }
             });
+    return ids;
+  }
+
+  /**
+   * Returns the ids that stay billed, because the workers skipped each of their reversals after
+   * {@code publishedBatch}. A reversal whose outcome no audit trail shows counts as applied.
+   */
+  RecordIdSet collectSkippedReversals(AbandonedBatches abandoned, int shardCount) {
+    TimelineView history = new TimelineView(metadata);
+    LongPredicate hasKnownOutcome =
+        batch ->
+            metadata.getHeader(batch).getPlanVersion() >= FeatureLevel.LEVEL_5
+                && abandoned.isListedByShards(batch, shardCount, history::containsPublishedBatch);
+    return collectReversedIds(hasKnownOutcome)
+        .subtractIds(collectReversedIds(hasKnownOutcome.negate()))
+        .subtractIds(abandoned.getSubtractedIds());
+  }
+
+  private RecordIdSet collectReversedIds(LongPredicate batchFilter) {
+    RecordIdSet ids = new RecordIdSet();
+    reversedIdsByBatch.forEach(
+        (batch, batchIds) -> {
+          if (batchFilter.test(batch)) {
+            ids.addAll(batchIds);
+          }
+        });
     return ids;
   }
 

@@ -212,12 +212,15 @@ public final class RecordExporter {
     PublishedInput published = new PublishedInput(metadata, publishedBatch);
     // A replacement closes its ids before it reverses them, and may have been abandoned in between.
     RecordIdSet excludedIds = closedIds.subtractIds(abandoned.listUnrejectedIds());
-    excludedIds.addAll(reversedIds);
+    RecordIdSet skippedIds =
+        published.collectSkippedReversals(abandoned, config.spec().getShardCount());
+    excludedIds.addAll(reversedIds.subtractIds(skippedIds));
     BlockExporter blocks = exportBlocks(published, excludedIds, outputDirectory);
     abandoned.removeCorrectedIds(blocks::isCorrected);
     RecordIdSet abandonedIds = abandoned.getIds().subtractIds(excludedIds);
     writeIds(outputDirectory.resolve(IDS_FILE), abandonedIds);
-    RecordIdSet reversals = published.collectAbandonedReversals(reversedIds);
+    RecordIdSet reversals =
+        published.collectAbandonedReversals(reversedIds).subtractIds(skippedIds);
     writeIds(outputDirectory.resolve(REVERSALS_FILE), reversals);
     for (String name :
         List.of(RECORDS_FILE, EXCLUDED_FILE, REJECTS_FILE, IDS_FILE, REVERSALS_FILE, ".")) {
