@@ -1,12 +1,14 @@
 package io.tallystream.cluster.security;
 
 import io.tallystream.api.data.ByteSlice;
+import io.tallystream.cluster.config.ConfigurationException;
 import io.tallystream.protocol.archive.ArchiveObjects;
 import io.tallystream.protocol.archive.InvalidArchiveException;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Revocations;
 import io.tallystream.runtime.Checksums;
 import io.tallystream.runtime.NodeEnvironment;
+import io.tallystream.runtime.security.RevocationList;
 import io.tallystream.runtime.security.TlsContext;
 import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -29,12 +32,12 @@ public final class RevocationArchiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(RevocationArchiver.class);
   private static final ObjectKey LISTS = new ObjectKey("revocations");
 
-  private record Copy(String url, String keyPrefix, String text) {}
+  private record Copy(String url, List<String> keyPrefixes, String text) {}
 
   private final NodeEnvironment environment;
   private final TlsContext tls;
   private final Supplier<String> url;
-  private Copy stored = new Copy("", "", "");
+  private Copy stored = new Copy("", List.of(), "");
 
   /** A write to a former archive may never end. */
   private final Set<String> writingUrls = new HashSet<>();
@@ -72,24 +75,46 @@ public final class RevocationArchiver {
     }
   }
 
-  /** Returns the text of each archived list of {@code authorities}. */
+  /**
+   * Returns the text of each archived list of {@code authorities}. Throws {@link
+   * ConfigurationException} if the list of a later authority retires one of them.
+   */
   public static List<String> readLists(ObjectStore store, List<X509Certificate> authorities)
       throws IOException {
     List<String> texts = new ArrayList<>();
     for (ObjectKey key : store.listObjects(LISTS)) {
+      Optional<String> text =
+          ArchiveObjects.findMessage(store, key, Revocations.parser()).map(Revocations::getText);
       if (authorities.stream()
           .map(RevocationArchiver::getKeyPrefix)
           .anyMatch(key.path()::startsWith)) {
-        ArchiveObjects.findMessage(store, key, Revocations.parser())
-            .ifPresent(list -> texts.add(list.getText()));
+        text.ifPresent(texts::add);
+      } else if (text.isPresent()
+          && authorities.stream()
+              .anyMatch(authority -> RevocationList.hasRetirementEntry(text.get(), authority))) {
+        throw new ConfigurationException(
+            "the archived list %s shows that a rotation has retired an authority of --credentials; use a copy of the credentials from after that rotation"
+                .formatted(key.path()));
       }
     }
     return texts;
   }
 
+  /**
+   * During a rotation, the previous authority's prefix gets the list too. A restore with only that
+   * authority then fails on the signature, instead of omitting the list.
+   */
   private Copy getCurrentCopy() {
-    return new Copy(
-        url.get(), getKeyPrefix(tls.getAuthorityCertificate()), tls.getRevocations().getText());
+    X509Certificate issuer = tls.getAuthorityCertificate();
+    List<String> keyPrefixes =
+        tls.getCredential().listAuthorities().stream()
+            .filter(
+                authority ->
+                    authority.equals(issuer)
+                        || authority.getNotBefore().before(issuer.getNotBefore()))
+            .map(RevocationArchiver::getKeyPrefix)
+            .toList();
+    return new Copy(url.get(), keyPrefixes, tls.getRevocations().getText());
   }
 
   private void writeIfChanged() {
@@ -97,16 +122,18 @@ public final class RevocationArchiver {
     if (copy.url().isEmpty() || copy.equals(stored) || !writingUrls.add(copy.url())) {
       return;
     }
-    ObjectKey key =
-        new ObjectKey(copy.keyPrefix() + formatHash(copy.text().getBytes(StandardCharsets.UTF_8)));
+    String hash = formatHash(copy.text().getBytes(StandardCharsets.UTF_8));
     environment
         .getObjectStores()
         .submitTask(
             copy.url(),
             store -> {
-              if (!ArchiveObjects.createMessage(
-                  store, key, Revocations.newBuilder().setText(copy.text()).build())) {
-                throw new InvalidArchiveException(store, key, "is damaged. Delete it");
+              for (String keyPrefix : copy.keyPrefixes()) {
+                ObjectKey key = new ObjectKey(keyPrefix + hash);
+                if (!ArchiveObjects.createMessage(
+                    store, key, Revocations.newBuilder().setText(copy.text()).build())) {
+                  throw new InvalidArchiveException(store, key, "is damaged. Delete it");
+                }
               }
               return copy;
             },

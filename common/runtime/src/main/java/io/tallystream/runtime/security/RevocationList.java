@@ -115,6 +115,11 @@ public final class RevocationList {
     return minimumGenerations.containsKey(toKey(authority));
   }
 
+  /** Like {@link #isRetired}, for a {@code text} whose signature the caller cannot verify. */
+  public static boolean hasRetirementEntry(String text, X509Certificate authority) {
+    return text.lines().anyMatch(line -> line.startsWith(toKey(authority) + " "));
+  }
+
   /** Returns a hash that is equal for lists with equal entries. */
   public int getDigest() {
     return digest;
