@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.tallystream.archive.restore.ArchiveRestorer;
+import io.tallystream.coordinator.config.CoordinatorSettings;
+import io.tallystream.coordinator.leader.archive.BackupController;
 import io.tallystream.protocol.archive.ArchiveLayout;
 import io.tallystream.protocol.archive.ArchiveMoves;
 import io.tallystream.protocol.archive.ArchiveReader;
 import io.tallystream.protocol.archive.ArchiveVerifier;
 import io.tallystream.protocol.archive.BackupCatalog;
 import io.tallystream.protocol.archive.ManifestChain;
+import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.ArchiveClaim;
 import io.tallystream.protocol.proto.ArchiveManifest;
@@ -19,6 +22,7 @@ import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
 import io.tallystream.simulation.cluster.SimulatedArchive;
+import io.tallystream.simulation.fault.Faults;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -145,6 +149,71 @@ class ArchiveIdentityTest extends ScenarioTestBase {
     simulator.runFor(Timeouts.SETTLE_MILLIS);
 
     assertThat(new BackupCatalog(store).listDescriptorKeys()).isEqualTo(backupKeys);
+  }
+
+  @SeededTest
+  void writesNoManifestAfterOneThatTheStoreHasLost(long seed) throws IOException {
+    ObjectStore store = createArchive(seed);
+    ArchiveReader reader = new ArchiveReader(store);
+    long lostIndex = reader.findLastIndex();
+    ObjectKey lostKey = ArchiveLayout.getManifestKey(lostIndex);
+    byte[] content = store.findObject(lostKey).orElseThrow();
+    store.deleteObject(lostKey);
+    simulator.countOccurrence("archive_fault");
+    run.getWorkload().setProducing(true);
+
+    assertThat(waitForAlarm("Publication waits for the archive")).contains(lostKey.path());
+    assertThat(reader.findLastIndex()).isLessThan(lostIndex);
+
+    store.createObject(lostKey, content);
+    run.finishRun();
+    ArchiveRestorer.checkRestorable(store, SimulatedArchive.URL);
+  }
+
+  @SeededTest
+  void replacesABackupThatNeedsAMissingManifest(long seed) throws IOException {
+    shape.putSetting(CoordinatorSettings.CHECKPOINT_INTERVAL, 10_000);
+    createCluster(seed);
+    cluster.getArchive().configureArchive();
+    run.waitUntil("a release", () -> run.getHistory().getReleasedBatch() > 0);
+    run.waitForBatches(3);
+    ObjectStore store = cluster.getArchive().getStore();
+    store.deleteObject(
+        ArchiveLayout.getManifestKey(cluster.getArchive().listManifests().size() - 2));
+    simulator.countOccurrence("archive_fault");
+
+    run.waitUntil("a failed backup", () -> requestBackup().blockingReason().contains("is missing"));
+    run.waitUntil("a valid backup", () -> requestBackup().backup().isPresent());
+
+    ArchiveRestorer.checkRestorable(store, SimulatedArchive.URL);
+  }
+
+  @SeededTest
+  void neitherConfirmsNorMarksAMoveThatNoLogCopyHas(long seed) throws IOException {
+    ObjectStore former = createArchive(seed);
+    ArchivePhase phase = new ArchivePhase(run);
+    phase.setPaused(true);
+    Faults.ActiveFault outage = faults.killNodes(cluster.listNodes(Role.LEDGER));
+    for (int attempt = 0; attempt < 20; attempt++) {
+      assertThat(phase.callLeader(archive -> archive.enableArchive("/next").done()))
+          .hasValue(false);
+      simulator.runFor(100);
+    }
+    assertThat(phase.callLeader(archive -> archive.getStatus().url())).hasValue("/next");
+    assertThat(new ArchiveMoves(former).listMoves()).isEmpty();
+
+    outage.endFault();
+    run.waitUntil(
+        "the move",
+        () -> phase.callLeader(archive -> archive.enableArchive("/next").done()).orElse(false));
+    simulator.runFor(1_000);
+    assertRestoreIsRefused(former);
+  }
+
+  private BackupController.Result requestBackup() {
+    return getLeader()
+        .callCoordinator(role -> role.findBackups().map(backups -> backups.requestBackup(1)))
+        .orElseThrow();
   }
 
   private ObjectStore createArchive(long seed) throws IOException {

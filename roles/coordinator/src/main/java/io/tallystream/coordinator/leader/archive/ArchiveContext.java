@@ -5,6 +5,7 @@ import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.archive.ArchiveState;
 import io.tallystream.coordinator.status.TimeStatus;
+import io.tallystream.protocol.archive.InvalidArchiveException;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.transport.Requests;
 import io.tallystream.runtime.AsyncObjectStores;
@@ -51,13 +52,28 @@ public record ArchiveContext(
       AsyncObjectStores.Task<T> task,
       Consumer<T> onSuccess,
       Consumer<String> onFailure) {
+    submitTask(url, task, onSuccess, onFailure, () -> {});
+  }
+
+  /** {@code onInvalidObject} precedes {@code onFailure} if an object is missing or damaged. */
+  <T> void submitTask(
+      String url,
+      AsyncObjectStores.Task<T> task,
+      Consumer<T> onSuccess,
+      Consumer<String> onFailure,
+      Runnable onInvalidObject) {
     environment
         .getObjectStores()
         .submitTask(
             url,
             task,
             result -> runCallback(() -> onSuccess.accept(result)),
-            createFailureHandler(onFailure));
+            failure -> {
+              if (failure instanceof InvalidArchiveException) {
+                onInvalidObject.run();
+              }
+              createFailureHandler(onFailure).accept(failure);
+            });
   }
 
   void prepareStore(String url, Runnable onSuccess, Consumer<String> onFailure) {

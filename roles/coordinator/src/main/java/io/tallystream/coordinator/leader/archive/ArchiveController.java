@@ -56,6 +56,7 @@ public final class ArchiveController {
   private final LongPredicate copiedIntentCondition;
   private final BackupController backups;
   private final MoveMarkerWriter moveMarkers;
+  private final MoveCopyTracker moveCopies;
   private String writerUrl;
   private ManifestWriter writer;
   private BlockUploads uploads;
@@ -89,7 +90,9 @@ public final class ArchiveController {
       ArchiveConfig config,
       BackupController backups,
       BooleanSupplier haltCondition,
-      LongPredicate copiedIntentCondition) {
+      LongPredicate copiedIntentCondition,
+      MoveCopyTracker moveCopies) {
+    this.moveCopies = moveCopies;
     this.context = context;
     this.config = config;
     this.backups = backups;
@@ -154,7 +157,7 @@ public final class ArchiveController {
           .findFenceReason()
           .ifPresent(reason -> logChange(ArchiveChange.newBuilder().setFenceReason(reason)));
     }
-    if (isLogConfirmed()) {
+    if (isLogConfirmed() && moveCopies.areMovesCopied()) {
       moveMarkers.writeDueMarkers();
     }
     updateAlarms();
@@ -217,7 +220,7 @@ public final class ArchiveController {
               false,
               "%s is already the archive, but is paused or fenced; see 'tally archive status'"
                   .formatted(url))
-          : Result.DONE;
+          : moveCopies.areMovesCopied() ? Result.DONE : Result.PENDING;
     }
     if ((archive.isEnabled() || (needsStart() && !url.equals(config.url())))
         && !archive.isPaused()) {

@@ -32,6 +32,7 @@ final class BackupWriter {
   private final List<ArchivedFile> partFiles = new ArrayList<>();
   private BackupFile.Builder file = BackupFile.newBuilder();
   private long fileBytes;
+  private boolean hasInvalidManifest;
   private String error = "";
 
   /** The first of {@code parts} must hold the present metadata, whose lineage is all archived. */
@@ -46,9 +47,7 @@ final class BackupWriter {
     remainingParts = new ArrayDeque<>(parts);
     url = context.getArchive().getUrl();
     firstArchivedBatch = context.getArchive().getFirstBatch();
-    ArchivePosition end = context.getArchive().getPosition();
-    firstManifestIndex =
-        end.getIndex() - Math.max(0, end.getBatch() - context.metadata().getReleasedBatch());
+    firstManifestIndex = computeFirstManifestIndex(context);
     ClusterSpec cluster = context.state().cluster;
     descriptor =
         BackupDescriptor.newBuilder()
@@ -59,10 +58,19 @@ final class BackupWriter {
             .putAllSettings(new TreeMap<>(cluster.settings()));
   }
 
-  /** Returns whether the archive was replaced or has a new gap, which ends this backup. */
+  private static long computeFirstManifestIndex(ArchiveContext context) {
+    ArchivePosition end = context.getArchive().getPosition();
+    return end.getIndex() - Math.max(0, end.getBatch() - context.metadata().getReleasedBatch());
+  }
+
+  /**
+   * Returns whether this backup has ended: the archive was replaced or has a new gap, or a manifest
+   * is invalid and a new backup would start at a later one.
+   */
   boolean isAborted() {
     return !url.equals(context.getArchive().getUrl())
-        || firstArchivedBatch != context.getArchive().getFirstBatch();
+        || firstArchivedBatch != context.getArchive().getFirstBatch()
+        || (hasInvalidManifest && computeFirstManifestIndex(context) > firstManifestIndex);
   }
 
   /** Returns why the latest step failed, or an empty string. */
@@ -131,7 +139,8 @@ final class BackupWriter {
           return complete;
         },
         onValid,
-        this::repeatStep);
+        this::repeatStep,
+        () -> hasInvalidManifest = true);
   }
 
   private void finishStep() {

@@ -69,8 +69,13 @@ final class ManifestWriter {
             .setBatch(batch)
             .setArchivedBatch(content)
             .build();
+    ArchivePosition end = position;
     submitTask(
-        store -> new ChainEnd(Optional.of(ManifestChain.createManifest(store, manifest)), false));
+        store -> {
+          // A store can fail over to a lagging replica without an error.
+          new ArchiveReader(store).checkPosition(end);
+          return new ChainEnd(Optional.of(ManifestChain.createManifest(store, manifest)), false);
+        });
   }
 
   void probeIfDue() {
@@ -78,7 +83,6 @@ final class ManifestWriter {
       return;
     }
     ArchivePosition end = position;
-    boolean skipsCheck = verified;
     submitTask(
         store -> {
           ArchiveReader reader = new ArchiveReader(store);
@@ -86,8 +90,6 @@ final class ManifestWriter {
           if (next.isPresent()) {
             // Its writer may have failed before the receipt.
             ManifestChain.createReceipt(store, end.getIndex() + 1);
-          }
-          if (next.isPresent() || skipsCheck) {
             return new ChainEnd(next, false);
           }
           // Retention frees old indexes, which a cluster on old disks could otherwise take again.
