@@ -111,7 +111,10 @@ public final class RevocationArchiver {
             .filter(
                 authority ->
                     authority.equals(issuer)
-                        || authority.getNotBefore().before(issuer.getNotBefore()))
+                        || authority
+                            .getNotBefore()
+                            .toInstant()
+                            .isBefore(issuer.getNotBefore().toInstant()))
             .map(RevocationArchiver::getKeyPrefix)
             .toList();
     return new Copy(url.get(), keyPrefixes, tls.getRevocations().getText());
