@@ -13,4 +13,4 @@ A worker that has answered so stays safe after a restart, because each start nee
 
 **Cost.** With TLS, the removal of an unreachable worker takes 10 s longer.
 
-**Open.** Such a worker keeps its credential until the operator revokes it (`known-bugs/unconfirmed_removal_keeps_credential.py`). A manual `revoke --node` of two running workers that miss the list has the cause above; that was not run.
+**Open.** Such a worker keeps its credential until the operator revokes it (`known-bugs/unconfirmed_removal_keeps_credential.py`). Workers that are revoked by hand [now learn of it](bug-revoked-worker-acknowledges.md), but deliver their records only with a new credential.

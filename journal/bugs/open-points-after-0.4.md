@@ -13,7 +13,3 @@ Independent, model-run tests read each group of fixes and ran it on real process
 ## Formats at level 4
 
 The fields and objects that several fixes wrote before `finalize-upgrade` [now wait for level 5](bug-additions-at-level-4.md). [Four exceptions](../../docs/formats.md#exceptions-at-level-4) remain.
-
-## Revoking a running worker
-
-By reading, two running workers that an operator revokes by hand cannot learn of a removal, and could acknowledge records with each other. That was not run; [security.md](../../docs/security.md) says to stop a worker first.

@@ -23,6 +23,11 @@ public interface NodeEnvironment {
 
   Network getNetwork();
 
+  /** Returns whether this node uses TLS, and knows that its current credential is revoked. */
+  default boolean isCredentialRevoked() {
+    return false;
+  }
+
   /**
    * Creates an environment whose event loop is another thread, with its own outgoing connections
    * and metrics. It has this node's credentials, and stops with this one. Its disk is not for use.

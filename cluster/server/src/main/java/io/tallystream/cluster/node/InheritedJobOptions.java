@@ -7,7 +7,6 @@ import io.tallystream.cluster.context.NodeContext;
 import io.tallystream.cluster.process.Json;
 import io.tallystream.http.Access;
 import io.tallystream.http.HttpResponse;
-import io.tallystream.http.HttpRoutes;
 import io.tallystream.metering.BuiltInJobs;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
@@ -25,7 +24,6 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
-import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -36,7 +34,6 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,7 +47,6 @@ import org.slf4j.LoggerFactory;
 final class InheritedJobOptions {
   private static final Logger LOGGER = LoggerFactory.getLogger(InheritedJobOptions.class);
   private static final String PATH = "/v1/inherited-job-options";
-  private static final int TIMEOUT_MILLIS = 5_000;
   private static final int RETRY_INTERVAL_MILLIS = 1_000;
   private static final int MAX_RESPONSE_BYTES = 4096;
   private static final JsonNode NO_ENTRIES = Json.convertToTree(Map.of());
@@ -145,7 +141,7 @@ final class InheritedJobOptions {
   private static boolean acceptsConnections(NodeSpec coordinator) {
     Endpoint endpoint = coordinator.getHttpEndpoint();
     try (Socket socket = new Socket(Proxy.NO_PROXY)) {
-      socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()), TIMEOUT_MILLIS);
+      socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()), NodeHttpRequests.TIMEOUT_MILLIS);
       return true;
     } catch (IOException unreachable) {
       return false;
@@ -162,17 +158,7 @@ final class InheritedJobOptions {
     for (NodeSpec coordinator : config.spec().getNodes(Role.COORDINATOR)) {
       try {
         HttpURLConnection request =
-            (HttpURLConnection)
-                URI.create(config.getHttpUrl(coordinator) + PATH)
-                    .toURL()
-                    .openConnection(Proxy.NO_PROXY);
-        if (credential != null && request instanceof HttpsURLConnection https) {
-          https.setSSLSocketFactory(credential.createSslContext().getSocketFactory());
-        }
-        request.setConnectTimeout(TIMEOUT_MILLIS);
-        request.setReadTimeout(TIMEOUT_MILLIS);
-        request.setRequestProperty("Connection", "close");
-        request.setRequestProperty(HttpRoutes.CLUSTER_HEADER, config.spec().clusterId());
+            NodeHttpRequests.createRequest(config, coordinator, PATH, credential);
         try (InputStream body = request.getInputStream()) {
           return Optional.of(
               Json.parseJson(

@@ -169,6 +169,7 @@ public final class NodeMain {
             context.node().name(),
             context.messenger());
     service.addRoutes(context.routes());
+    WorkerRevocationCheck.startChecks(context, tls);
     return service;
   }
 

@@ -129,6 +129,11 @@ public final class ProcessEnvironment extends AbstractNodeEnvironment implements
     return tlsContext;
   }
 
+  @Override
+  public boolean isCredentialRevoked() {
+    return tlsContext != null && tlsContext.isCredentialRevoked();
+  }
+
   /**
    * Runs {@code action} on the main event loop, and waits for its result. On that loop's own
    * thread, it runs at once. A failure is thrown here and does not halt the node.

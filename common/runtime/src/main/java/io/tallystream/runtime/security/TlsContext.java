@@ -25,6 +25,7 @@ import java.util.Set;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,6 +68,9 @@ public final class TlsContext {
   private final Map<Side, SslContext> contexts = new EnumMap<>(Side.class);
   private final ExpiringPeers expiringPeers = new ExpiringPeers();
   private volatile RevocationList revocations = RevocationList.EMPTY;
+
+  /** The latest credential of this context that is known to be revoked. */
+  private volatile @Nullable Credential revokedCredential;
 
   private final RecentClients recentClients = new RecentClients();
   private final CertificateClock clock;
@@ -135,7 +139,37 @@ public final class TlsContext {
       return false;
     }
     revocations = revocations.mergeList(received);
+    checkOwnRevocation();
     return true;
+  }
+
+  /** Returns whether the credential in use is known to be revoked. It does not block. */
+  @SuppressWarnings("ReferenceEquality") // A change replaces the credential.
+  public boolean isCredentialRevoked() {
+    return revokedCredential == credential;
+  }
+
+  /** Records that another node's list covers {@code revoked}, unless that has been replaced. */
+  public synchronized void markRevoked(Credential revoked) {
+    if (revoked.equals(credential) && !isCredentialRevoked()) {
+      revokedCredential = credential;
+      LOG.warn("The credential in {} is revoked, so other nodes refuse it", credential.file());
+    }
+  }
+
+  private void checkOwnRevocation() {
+    try {
+      if (isRevoked(credential)) {
+        markRevoked(credential);
+      }
+    } catch (CertificateException namesNoRole) {
+      // No list covers the authority's own credential.
+    }
+  }
+
+  private boolean isRevoked(Credential own) throws CertificateException {
+    return revocations.isRevoked(Identity.parseCertificate(own.certificate()))
+        || revocations.isRetired(own.authorityCertificate());
   }
 
   /** Creates the engine of an accepted connection. */
@@ -163,7 +197,8 @@ public final class TlsContext {
     }
   }
 
-  private Peer checkPeer(X509Certificate certificate, Side side) throws CertificateException {
+  /** Like {@link #authenticatePeer}, for a certificate whose signature has been verified. */
+  public Peer checkPeer(X509Certificate certificate, Side side) throws CertificateException {
     // A resumed session skips the trust manager.
     checkValidity(certificate);
     Identity identity = Identity.parseCertificate(certificate);
@@ -200,8 +235,7 @@ public final class TlsContext {
     try {
       replacement.verifyIntegrity();
       checkValidity(replacement.certificate());
-      if (revocations.isRevoked(Identity.parseCertificate(replacement.certificate()))
-          || revocations.isRetired(replacement.authorityCertificate())) {
+      if (isRevoked(replacement)) {
         throw new GeneralSecurityException("it is revoked, or its authority is retired");
       }
     } catch (GeneralSecurityException invalid) {
@@ -224,6 +258,7 @@ public final class TlsContext {
   private synchronized void replaceCredential(Credential replacement) {
     credential = replacement;
     contexts.clear();
+    checkOwnRevocation();
   }
 
   private void readChangedFile(ReplacementCheck check) {

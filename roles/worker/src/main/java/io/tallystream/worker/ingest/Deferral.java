@@ -29,6 +29,11 @@ record Deferral(int delayMillis, boolean switchReceiver, boolean limitsOneSite, 
           1_000,
           true,
           "another cluster has taken over this cluster's archive; see tally cluster status");
+  static final Deferral CREDENTIAL_REVOKED =
+      new Deferral(
+          1_000,
+          true,
+          "this worker's credential is revoked; stop the worker, or install a new one from 'tally credentials issue --node'");
   static final Deferral UNVERIFIED = new Deferral(100, true, TimelineStore.UNVERIFIED);
   static final Deferral SCHEMA_NOT_STORED =
       new Deferral(1_000, true, "this worker cannot store the job's new schema; see its log");

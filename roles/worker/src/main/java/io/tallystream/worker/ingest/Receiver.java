@@ -118,6 +118,10 @@ public final class Receiver {
 
   /** Returns why no input is admitted now, or null. */
   private @Nullable Deferral findDeferral() {
+    // The removal of a worker also revokes it, and is the more useful reason.
+    if (context.environment().isCredentialRevoked() && !context.membership().isDraining()) {
+      return Deferral.CREDENTIAL_REVOKED;
+    }
     String membershipRefusalReason = context.membership().findRefusalReason();
     if (membershipRefusalReason != null) {
       int delayMillis = membershipRefusalReason.equals(WorkerMembership.UNCONFIRMED) ? 100 : 1_000;

@@ -1,0 +1,19 @@
+"""With single_copy, a running worker that has confirmed its own revocation must refuse input, since no node accepts its records."""
+from harness import create_records, format_records, report_result, run_isolated
+from stress_support import StressCluster
+
+
+def run_case(work_directory):
+    cluster = StressCluster(work_directory, use_tls=True, coordinator_count=1, configuration="single_copy = true")
+    cluster.start_cluster()
+    cluster.post_records(format_records(create_records(0, 100)), names=["worker-0"])
+    cluster.require_outcomes(100)
+    cluster.run_tally("credentials", "revoke", "--node", "worker-2", check=True)
+    input_status = cluster.send_request("worker-2", "/v1/records", format_records(create_records(100, 200)), timeout=30)[0]
+    ready_status, reason = cluster.send_request("worker-2", "/ready", timeout=30)[:2]
+    actual = {"input_status": input_status, "ready_status": ready_status, "names_cause": "revoked" in str(reason)}
+    expected = {"input_status": 503, "ready_status": 503, "names_cause": True}
+    return report_result(expected, actual, actual == expected)
+
+
+run_isolated(run_case)
