@@ -208,7 +208,7 @@ public final class TimelineStore {
     hasCurrentDirectory = true;
   }
 
-  /** Returns when a leader last polled this worker, or when it started. */
+  /** Returns when this worker started, or a poll last ruled out a leaderless verification. */
   public long getLastPollMillis() {
     return lastPollMillis;
   }
@@ -229,7 +229,9 @@ public final class TimelineStore {
 
   /** Receives the update of a poll, and returns whether it shows that a fork was resolved. */
   public boolean applyUpdate(TimelineUpdate update) {
-    lastPollMillis = environment.getEventLoop().getMonotonicMillis();
+    if (!update.getAllowsLeaderlessVerification()) {
+      lastPollMillis = environment.getEventLoop().getMonotonicMillis();
+    }
     outdated |= update.getLineageMissing();
     TimelineMark previous = getMark();
     TimelineMark next = update.getMark();

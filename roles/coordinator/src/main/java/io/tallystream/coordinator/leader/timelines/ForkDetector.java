@@ -292,6 +292,7 @@ public final class ForkDetector {
             .setForked(isForked())
             .setVerified(isVerified() && !lineageMissing)
             .setLineageMissing(lineageMissing)
+            .setAllowsLeaderlessVerification(verifier.allowsLeaderlessVerification())
             .setLastReversalBatch(context.metadata.getReversedIds().getLastReversalBatch())
             .setReleasedBatch(context.metadata.getPlans().getLatestReleasedCheckpointBatch());
     WorkerReport report = reportsByWorker.get(worker.name);
