@@ -15,3 +15,16 @@ A leader whose majority runs on copies waits for every worker and ledger node. A
 
 **Open.** A snapshot of the volume keeps the change times, so every running node has the same disk and messages as after the harmless fault, and the earlier arguments hold.
 `known-bugs/volume_snapshot_beside_stopped_domain.py` and `known-bugs/volume_snapshot_passes_for_power_loss.py` imitate that by deleting the stored time. A restore in place that skips an unchanged `copy-probe` has the same effect.
+
+## Other evidence of a snapshot that was considered
+
+These were reasoned through, and not built. A fix needs state that changed after the snapshot, was not restored, and is reachable at the start.
+
+| Evidence | Why it fails |
+|---|---|
+| A counter outside the data directory | A snapshot of the machine restores it too, and a container loses it at every start. |
+| The boot id, or the volume's device or id | A power loss changes the first. A rollback in place keeps the others. |
+| Workers send their log ends to the ledger nodes while no leader polls. | That would pass the first script, whose ledger node runs, but not with that node paused too. To cover every record, an acknowledgement would have to wait for another role, so input would stop in its outage. |
+| An orderly stop is recorded, and the next start waits for every node. | That would pass the second script, but not with a snapshot of running nodes. Every start after maintenance in which one machine fails would need an operator. |
+
+When the stopped domain returns, `resolve-fork` has no log to adopt: workers store the last batch that they saw, but no plans.

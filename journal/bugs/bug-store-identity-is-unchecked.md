@@ -33,3 +33,6 @@ from that store needs `--ignore-move`, since the store cannot show which cluster
 
 The store then has the same objects as if the cluster had been lost at the start of the outage, and a restore has no other input. A cluster that is rolled back to before the move likewise has the same directories and store
 as one that stopped there. So neither can refuse without refusing the ordinary case. Only the move could refuse, but moving away from a store that never returns is its main use, and billing would stay without an archive.
+
+Two other sources of evidence were reasoned through, and not built. A lease in the store would have expired in both cases, as it does before every restore.
+A note of the move on the administrator's machine would be missing wherever a restore runs on a new machine, and an unreachable store cannot be told the next one's URL.
