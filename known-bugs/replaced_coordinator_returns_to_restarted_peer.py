@@ -1,6 +1,7 @@
 """A partitioned coordinator is replaced at the same address, and a follower restarts. Later the old process takes the address back, while the leader is paused.
 
 The restarted follower lags, admits the old process, and they elect a leader that lacks committed entries. Billing stops at a fork.
+The cluster has feature level 4, at which no peer reports the replaced process.
 An nftables rule selects the process that has the address. --control does not restart the follower."""
 import os
 import shutil

@@ -22,4 +22,11 @@ A coordinator that lost its disk together with the worker learned the old member
 
 A coordinator that starts without a membership now neither repeats nor stores one until it has it from the log, or from a majority that excludes itself.
 
-**Limit.** A coordinator that is rolled back instead has the same disk as one that only restarted, and still answers. The records that the removed worker then acknowledges have one copy on a member.
+## With a restored coordinator
+
+A coordinator that was rolled back together with the worker answered from its old disk, with the same result. `MembershipTest.removedWorkerAcknowledgesNothingWithRestoredPeerAndCoordinator` failed in all four seeds.
+
+A coordinator whose [directory is a copy](bug-restored-directories-pass-for-restart.md) now answers no membership request until its log has caught up. So after a copy of most coordinators, input needs all of them or `cluster resume`, as billing does.
+
+**Open for snapshots of volumes.** `MembershipTest.removedWorkerAcknowledgesNothingAfterRestoreOfPeerAndCoordinatorVolumes` is expected to fail. The records that the removed worker acknowledges have one copy on a member.
+The four nodes have the same disks and messages as if the rest of the cluster had failed before the removal, and two of them had then restarted. Refusing both would end input after a restart beside one lost failure domain.

@@ -77,6 +77,7 @@ public final class Coordinator implements MetadataLog.StateMachine {
     this.messenger = messenger;
     membership = new MembershipTracker(environment, cluster, nodeName, messenger);
     log = new RaftMetadataLog(environment, cluster, nodeName, messenger);
+    membership.suspendResponsesWhile(log::isCopyCatchingUp);
     links = LinkMonitor.start(environment.getEventLoop(), cluster, Role.COORDINATOR, messenger);
     context = new ServiceContext(environment, messenger, log, this::getMetadata, this::getLeader);
     time = new TimeService(context);

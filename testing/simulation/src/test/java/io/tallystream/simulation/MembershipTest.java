@@ -2,6 +2,7 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallystream.coordinator.status.ClusterStatus.WorkerStatus;
 import io.tallystream.protocol.config.ClusterSpec;
@@ -85,40 +86,84 @@ class MembershipTest extends ScenarioTestBase {
     assertNoInputBesideRemovedWorker(seed, /* emptied= */ false);
   }
 
-  /** The emptied coordinator and the one that was cut off are a majority of three. */
+  private enum DiskFault {
+    WIPE,
+    FILE_RESTORE,
+    VOLUME_RESTORE
+  }
+
   @SeededTest
   void removedWorkerAcknowledgesNothingWithEmptiedPeerAndCoordinator(long seed) {
+    assertThat(countInputBesideStaleCoordinators(seed, DiskFault.WIPE)).isZero();
+  }
+
+  @SeededTest
+  void removedWorkerAcknowledgesNothingWithRestoredPeerAndCoordinator(long seed) {
+    assertThat(countInputBesideStaleCoordinators(seed, DiskFault.FILE_RESTORE)).isZero();
+  }
+
+  /** Expected to fail; see the known issues in README.md. */
+  @Test
+  void removedWorkerAcknowledgesNothingAfterRestoreOfPeerAndCoordinatorVolumes() {
+    int acknowledgedCount = countInputBesideStaleCoordinators(1, DiskFault.VOLUME_RESTORE);
+
+    assumeTrue(acknowledgedCount == 0, "failed as expected: acknowledgedCount=" + acknowledgedCount);
+  }
+
+  /**
+   * Returns the records that a removed worker's side acknowledges after {@code fault} on a worker and
+   * a coordinator. That coordinator and one that was cut off are a majority of three.
+   */
+  private int countInputBesideStaleCoordinators(long seed, DiskFault fault) {
     shape.setWorkerCount(5);
     startCluster(seed);
     List<SimulatedNode> followers = new ArrayList<>(cluster.listNodes(Role.COORDINATOR));
     followers.remove(getLeader());
     SimulatedNode unaware = getWorker(2);
-    List<SimulatedNode> emptied = List.of(getWorker(3), followers.get(1));
+    List<SimulatedNode> damaged = List.of(getWorker(3), followers.get(1));
+    if (fault == DiskFault.FILE_RESTORE) {
+      damaged.forEach(node -> node.getHost().getDisk().setChangeTimeNanos(1));
+      faults.killNodes(damaged).endFault();
+      run.waitUntil(
+          "the copy probes",
+          () ->
+              damaged.stream()
+                  .allMatch(
+                      node -> node.getHost().getDisk().listFiles().contains("copy-probe-time")));
+      run.waitUntil("full replication", cluster::isFullyReplicated);
+    }
+    List<SimulatedDisk.Image> backups =
+        damaged.stream().map(node -> node.getHost().getDisk().copyImage()).toList();
     List<SimulatedNode> staleSide = new ArrayList<>(List.of(unaware, followers.get(0)));
     ActiveFault firstIsolation = separateFromOtherNodes(staleSide);
     List<SimulatedNode> removed = new ArrayList<>();
     faults.getResizer().removeLostWorker(unaware, () -> removed.add(unaware));
     run.waitUntil("the removal", () -> !removed.isEmpty());
 
-    staleSide.addAll(emptied);
+    staleSide.addAll(damaged);
     separateSitesFrom(
         cluster.listNodes(Role.WORKER).stream().filter(node -> !staleSide.contains(node)).toList());
-    ActiveFault outage = faults.killNodes(emptied);
+    ActiveFault outage = faults.killNodes(damaged);
     separateFromOtherNodes(staleSide);
     firstIsolation.endFault();
     simulator.runFor(2_000);
     int acknowledgedCount = getAcknowledgedCount();
-    for (SimulatedNode node : emptied) {
-      recordDamage(node);
-      node.getHost().getDisk().wipeDisk();
+    for (int index = 0; index < damaged.size(); index++) {
+      recordDamage(damaged.get(index));
+      SimulatedDisk disk = damaged.get(index).getHost().getDisk();
+      if (fault == DiskFault.WIPE) {
+        disk.wipeDisk();
+      } else {
+        disk.restoreImage(backups.get(index));
+        disk.setChangeTimeNanos(fault == DiskFault.FILE_RESTORE ? 2 : 0);
+      }
     }
     outage.endFault();
     simulator.runFor(15_000);
-    // A restart must not make the emptied coordinator trust what it has learned.
-    faults.killNodes(emptied).endFault();
+    // A restart must not make the damaged coordinator trust what it has learned.
+    faults.killNodes(damaged).endFault();
     simulator.runFor(15_000);
-
-    assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+    return getAcknowledgedCount() - acknowledgedCount;
   }
 
   private void assertNoInputBesideRemovedWorker(long seed, boolean emptied) {

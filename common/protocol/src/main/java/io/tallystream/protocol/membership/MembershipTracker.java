@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -56,6 +57,7 @@ public final class MembershipTracker {
   private final List<Runnable> listeners = new ArrayList<>();
   private Supplier<List<BlockInterval>> heldBlocks = List::of;
   private Consumer<MembershipRequest> requestListener = request -> {};
+  private BooleanSupplier suspendsResponses = () -> false;
   private Membership membership = Membership.getDefaultInstance();
   private Membership lastCommitted = Membership.getDefaultInstance();
 
@@ -159,6 +161,14 @@ public final class MembershipTracker {
 
   public void setRequestListener(Consumer<MembershipRequest> listener) {
     requestListener = listener;
+  }
+
+  /**
+   * Answers no request while {@code condition} holds. A restored coordinator and one that was cut
+   * off would otherwise count as a majority for the membership from before a removal.
+   */
+  public void suspendResponsesWhile(BooleanSupplier condition) {
+    suspendsResponses = condition;
   }
 
   public void setHeldBlocks(Supplier<List<BlockInterval>> supplier) {
@@ -420,7 +430,8 @@ public final class MembershipTracker {
       followMove(Members.toNode(request.getNode(), Role.COORDINATOR));
     }
     requestListener.accept(request);
-    if (ownNode.role() == Role.COORDINATOR ? !authoritative : !confirmed) {
+    if ((ownNode.role() == Role.COORDINATOR ? !authoritative : !confirmed)
+        || suspendsResponses.getAsBoolean()) {
       return;
     }
     MembershipResponse.Builder response =

@@ -15,33 +15,41 @@ import org.jspecify.annotations.Nullable;
  * others only once it has answered a probe that was sent after they were seen.
  */
 final class PeerProcessTracker {
-  private static final int MAX_NONCE_COUNT = 1_000;
-
   private record Challenge(long probeNonce, long startNonce, Set<Long> earlierNonces) {}
 
   private final Set<Long> admittedNonces = new LinkedHashSet<>();
-  private final Set<Long> replacedNonces = new LinkedHashSet<>();
+  private final ReplacedProcesses replaced;
   private @Nullable Challenge challenge;
   private long challengeCount;
+
+  /**
+   * Whether another member has reported an admitted process as replaced. Its successor is then
+   * probed too, because {@link FinalStateWitness} needs a response from it.
+   */
+  private boolean needsResponse;
+
+  PeerProcessTracker(ReplacedProcesses replaced) {
+    this.replaced = replaced;
+  }
 
   /** Returns false if the process that sent {@code message} has been replaced. */
   boolean admitMessage(RaftMessage message) {
     long startNonce = message.getStartNonce();
-    if (replacedNonces.contains(startNonce)) {
+    if (replaced.containsNonce(startNonce)) {
       return false;
     }
-    addNonce(admittedNonces, startNonce);
+    replaced.addNonces(message.getReplacedNoncesList());
+    needsResponse |= admittedNonces.removeIf(replaced::containsNonce);
+    ReplacedProcesses.addBounded(admittedNonces, startNonce);
     Challenge pending = challenge;
     if (pending != null && message.getProbeResponse().getNonce() == pending.probeNonce()) {
       challenge = null;
       if (startNonce == pending.startNonce()) {
         admittedNonces.removeAll(pending.earlierNonces());
-        pending.earlierNonces().forEach(nonce -> addNonce(replacedNonces, nonce));
+        replaced.addNonces(pending.earlierNonces());
+        needsResponse = false;
       }
-    } else if (admittedNonces.size() > 1
-        // An unknown process that is already verified may be the earlier one.
-        && message.getLogOrigin() != RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED
-        && (pending == null || pending.startNonce() != startNonce)) {
+    } else if (needsChallenge(message) && (pending == null || pending.startNonce() != startNonce)) {
       Set<Long> earlierNonces = new LinkedHashSet<>(admittedNonces);
       earlierNonces.remove(startNonce);
       challenge = new Challenge(++challengeCount, startNonce, earlierNonces);
@@ -59,9 +67,10 @@ final class PeerProcessTracker {
     return challenge == null ? OptionalLong.empty() : OptionalLong.of(challenge.probeNonce());
   }
 
-  private static void addNonce(Set<Long> nonces, long nonce) {
-    if (nonces.add(nonce) && nonces.size() > MAX_NONCE_COUNT) {
-      nonces.remove(nonces.iterator().next());
-    }
+  private boolean needsChallenge(RaftMessage message) {
+    // An unknown process that is already verified may be the earlier one.
+    return admittedNonces.size() > 1
+        ? message.getLogOrigin() != RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED
+        : needsResponse;
   }
 }

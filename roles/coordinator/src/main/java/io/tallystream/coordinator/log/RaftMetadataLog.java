@@ -67,6 +67,7 @@ public final class RaftMetadataLog implements MetadataLog {
   private final LogOriginTracker origins;
   private final CopyDetector copies;
   private final ThrottledWarning replacedProcessWarning;
+  private final ReplacedProcesses replacedProcesses = new ReplacedProcesses();
   private final Map<String, PeerProcessTracker> processesByPeer = new LinkedHashMap<>();
   private final Map<String, FinalStateWitness> witnessesByPeer = new LinkedHashMap<>();
   private final RepeatFilter repeats = new RepeatFilter();
@@ -120,7 +121,7 @@ public final class RaftMetadataLog implements MetadataLog {
     peerMonitor = new PeerMonitor(group);
     origins = new LogOriginTracker(group);
     replacedProcessWarning = new ThrottledWarning(LOGGER, loop);
-    group.listPeerNames().forEach(name -> processesByPeer.put(name, new PeerProcessTracker()));
+    group.listPeerNames().forEach(name -> processesByPeer.put(name, new PeerProcessTracker(replacedProcesses)));
     processesByPeer.forEach(
         (name, processes) -> witnessesByPeer.put(name, new FinalStateWitness(processes)));
     copies = new CopyDetector(environment);
@@ -234,6 +235,11 @@ public final class RaftMetadataLog implements MetadataLog {
     List<String> currentPeers = new ArrayList<>(group.listPeerNames());
     currentPeers.removeAll(peerMonitor.listLaggingPeers(loop.getMonotonicMillis()));
     return currentPeers.size() == 1 ? Optional.of(currentPeers.get(0)) : Optional.empty();
+  }
+
+  /** Returns whether the data directory is a copy whose log may still lack committed entries. */
+  public boolean isCopyCatchingUp() {
+    return copies.isCopied() && !gate.isCaughtUp();
   }
 
   private FinalStateWitness getWitness(String peerName) {
@@ -638,6 +644,9 @@ public final class RaftMetadataLog implements MetadataLog {
     if (environment.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5)) {
       sent.setLogOrigin(origins.getOwnOrigin())
           .setLeaderVerified(message.getTerm() == verifiedTerm);
+      if (message.hasPing() || message.hasPong()) {
+        sent.addAllReplacedNonces(replacedProcesses.listLatestNonces());
+      }
     }
     messenger.sendMessage(
         peerName,

@@ -72,6 +72,40 @@ class FinalStateTest {
 
   @ParameterizedTest
   @MethodSource("listCases")
+  void rejoinsThroughAWitnessThatMissedThePreviousRestart(long seed, DiskState state) {
+    startGroup(seed, state);
+    group.finalizeUpgrade();
+    SimulatedHost third = group.getLeader();
+    SimulatedHost witness = group.listFollowers().get(0);
+    SimulatedHost restarted = group.listFollowers().get(1);
+    oldImage = restarted.getDisk().copyImage();
+    setLinksBlocked(witness, restarted, true);
+    setLinksBlocked(witness, third, true);
+    stopMember(restarted);
+    restarted.restartProcess();
+    group.waitForCommits(20);
+    group.markLeaderVerified();
+    group.simulator.runFor(1_000);
+    setLinksBlocked(witness, restarted, false);
+    setLinksBlocked(witness, third, false);
+    group.waitForConvergence();
+    third.killProcess();
+    group.waitForNewLeader();
+    group.waitForCommits(20);
+    group.setAppending(false);
+    group.simulator.runFor(1_000);
+
+    stopMember(restarted);
+    group.setAppending(true);
+    startMember(restarted);
+    group.waitForCommits(20);
+
+    third.restartProcess();
+    group.waitForConvergence();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
   void electsNoWitnessThatLacksEntriesOfTheStoppedMember(long seed, DiskState state) {
     startGroup(seed, state);
     SimulatedHost leader = group.getLeader();

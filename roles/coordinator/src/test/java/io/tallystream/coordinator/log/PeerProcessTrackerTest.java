@@ -11,7 +11,7 @@ class PeerProcessTrackerTest {
   private static final long EARLIER_NONCE = 11;
   private static final long LATER_NONCE = 12;
 
-  private final PeerProcessTracker tracker = new PeerProcessTracker();
+  private final PeerProcessTracker tracker = new PeerProcessTracker(new ReplacedProcesses());
 
   @Test
   void refusesEarlierProcessOnceTheLaterOneHasAnswered() {

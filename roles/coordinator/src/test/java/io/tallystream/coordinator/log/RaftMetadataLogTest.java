@@ -53,8 +53,9 @@ class RaftMetadataLogTest {
     assertThat(group.getStatus(oldLeader).leader()).contains(group.getLeader().getName());
   }
 
-  @Test
-  void ignoresAProcessThatReturnsAfterItsReplacement() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresAProcessThatReturnsAfterItsReplacement(boolean restartsSurvivor) {
     SimulatedGroup group = SimulatedGroup.startGroup(4, 3);
     SimulatedHost replaced = group.listFollowers().get(0);
     List<Message> sentMessages = new ArrayList<>();
@@ -79,12 +80,19 @@ class RaftMetadataLogTest {
             .setTerm((int) epoch + 5)
             .setVoteRequest(Positions.createPosition((int) epoch, 1))
             .build();
-    group.getLeader().killProcess();
     SimulatedHost survivor =
-        group.hosts.stream()
-            .filter(host -> host.isRunning() && !host.equals(replaced))
+        group.listFollowers().stream()
+            .filter(host -> !host.equals(replaced))
             .findFirst()
             .orElseThrow();
+    if (restartsSurvivor) {
+      group.finalizeUpgrade();
+      survivor.killProcess();
+      survivor.restartProcess();
+      group.waitForConvergence();
+      group.waitForCommits(20);
+    }
+    group.getLeader().killProcess();
     replaced.setPaused(true);
     group.simulator.runFor(2 * LEADER_TIMEOUT_MILLIS);
     group.messageFaults.deliverMessage(

@@ -38,6 +38,7 @@ final class SimulatedGroup {
   private final Map<SimulatedHost, NodeEnvironment> environmentsByHost = new HashMap<>();
   private final Map<SimulatedHost, RaftMetadataLog> logsByHost = new HashMap<>();
   private boolean appending = true;
+  private boolean finalized;
 
   SimulatedGroup(long seed, int memberCount, Map<String, Long> settings) {
     this.settings = settings;
@@ -71,7 +72,7 @@ final class SimulatedGroup {
   void stopMember(SimulatedHost host, Runnable onStopped) {
     NodeEnvironment environment = environmentsByHost.get(host);
     RaftMetadataLog log = logsByHost.get(host);
-    environment.getFeatureLevel().raiseLevel(FeatureLevel.BUILD_LEVEL);
+    raiseLevel(environment);
     Runnable exit =
         () -> {
           if (logsByHost.get(host) == log) {
@@ -82,6 +83,21 @@ final class SimulatedGroup {
     environment
         .getEventLoop()
         .execute(() -> log.prepareExit(sent -> simulator.schedule(EXIT_DELAY_MILLIS, exit)));
+  }
+
+  /** Raises the feature level of every running and every later process to that of this build. */
+  void finalizeUpgrade() {
+    finalized = true;
+    environmentsByHost.values().forEach(SimulatedGroup::raiseLevel);
+  }
+
+  void markLeaderVerified() {
+    SimulatedHost leader = getLeader();
+    environmentsByHost.get(leader).getEventLoop().execute(logsByHost.get(leader)::markVerified);
+  }
+
+  private static void raiseLevel(NodeEnvironment environment) {
+    environment.getFeatureLevel().raiseLevel(FeatureLevel.BUILD_LEVEL);
   }
 
   void startElection(SimulatedHost host) {
@@ -168,6 +184,9 @@ final class SimulatedGroup {
     host.startProcess(
         environment -> {
           environments.add(environment);
+          if (finalized) {
+            raiseLevel(environment);
+          }
           ClusterSpec spec = new ClusterSpec("test", 1, 1000, false, nodes, settings);
           Messenger messenger = NetworkMessenger.start(environment, spec, name);
           if (name.equals(host.getName())) {

@@ -84,6 +84,16 @@ final class MountedDisk implements Disk {
   }
 
   @Override
+  public boolean hasChangeTimes() {
+    return disk.getChangeTimeNanos() != 0;
+  }
+
+  @Override
+  public long getChangeTimeNanos(String name) {
+    return disk.getChangeTimeNanos();
+  }
+
+  @Override
   public long getUsableBytes() {
     beginCall();
     return disk.getUsableBytes();

@@ -43,6 +43,7 @@ public final class SimulatedDisk {
   private double syncFailureProbability;
   private BiPredicate<String, Long> isUnreadablePage = (fileName, pageIndex) -> false;
   private int callCountUntilCrash;
+  private long changeTimeNanos;
   private @Nullable Runnable crashAction;
 
   SimulatedDisk(Simulator simulator, String hostName) {
@@ -67,6 +68,18 @@ public final class SimulatedDisk {
     unsyncedDirectoryUpdates.clear();
     durableEntries.clear();
     durableEntries.putAll(entries);
+  }
+
+  /**
+   * Gives every file this change time, as a copy file by file does. With the default of 0, the disk
+   * has no change times, so {@link #restoreImage} is like the restore of a volume snapshot.
+   */
+  public void setChangeTimeNanos(long timeNanos) {
+    changeTimeNanos = timeNanos;
+  }
+
+  long getChangeTimeNanos() {
+    return changeTimeNanos;
   }
 
   /** Deletes every file. The host's process must be stopped. */
