@@ -453,14 +453,19 @@ class ForkTest extends ScenarioTestBase {
     shape.setShardCount(2).setWorkerCount(4);
     startCluster(seed);
     run.waitUntil("full replication", cluster::isFullyReplicated);
-    ActiveFault outage = faults.cutPower(cluster.listNodes().stream().filter(node -> !listSilentNodes().contains(node)).toList());
+    ActiveFault outage =
+        faults.cutPower(
+            cluster.listNodes().stream()
+                .filter(node -> !listSilentNodes().contains(node))
+                .toList());
     ActiveFault absence = faults.killNodes(listSilentNodes());
     simulator.runFor(1_000);
     outage.endFault();
 
     assertThat(waitForAlarm("Started nodes refuse")).contains("worker-0, ledger-1");
     int acknowledgedCount = getAcknowledgedCount();
-    simulator.runUntil("an acknowledgement", 60_000, () -> getAcknowledgedCount() > acknowledgedCount);
+    simulator.runUntil(
+        "an acknowledgement", 60_000, () -> getAcknowledgedCount() > acknowledgedCount);
     absence.endFault();
     run.finishRun();
   }

@@ -107,12 +107,13 @@ class MembershipTest extends ScenarioTestBase {
   void removedWorkerAcknowledgesNothingAfterRestoreOfPeerAndCoordinatorVolumes() {
     int acknowledgedCount = countInputBesideStaleCoordinators(1, DiskFault.VOLUME_RESTORE);
 
-    assumeTrue(acknowledgedCount == 0, "failed as expected: acknowledgedCount=" + acknowledgedCount);
+    assumeTrue(
+        acknowledgedCount == 0, "failed as expected: acknowledgedCount=" + acknowledgedCount);
   }
 
   /**
-   * Returns the records that a removed worker's side acknowledges after {@code fault} on a worker and
-   * a coordinator. That coordinator and one that was cut off are a majority of three.
+   * Returns the records that a removed worker's side acknowledges after {@code fault} on a worker
+   * and a coordinator. That coordinator and one that was cut off are a majority of three.
    */
   private int countInputBesideStaleCoordinators(long seed, DiskFault fault) {
     shape.setWorkerCount(5);

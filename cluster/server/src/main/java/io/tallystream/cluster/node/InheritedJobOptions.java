@@ -141,7 +141,8 @@ final class InheritedJobOptions {
   private static boolean acceptsConnections(NodeSpec coordinator) {
     Endpoint endpoint = coordinator.getHttpEndpoint();
     try (Socket socket = new Socket(Proxy.NO_PROXY)) {
-      socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()), NodeHttpRequests.TIMEOUT_MILLIS);
+      socket.connect(
+          new InetSocketAddress(endpoint.host(), endpoint.port()), NodeHttpRequests.TIMEOUT_MILLIS);
       return true;
     } catch (IOException unreachable) {
       return false;

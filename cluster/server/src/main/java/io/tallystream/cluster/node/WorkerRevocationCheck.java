@@ -118,7 +118,8 @@ final class WorkerRevocationCheck {
     try {
       request.connect();
       X509Certificate certificate = (X509Certificate) request.getServerCertificates()[0];
-      Principal server = tls.checkPeer(certificate, TlsContext.Side.NODE_CLIENT).identity().principal();
+      Principal server =
+          tls.checkPeer(certificate, TlsContext.Side.NODE_CLIENT).identity().principal();
       try (InputStream body = request.getInputStream()) {
         String text = new String(body.readNBytes(MAX_RESPONSE_BYTES), StandardCharsets.UTF_8);
         return server.kind() == Principal.Kind.COORDINATOR

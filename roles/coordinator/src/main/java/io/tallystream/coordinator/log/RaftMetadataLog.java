@@ -121,7 +121,9 @@ public final class RaftMetadataLog implements MetadataLog {
     peerMonitor = new PeerMonitor(group);
     origins = new LogOriginTracker(group);
     replacedProcessWarning = new ThrottledWarning(LOGGER, loop);
-    group.listPeerNames().forEach(name -> processesByPeer.put(name, new PeerProcessTracker(replacedProcesses)));
+    group
+        .listPeerNames()
+        .forEach(name -> processesByPeer.put(name, new PeerProcessTracker(replacedProcesses)));
     processesByPeer.forEach(
         (name, processes) -> witnessesByPeer.put(name, new FinalStateWitness(processes)));
     copies = new CopyDetector(environment);
