@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.StageRequest;
+import io.tallystream.protocol.proto.StageRows;
 import io.tallystream.simulation.cluster.HttpExchange;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.model.Rows;
 import io.tallystream.simulation.model.SessionTotalsModel;
+import io.tallystream.simulation.runtime.MessageFaults.Message;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,6 +54,36 @@ class StagesTest extends ScenarioTestBase {
     wipeNodes(cluster.listNodes(Role.LEDGER));
     faults.killNodes(List.of(getWorker(0))).endFault();
     run.finishRun();
+  }
+
+  /** A replaced plan's job version may have forwarded no rows, and its blocks may arrive first. */
+  @SeededTest
+  void ignoresForwardedRowsOfAnotherPlan(long seed) {
+    model = new SessionTotalsModel(shape.getPartitionCount());
+    startCluster(seed);
+    cluster.getMessageFaults().addSendListener(this::answerWithRowsOfAnotherPlan);
+    run.waitForBatches(10);
+    run.finishRun();
+    assertThat(simulator.getOccurrenceCounts()).containsKey("stage_rows_of_another_plan");
+  }
+
+  private void answerWithRowsOfAnotherPlan(Message message) {
+    if (!message.envelope().hasStageRequest()) {
+      return;
+    }
+    StageRequest request = message.envelope().getStageRequest();
+    StageRows.Builder rows =
+        StageRows.newBuilder().setBatch(request.getBatch()).setPlanHash(~request.getPlanHash());
+    for (int source : request.getSourcePartitionsList()) {
+      for (int target : request.getTargetPartitionsList()) {
+        rows.addBlocks(StageRows.Block.newBuilder().setSourcePartition(source).setTargetPartition(target));
+      }
+    }
+    simulator.countOccurrence("stage_rows_of_another_plan");
+    cluster
+        .getMessageFaults()
+        .deliverMessage(
+            new Message(message.recipient(), message.sender(), Envelope.newBuilder().setStageRows(rows).build()));
   }
 
   /** Compares the sums of the accounts that a reader gets with those of the batch's subscribers. */
