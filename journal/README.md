@@ -3,7 +3,7 @@
 One entry for each key decision: the problem, the options tried with their numbers, and what failed. Entries describe the
 code at the time they were written; [docs/](../docs/architecture.md) describes it today.
 
-Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its cause, its fix and its test. [suspected-bugs.md](bugs/suspected-bugs.md) and [leads-after-0.4.md](bugs/leads-after-0.4.md) have the verdicts on suspicions, and [loosened-checks.md](loosened-checks.md) a review of the simulator's checks. [Bugs found by simulation](bugs/found-by-simulation.md) are listed together.
+Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its cause, its fix and its test. [suspected-bugs.md](bugs/suspected-bugs.md) and [leads-after-0.4.md](bugs/leads-after-0.4.md) have the verdicts on suspicions, [loosened-checks.md](loosened-checks.md) a review of the simulator's checks, and [second-readings-after-0.4.md](bugs/second-readings-after-0.4.md) one of changed tests. [Bugs found by simulation](bugs/found-by-simulation.md) are listed together.
 
 ## Design and structure
 

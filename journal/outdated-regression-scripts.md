@@ -29,7 +29,7 @@ The cause was not confirmed. One more run, unchanged, passed.
 
 ## Outdated scripts
 
-Each adapted copy keeps its trigger and its expected result. Each ran once, and passed, on commit `57966f7c`; `bad_sector_start.py` ran with the fixes of the two regressions added.
+Each adapted copy keeps its expected result, but [seven are weaker](#the-seven-weaker-copies) than their originals. Each ran once, and passed, on commit `57966f7c`; `bad_sector_start.py` ran with the fixes of the two regressions added.
 
 | Script | What outdated it | Change of procedure | Result |
 |---|---|---|---|
@@ -78,6 +78,25 @@ Three are outdated. Each adapted copy ran once, and passed.
 
 `operator/export_with_reused_id_unsendable.py` and `operator/exported_text_keys_change.py` now meet the same refusal. With the printed batch, they give the results of the first table.
 
+## The seven weaker copies
+
+An independent, model-run test found that seven adapted copies lack their trigger or a check. These tests of the project cover them. The earlier tests were read, not run against the bugs again.
+
+| Script | What its copy lacked | Strict test |
+|---|---|---|
+| `old_release_deletes_snapshot.py`, `old_release_lowers_totals.py` | Release 0.1 stops at `cluster.conf`, and opens no data directory. | `DataDirectoryTest.raisesTheFormatVersionOfAnEarlierDirectory` covered only the renaming. **New:** `StoredFormatsIT.readsEveryRecordAndContinues` requires it of every node that starts on a directory of an earlier release. No test runs release 0.1 itself. |
+| `docs03_private_total_restarts.py` | It ends at the refusal of the job. | `FinalTotalsTest.rejectsARecordThatWouldRestartATotalAfterExpiry` and `rejectsARecordThatWouldRestartAPrivateTotalAfterClearState` require the reject and the total of 100. |
+| `fork_reuses_abandoned_version.py` | No version number is used twice. | `JobLoaderTest.distinguishesVersionsWithEqualNumbers` |
+| `follow_cursor_passes_last_batch.py` | It does not resume from `--cursor`. | `regressions/follow_cursor_passes_buffered_rows.py` requires every row after a run into a pipe, and `AuditIT.followMovesItsCursorOnlyPastWholeLinesInAFile` that such a run writes no cursor. |
+| `kafka_stale_history_rewinds_to_zero.py` | A rewind gives rejects, which it does not count. | `OffsetCommitterTest.rewindsOnlyOnAHistoryRequestedAfterTheAssignmentAndNotBelowTheOperatorsOffset` checks the rewinds themselves. |
+| `window_records_late_after_restore.py` | The export may have no unpublished record. | `ForkResolutionTest` covered only the watermark. **New:** `regressions/export_is_billed_in_window_after_restore.py` requires that the export bills 100 records. Without the original's 10 s of uptime it fails, which is [an open bug](bugs/bug-restore-after-short-uptime.md). |
+
+## A script that a later limit outdated
+
+`publication_query_exhausts_coordinator_heaps.py` opened 4 million gaps in a stream with the tag of corrections, which was exempt from `max_site_openings_per_hour`. Since `7cdf9802`, that exemption is bounded by the open rejects, so the script's input is never acknowledged.
+`IdSearchTest` had no bound on memory. The copy in `regressions/` raises the setting and uses an ordinary stream. It requires the answer, where the original waited 30 s for exits and read none.
+`IdSearchTest.allocatesLessThanOneBytePerGapOfARange` is new too, and failed with a search that lists every gap.
+
 ## The planted bugs
 
 On commit `752d95ab`, all 70 patches applied, and 66 were caught: 51 by a random seed, at the latest by seed 102, and 15 by their tests.
@@ -91,3 +110,16 @@ Each failing seed or test passed without its patch. Time ended before the other 
 | `spool-deletes-before-state` | No failure of the spool in about 210. It once took at most 4; the reason was not examined. | It fails 27 of the 430 cases of `SpoolTest`. |
 
 With the last patch, seed 211 stalled a staged job. That does not count as caught, since the seed passes once the fix of `StagePolicy` in `4c888b1b` is added.
+
+### The archive, reversals and stages
+
+Six patches were added after 0.4.0, and `bin/plant-bugs` caught each. It also caught the rewritten `copy-skips-state-image`, at seed 2.
+
+| Patch | Caught by |
+|---|---|
+| `publish-before-archive`, `snapshot-without-archive-entries` | `PublishedBatchesAreArchived`, at seeds 4 and 16 |
+| `repeated-reversal-counts`, `snapshot-without-reversals` | `BilledRecordsTest`, at seeds 4 and 8. Random runs have no reversals. |
+| `repeated-stage-rows-count` | `AttemptsAgree`, at seed 25 |
+| `stage-rows-of-any-plan` | The new `StagesTest.ignoresForwardedRowsOfAnotherPlan` |
+
+An earlier form of the last patch passed 400 random seeds. The patch also passed a scenario that repeated the real rows of replaced plans, which differed only by poison records. The test therefore sends empty blocks under another plan's hash.

@@ -11,9 +11,13 @@ import sys
 from harness import Cluster, IS_CONTROL, create_records, format_records, report_result, require_condition, run_isolated, wait_until
 
 
+def get_probe_time(directory):
+    return os.stat(f"{directory}/copy-probe").st_ctime_ns
+
+
 def has_current_probe_time(directory):
     stored_time = pathlib.Path(f"{directory}/copy-probe-time").read_bytes()[-8:]
-    return int.from_bytes(stored_time, "big") == os.stat(f"{directory}/copy-probe").st_ctime_ns
+    return int.from_bytes(stored_time, "big") == get_probe_time(directory)
 
 
 def run_case(work_directory):
@@ -22,13 +26,15 @@ def run_case(work_directory):
     cluster.post_records(format_records(create_records(0, 10)))
     cluster.require_outcomes(10)
     cluster.wait_for_copy_probes()
+    directories = [f"{cluster.directory}/data/{name}" for name in cluster.get_names("coordinator") + cluster.get_names("worker")]
+    initial_times = {directory: get_probe_time(directory) for directory in directories}
     if "--hard-links" in sys.argv:
         subprocess.run(["cp", "-al", f"{cluster.directory}/data", f"{work_directory}/backup"])
     else:
         subprocess.run(["tar", *([] if IS_CONTROL else ["--atime-preserve"]), "-cf", f"{work_directory}/backup.tar", "-C", cluster.directory, "data"])
+    require_condition(IS_CONTROL or all(get_probe_time(directory) != initial_times[directory] for directory in directories), "the backup did not update the change time of every copy-probe")
     # A node stores the new change time within about a second.
-    names = cluster.get_names("coordinator") + cluster.get_names("worker")
-    wait_until(lambda: all(has_current_probe_time(f"{cluster.directory}/data/{name}") for name in names), 20)
+    wait_until(lambda: all(map(has_current_probe_time, directories)), 20)
     require_condition(cluster.wait_for_replication(), "the cluster is not fully replicated")
     if "--restart-workers" in sys.argv:
         cluster.kill_nodes("worker-0", "worker-1")

@@ -102,6 +102,12 @@ class StoredFormatsIT {
 
       List<String> allMetrics = new ArrayList<>();
       for (NodeSpec node : cluster.openCluster().getConfig().spec().nodes()) {
+        assertThat(directory.resolve("data").resolve(node.name()).toFile().list())
+            .as("the identity of %s, which releases before 0.4 must refuse", node.name())
+            .filteredOn(name -> name.startsWith("identity,"))
+            .singleElement()
+            .asString()
+            .startsWith("identity,format=4,");
         String metrics = cluster.getPath(node.name(), "/metrics").body();
         assertThat(metrics.lines().filter(REPAIR_METRIC.asMatchPredicate()))
             .as(node.name())

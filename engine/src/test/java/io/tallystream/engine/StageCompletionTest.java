@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three stages sum the bytes of one key. A completion counts from the stage that refused it. */
@@ -40,11 +41,8 @@ class StageCompletionTest {
   }
 
   private final long[] totalsByStage = new long[3];
-  private final Pipeline pipeline =
-      defineForwardingStage(0).forwardTo(defineForwardingStage(1)).forwardTo(defineLastStage());
-  private final LocalRunner runner =
-      new LocalRunner(
-          JobCompiler.compileJob(parameters -> pipeline, PARTITION_COUNT), PARTITION_COUNT);
+  private Pipeline pipeline;
+  private LocalRunner runner;
   private Forwarding forwarding = Forwarding.BYTES;
   private int refusingStageIndex = -1;
   private int filteringStageIndex = -1;
@@ -54,8 +52,9 @@ class StageCompletionTest {
   private int batch;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void countsRecordOnceInEveryStage(int stageIndex) {
+  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+  void countsRecordOnceInEveryStage(int stageIndex, boolean hasPredicates) {
+    createRunner(hasPredicates);
     runBatch(ORIGINALS);
     long completions = refuseRecord(stageIndex, ORIGINALS);
 
@@ -63,8 +62,10 @@ class StageCompletionTest {
     assertThat(totalsByStage).containsExactly(400, 400, 400);
   }
 
-  @Test
-  void completesCompletionThatAStageRefuses() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesCompletionThatAStageRefuses(boolean hasPredicates) {
+    createRunner(hasPredicates);
     long completions = refuseRecord(1, ORIGINALS);
     assertThat(refuseRecord(1, completions)).isEqualTo(completions);
     completions = refuseRecord(2, completions);
@@ -77,8 +78,10 @@ class StageCompletionTest {
     assertThat(totalsByStage).containsExactly(100, 100, 100);
   }
 
-  @Test
-  void rejectsCompletionWhoseRowsDependedOnState() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsCompletionWhoseRowsDependedOnState(boolean hasPredicates) {
+    createRunner(hasPredicates);
     forwarding = Forwarding.RUNNING_TOTAL;
     runBatch(ORIGINALS);
 
@@ -86,8 +89,10 @@ class StageCompletionTest {
     assertThat(totalsByStage).containsExactly(200, 100, 100);
   }
 
-  @Test
-  void rejectsCompletionThatForwardsNoRow() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsCompletionThatForwardsNoRow(boolean hasPredicates) {
+    createRunner(hasPredicates);
     forwarding = Forwarding.BYTES_OF_KNOWN_KEY;
     runBatch(ORIGINALS);
 
@@ -98,6 +103,7 @@ class StageCompletionTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void rejectsCompletionThatAnEarlierStageFilters(int stageIndex) {
+    createRunner(/* hasPredicates= */ true);
     long completions = refuseRecord(2, ORIGINALS);
 
     filteringStageIndex = stageIndex;
@@ -109,6 +115,7 @@ class StageCompletionTest {
 
   @Test
   void letsTheRefusingStageFilterACompletion() {
+    createRunner(/* hasPredicates= */ true);
     long completions = refuseRecord(1, ORIGINALS);
     filteringStageIndex = 1;
 
@@ -119,6 +126,7 @@ class StageCompletionTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void completesRecordWhoseKeyIsFinalInEarlierStages(boolean isFinalByKey) {
+    createRunner(/* hasPredicates= */ true);
     finalTotal = isFinalByKey ? Long.MAX_VALUE : 100;
     long completions = refuseRecord(2, ORIGINALS);
     isKeyFinal = isFinalByKey;
@@ -130,8 +138,10 @@ class StageCompletionTest {
     assertThat(totalsByStage).containsExactly(100, 100, 100);
   }
 
-  @Test
-  void keepsReasonOfPlanVersion4() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsReasonOfPlanVersion4(boolean hasPredicates) {
+    createRunner(hasPredicates);
     planVersion = 4;
     refusingStageIndex = 1;
 
@@ -147,34 +157,54 @@ class StageCompletionTest {
     return CompletionIds.findStreamId(reasons.get(0)).orElseThrow();
   }
 
-  private RecordStream readRows(int stageIndex) {
-    return Pipeline.readFrom(SCHEMA)
-        .filter(row -> stageIndex != filteringStageIndex)
+  /**
+   * {@code hasPredicates} adds a filter and a {@code finalizeWhen} to the stages. The engine takes
+   * other code paths then, even if they match no row.
+   */
+  private void createRunner(boolean hasPredicates) {
+    pipeline =
+        defineForwardingStage(0, hasPredicates)
+            .forwardTo(defineForwardingStage(1, hasPredicates))
+            .forwardTo(defineLastStage(hasPredicates));
+    runner =
+        new LocalRunner(
+            JobCompiler.compileJob(parameters -> pipeline, PARTITION_COUNT), PARTITION_COUNT);
+  }
+
+  private RecordStream readRows(int stageIndex, boolean hasPredicates) {
+    RecordStream rows = Pipeline.readFrom(SCHEMA);
+    return (hasPredicates ? rows.filter(row -> stageIndex != filteringStageIndex) : rows)
         .rejectIf(row -> stageIndex == refusingStageIndex, "refused");
   }
 
-  private Pipeline defineForwardingStage(int stageIndex) {
-    return readRows(stageIndex)
-        .keyBy(KEY)
-        .process(
-            List.of(TOTAL),
-            List.of(),
-            (row, state) -> {
-              Forwarding mode = stageIndex == 0 ? forwarding : Forwarding.BYTES;
-              long total = state.addLong(TOTAL, row.getLong(BYTES));
-              if (mode != Forwarding.BYTES_OF_KNOWN_KEY || !state.isNew()) {
-                state
-                    .forwardRow()
-                    .setLong(KEY, row.getLong(KEY))
-                    .setLong(BYTES, mode == Forwarding.RUNNING_TOTAL ? total : row.getLong(BYTES));
-              }
-            })
-        .finalizeWhen(row -> isKeyFinal ? row.getLong(KEY) == 0 : row.getLong(TOTAL) >= finalTotal)
-        .nameOutput("stage_" + stageIndex);
+  private Pipeline defineForwardingStage(int stageIndex, boolean hasPredicates) {
+    Pipeline stage =
+        readRows(stageIndex, hasPredicates)
+            .keyBy(KEY)
+            .process(
+                List.of(TOTAL),
+                List.of(),
+                (row, state) -> {
+                  Forwarding mode = stageIndex == 0 ? forwarding : Forwarding.BYTES;
+                  long total = state.addLong(TOTAL, row.getLong(BYTES));
+                  if (mode != Forwarding.BYTES_OF_KNOWN_KEY || !state.isNew()) {
+                    state
+                        .forwardRow()
+                        .setLong(KEY, row.getLong(KEY))
+                        .setLong(
+                            BYTES, mode == Forwarding.RUNNING_TOTAL ? total : row.getLong(BYTES));
+                  }
+                });
+    if (hasPredicates) {
+      stage =
+          stage.finalizeWhen(
+              row -> isKeyFinal ? row.getLong(KEY) == 0 : row.getLong(TOTAL) >= finalTotal);
+    }
+    return stage.nameOutput("stage_" + stageIndex);
   }
 
-  private Pipeline defineLastStage() {
-    return readRows(2).keyBy(KEY).aggregate(Aggregate.sum(BYTES));
+  private Pipeline defineLastStage(boolean hasPredicates) {
+    return readRows(2, hasPredicates).keyBy(KEY).aggregate(Aggregate.sum(BYTES));
   }
 
   /**

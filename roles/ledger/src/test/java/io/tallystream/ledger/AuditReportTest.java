@@ -75,13 +75,7 @@ class AuditReportTest {
     int lastBatch = 2 * BATCH_COUNT;
     ledger.publishThrough(1);
     for (long batch = 2; batch <= lastBatch; batch++) {
-      List<Long> recordId = getBilledRecordId(ledger, batch - 1);
-      RunList reversed = new RunList();
-      reversed.addRun(recordId.get(0), recordId.get(1), recordId.get(2), 1, 0);
-      ledger.commitOutput(
-          ledger.job.getOutput(batch, 0).toBuilder()
-              .setReversedRuns(reversed.encodeRuns())
-              .build());
+      commitReversal(ledger, batch);
       ledger.publishSlowly(batch);
     }
 
@@ -96,6 +90,38 @@ class AuditReportTest {
                         .orElseGet(() -> answer.failure().orElseThrow().kind().name()))
             .toList();
     assertThat(String.join(" ", outcomes)).matches("(GONE )+(reversed ){3,}billed");
+  }
+
+  @Test
+  void findsExactlyTheReversedRecordsAcrossRestarts() {
+    LedgerFixture ledger = new LedgerFixture(2, 1, Map.of());
+    ledger.publishThrough(1);
+    for (long batch = 2; batch <= BATCH_COUNT; batch++) {
+      if (batch % 3 == 0) {
+        commitReversal(ledger, batch);
+      }
+      ledger.publishSlowly(batch);
+      if (batch % 10 == 0) {
+        ledger.restartWithHeap(1L << 30);
+      }
+    }
+
+    for (long batch = 1; batch <= BATCH_COUNT; batch++) {
+      Columns rows =
+          readRecord(ledger, getBilledRecordId(ledger, batch)).value().orElseThrow().rows();
+      assertThat(rows.getString(5, 0))
+          .as("batch=%d", batch)
+          .isEqualTo(batch % 3 == 2 ? "reversed" : "billed");
+    }
+  }
+
+  /** Commits an output of {@code batch} that reverses one record of the previous batch. */
+  private static void commitReversal(LedgerFixture ledger, long batch) {
+    List<Long> recordId = getBilledRecordId(ledger, batch - 1);
+    RunList reversed = new RunList();
+    reversed.addRun(recordId.get(0), recordId.get(1), recordId.get(2), 1, 0);
+    ledger.commitOutput(
+        ledger.job.getOutput(batch, 0).toBuilder().setReversedRuns(reversed.encodeRuns()).build());
   }
 
   private static List<Long> getBilledRecordId(LedgerFixture ledger, long batch) {

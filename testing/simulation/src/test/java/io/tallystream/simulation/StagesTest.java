@@ -76,14 +76,18 @@ class StagesTest extends ScenarioTestBase {
         StageRows.newBuilder().setBatch(request.getBatch()).setPlanHash(~request.getPlanHash());
     for (int source : request.getSourcePartitionsList()) {
       for (int target : request.getTargetPartitionsList()) {
-        rows.addBlocks(StageRows.Block.newBuilder().setSourcePartition(source).setTargetPartition(target));
+        rows.addBlocks(
+            StageRows.Block.newBuilder().setSourcePartition(source).setTargetPartition(target));
       }
     }
     simulator.countOccurrence("stage_rows_of_another_plan");
     cluster
         .getMessageFaults()
         .deliverMessage(
-            new Message(message.recipient(), message.sender(), Envelope.newBuilder().setStageRows(rows).build()));
+            new Message(
+                message.recipient(),
+                message.sender(),
+                Envelope.newBuilder().setStageRows(rows).build()));
   }
 
   /** Compares the sums of the accounts that a reader gets with those of the batch's subscribers. */

@@ -165,8 +165,9 @@ class AuditStateTest {
         decoded);
   }
 
-  @Property(tries = 200, seed = "1")
-  void compactedRunsDecodeFromACheckpoint(@ForAll long seed, @ForAll boolean packing)
+  @Property(tries = 400, seed = "1")
+  void compactedRunsDecodeFromACheckpoint(
+      @ForAll long seed, @ForAll boolean packing, @ForAll boolean packsPromptly)
       throws IOException {
     Random random = new Random(seed);
     long[] bases = {0, 1L << 40, Long.MAX_VALUE - 199};
@@ -190,7 +191,9 @@ class AuditStateTest {
         }
       }
       BatchSummary summary =
-          BatchSummary.newBuilder().setCompactedRuns(writer.compactRuns(runs, false)).build();
+          BatchSummary.newBuilder()
+              .setCompactedRuns(writer.compactRuns(runs, packsPromptly))
+              .build();
       writer.applySummary(summary, decoded);
       reader.applySummary(summary, decoded);
       assertThat(listRows(decoded)).containsExactlyInAnyOrderElementsOf(expected);

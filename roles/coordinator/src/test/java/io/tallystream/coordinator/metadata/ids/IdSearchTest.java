@@ -2,9 +2,11 @@ package io.tallystream.coordinator.metadata.ids;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.tallystream.protocol.PackedIdSet;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.QueriedRange;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -72,6 +74,23 @@ class IdSearchTest {
       runs.addRun(1, 1, 0, 400_001, 0);
     }
     assertThat(search.countIds(runs)).isEqualTo(8_192L * 200_001);
+  }
+
+  @Example
+  void allocatesLessThanOneBytePerGapOfARange() {
+    int gapCount = 4_000_000;
+    SequenceIndex index = new SequenceIndex();
+    for (long sequence = 0; sequence < 2L * gapCount; sequence += 2) {
+      insertId(index, 1, sequence);
+    }
+    QueriedRange range = createRange(0, 2L * gapCount - 1);
+
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    List<IdSearch.Run> parts = new IdSearch(index).listAbsentParts(range, 8);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(gapCount);
+    assertThat(parts).hasSize(8).endsWith(new IdSearch.Run(15, range.getLastSequence()));
   }
 
   private static QueriedRange createRange(long first, long last) {

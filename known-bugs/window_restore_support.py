@@ -1,0 +1,1 @@
+../regressions/window_restore_support.py
