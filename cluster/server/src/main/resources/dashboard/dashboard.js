@@ -217,17 +217,25 @@ function renderBatches(report, leader) {
   renderSelectedBatch(report, leader);
 }
 
+/** Returns the number of the slowest batch, which may have no timeline, or undefined. */
+function findSlowestBatchNumber(report, batches) {
+  const latencies = [
+    ...batches.map((batch) => ({ batchNumber: batch.batch, millis: getTotalMillis(report, batch) })),
+    ...report.samples.filter((sample) => sample.latency_millis !== null).map((sample) => ({ batchNumber: sample.latency_batch, millis: sample.latency_millis })),
+  ];
+  return latencies.sort((left, right) => right.millis - left.millis)[0]?.batchNumber;
+}
+
 /** Shows the stages of the batch in the input field, or else of the slowest one, as text. */
 function renderSelectedBatch(report, leader) {
-  const batchNumber = getElement("selected-batch").valueAsNumber;
+  const inputNumber = getElement("selected-batch").valueAsNumber;
   const batches = [...leader.batches, ...report.dashboard.slow_batches];
-  const batch = Number.isNaN(batchNumber)
-    ? batches.sort((left, right) => getTotalMillis(report, right) - getTotalMillis(report, left))[0]
-    : (batches.find((candidate) => candidate.batch === batchNumber) ?? (selectedBatch?.batch === batchNumber ? selectedBatch : undefined));
-  selectedBatch = batch;
-  updateChildren(getElement("selected-title"), Number.isNaN(batchNumber) ? "Slowest recent batch" : "Selected batch");
+  const batchNumber = Number.isNaN(inputNumber) ? findSlowestBatchNumber(report, batches) : inputNumber;
+  const batch = [...batches, selectedBatch].find((candidate) => candidate?.batch === batchNumber);
+  selectedBatch = batch?.published_millis >= 0 ? batch : undefined;
+  updateChildren(getElement("selected-title"), Number.isNaN(inputNumber) ? "Slowest recent batch" : "Selected batch");
   if (batch === undefined) {
-    const sentence = Number.isNaN(batchNumber) ? "No batch in this epoch yet." : `This leader has no timeline of batch ${formatCount(batchNumber)}.`;
+    const sentence = batchNumber === undefined ? "No batch in this epoch yet." : `This leader has no timeline of batch ${formatCount(batchNumber)}.`;
     updateChildren(getElement("selected-details"), createElement("p", { className: "note" }, sentence));
     return;
   }
@@ -318,7 +326,7 @@ let latestWorkers = [];
 let latestLeaderReport = null;
 let coordinators = [];
 
-/** Kept, so that it stays on the page after the leader has dropped its timeline. */
+/** Kept, so that it stays on the page after the leader has dropped its timeline. An unfinished timeline is not kept, because it becomes outdated. */
 let selectedBatch;
 
 /** Replaces the banner, and marks what an earlier report left on the page as outdated. */

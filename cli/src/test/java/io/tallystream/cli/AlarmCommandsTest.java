@@ -28,7 +28,7 @@ class AlarmCommandsTest {
         listNextSteps().stream()
             .map(step -> AlarmCommands.addDirectory(step, "cluster"))
             .flatMap(step -> COMMAND.matcher(step).results())
-            .map(match -> match.group(1).replaceAll("%1\\$d|\\b(ID|BATCH)\\b", "17"))
+            .map(match -> match.group(1).replaceAll("%[12]\\$d|\\b(ID|BATCH)\\b", "17"))
             .toList();
 
     assertThat(commands).hasSizeGreaterThan(30);

@@ -62,10 +62,14 @@ final class Chromium {
     Path profile = homeDirectory.resolve("profile");
     Files.writeString(
         Files.createDirectories(profile.resolve("Default")).resolve("Preferences"), PREFERENCES);
+    return startBrowser(playwright, homeDirectory);
+  }
+
+  static BrowserContext startBrowser(Playwright playwright, Path homeDirectory) {
     return playwright
         .chromium()
         .launchPersistentContext(
-            profile,
+            homeDirectory.resolve("profile"),
             new BrowserType.LaunchPersistentContextOptions()
                 .setExecutablePath(Path.of(runProgram("sh", "-c", "command -v chromium").strip()))
                 .setArgs(OFFLINE_OPTIONS)

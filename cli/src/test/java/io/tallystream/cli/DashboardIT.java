@@ -20,6 +20,12 @@ import io.tallystream.http.HttpServer;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.process.ProcessEnvironment;
 import java.net.URI;
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Playwright;
+import io.tallystream.cluster.monitor.CoordinatorReport.Sample;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -108,7 +114,44 @@ class DashboardIT {
         .doesNotContain("does not answer");
   }
 
+  @Test
+  void namesTheSlowestBatchAlthoughItHasNoTimeline() {
+    BatchTiming published = new BatchTiming(9, 1000, 50, 0, 5, 40, 50, 60, 640, 0, 0);
+    Sample spike = new Sample(1000, Optional.empty(), Optional.empty(), Optional.of(27_000L), Optional.of(8L));
+    String report = formatReport(createLeader(List.of(), List.of(published)), List.of(), List.of(spike));
+
+    assertThat(serveDashboard(() -> HttpResponse.createJson(200, report), uri -> Chromium.renderPage(uri, scratchDirectory)))
+        .contains("no timeline of batch 8");
+  }
+
+  @Test
+  void dropsTheUnfinishedTimelineOfAFormerLeader() {
+    BatchTiming running = new BatchTiming(8, 1000, 50, 0, 5, 40, -1, -1, -1, 0, 0);
+    AtomicReference<String> report = new AtomicReference<>(formatReport(createLeader(List.of(), List.of(running)), List.of(), List.of()));
+
+    String details =
+        serveDashboard(
+            () -> HttpResponse.createJson(200, report.get()),
+            uri -> {
+              try (Playwright playwright = Chromium.createPlaywright()) {
+                Page page = Chromium.startBrowser(playwright, scratchDirectory).newPage();
+                page.navigate(uri.toString());
+                page.fill("#selected-batch", "8");
+                page.getByText("unpublished for").waitFor();
+                report.set(formatReport(createLeader(List.of()), List.of(), List.of()));
+                page.locator("#batches .note").waitFor();
+                return page.textContent("#selected-details");
+              }
+            });
+
+    assertThat(details).isEqualTo("This leader has no timeline of batch 8.");
+  }
+
   private static Optional<LeaderStatus> createLeader(List<String> alarms) {
+    return createLeader(alarms, List.of());
+  }
+
+  private static Optional<LeaderStatus> createLeader(List<String> alarms, List<BatchTiming> batches) {
     WorkerStatus worker =
         new WorkerStatus("worker-0", "rack", true, true, 500, 333, 5, Optional.empty(), false);
     RecordFlow flow = new RecordFlow(0, false, Optional.empty(), Optional.of(60L));
@@ -124,7 +167,7 @@ class DashboardIT {
             alarms,
             alarms.stream().map(cause -> new AlarmStatus("code", "", cause, "")).toList(),
             List.of(worker),
-            List.of(),
+            batches,
             List.of("The note."),
             flow,
             Optional.empty()));
@@ -136,12 +179,15 @@ class DashboardIT {
 
   private String renderReport(
       Optional<LeaderStatus> leader, List<String> unreachableLedgerNodes, int httpStatus) {
-    Chromium.assumeInstalled();
+    String report = formatReport(leader, unreachableLedgerNodes, List.of());
+    return serveDashboard(() -> HttpResponse.createJson(httpStatus, report), uri -> Chromium.renderPage(uri, scratchDirectory));
+  }
+
+  private static String formatReport(Optional<LeaderStatus> leader, List<String> unreachableLedgerNodes, List<Sample> samples) {
     MetadataLog.Status log =
         new MetadataLog.Status(
             Optional.empty(), 3, true, List.of("coordinator-2"), List.of(), Optional.empty());
-    String report =
-        Json.formatJson(
+    return Json.formatJson(
             new CoordinatorReport(
                 "id",
                 "coordinator-0",
@@ -153,7 +199,7 @@ class DashboardIT {
                 8,
                 4,
                 leader,
-                List.of(),
+                samples,
                 Map.of(),
                 Map.of(),
                 unreachableLedgerNodes,
@@ -164,6 +210,10 @@ class DashboardIT {
                     leader.map(LeaderStatus::alarmDetails).orElse(List.of()),
                     false,
                     List.of())));
+  }
+
+  private static String serveDashboard(Supplier<HttpResponse> statusResponse, Function<URI, String> browser) {
+    Chromium.assumeInstalled();
     HttpRoutes routes = new HttpRoutes();
     DashboardAssets.addRoutes(routes);
     routes.addRoute(
@@ -171,11 +221,11 @@ class DashboardIT {
         "/v1/leader/status",
         Access.MONITOR,
         (request, responder) ->
-            responder.sendResponse(HttpResponse.createJson(httpStatus, report)));
+            responder.sendResponse(statusResponse.get()));
     Endpoint endpoint = new Endpoint("127.0.0.1", Ports.findFreeRange(1));
     try (ProcessEnvironment environment = ProcessEnvironment.createForClient("dashboard")) {
       HttpServer.startServer(environment, endpoint, routes);
-      return Chromium.renderPage(URI.create("http://" + endpoint + "/"), scratchDirectory);
+      return browser.apply(URI.create("http://" + endpoint + "/"));
     }
   }
 }

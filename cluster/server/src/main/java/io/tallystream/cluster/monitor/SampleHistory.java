@@ -101,7 +101,8 @@ final class SampleHistory {
                     .equals(Optional.of(batch.cutTimeMillis())))
         .mapToLong(BatchTiming::batch)
         .findFirst()
-        .orElse(status.publishedBatch() + 1);
+        // If the next batch may be published, the age is that of its successor.
+        .orElse(status.publishedBatch() + (status.flow().publishedBatchKnown() ? 1 : 2));
   }
 
   private void updateSlowBatches(LeaderStatus status) {

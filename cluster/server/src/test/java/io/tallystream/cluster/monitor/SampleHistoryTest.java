@@ -43,6 +43,10 @@ class SampleHistoryTest {
             true,
             publishedBatch < 10 ? Optional.of((publishedBatch + 1) * 1000) : Optional.empty(),
             Optional.empty());
+    return addSample(timeMillis, publishedBatch, batches, flow);
+  }
+
+  private Sample addSample(long timeMillis, long publishedBatch, List<BatchTiming> batches, RecordFlow flow) {
     history.addSample(
         timeMillis,
         new LeaderStatus(
@@ -126,6 +130,13 @@ class SampleHistoryTest {
     sampleAt(17_000, 10);
     sampleAt(90_000, 10);
     assertThat(history.isStalled(1000)).isFalse();
+  }
+
+  @Test
+  void latencyNamesTheBatchAfterAnIntentWithUnknownOutcome() {
+    RecordFlow flow = new RecordFlow(0, false, Optional.of(9_000L), Optional.empty());
+
+    assertThat(addSample(40_000, 7, List.of(), flow).latencyBatch()).contains(9L);
   }
 
   @Test

@@ -13,15 +13,16 @@ import java.util.List;
  * It keeps nothing per reject, so only a new counter notices a correction or a dismissal.
  */
 final class RejectCounter {
-  /** One site's open rejects; {@code byteCount} is their share of the stored bytes. */
+  /** One site's open rejects; {@code byteCount} is their share of the stored bytes, and {@code lastBatch} the latest batch that holds one. */
   record SiteRejects(
-      long siteId, long count, long conflictCount, long restartCount, long byteCount) {}
+      long siteId, long count, long conflictCount, long restartCount, long byteCount, long lastBatch) {}
 
   private static final class Counts {
     long count;
     long conflictCount;
     long restartCount;
     double byteCount;
+    long lastBatch;
   }
 
   private final AuditStore store;
@@ -93,7 +94,7 @@ final class RejectCounter {
                     site.getValue().count,
                     site.getValue().conflictCount,
                     site.getValue().restartCount,
-                    Math.round(site.getValue().byteCount)))
+                    Math.round(site.getValue().byteCount), site.getValue().lastBatch))
         .toList();
   }
 
@@ -112,6 +113,7 @@ final class RejectCounter {
       if (!repeated) {
         Counts counts = countsBySite.computeIfAbsent(rejects.getSiteId(row), key -> new Counts());
         counts.count++;
+        counts.lastBatch = batch;
         counts.conflictCount += rejects.getReason(row).equals(JobSchemas.CONFLICT_REASON) ? 1 : 0;
         counts.restartCount +=
             rejects.getReason(row).startsWith(JobSchemas.RESTART_REASON + ":") ? 1 : 0;

@@ -13,13 +13,11 @@ public record RejectReport(
     long openCount, long openBytes, RefusedSites refusedSites, List<Alarm> alarms) {
   private static final int MAX_ALARM_SITE_COUNT = 20;
   private static final String CONFLICT_NEXT_STEP =
-      "Make the site use a new stream_id. Compare the records with `tally ledger rejects --site %1$d --reason sequence_conflict`. To bill them, run `tally ledger rejects --site %1$d --reason sequence_conflict --bill-anyway --output conflicts-%1$d.csv` and then `tally send conflicts-%1$d.csv`. Otherwise run `tally ledger dismiss --site %1$d --reason sequence_conflict --to-batch BATCH`, with the batch that the comparison printed.";
+      "Make the site use a new stream_id. Compare the records with `tally ledger rejects --site %1$d --reason sequence_conflict`. To bill them, run `tally ledger rejects --site %1$d --reason sequence_conflict --bill-anyway --output conflicts-%1$d-%2$d.csv` and then `tally send conflicts-%1$d-%2$d.csv`. Otherwise run `tally ledger dismiss --site %1$d --reason sequence_conflict --to-batch BATCH`, with the batch that the comparison printed.";
   private static final String FULL_NEXT_STEP =
-      "Fix the cause, and export with `tally ledger rejects --site %1$d --output rejects-%1$d.csv`. Correct that file and run `tally send rejects-%1$d.csv`, or keep it and run `tally ledger dismiss --site %1$d --to-batch BATCH`, with the batch that the export printed.";
-  private static final AlarmType BUDGET_LOW =
-      new AlarmType(
-          "reject_budget_low",
-          "Before input is refused, export them with `tally ledger rejects --output rejects.csv`. Correct that file and run `tally send rejects.csv`, or keep it and run `tally ledger dismiss --site ID --to-batch BATCH` for each site, with the batch that the export printed.");
+      "Fix the cause, and export with `tally ledger rejects --site %1$d --output rejects-%1$d-%2$d.csv`. Correct that file and run `tally send rejects-%1$d-%2$d.csv`, or keep it and run `tally ledger dismiss --site %1$d --to-batch BATCH`, with the batch that the export printed.";
+  private static final String LOW_NEXT_STEP =
+          "Before input is refused, export them with `tally ledger rejects --output rejects-%1$d.csv`. Correct that file and run `tally send rejects-%1$d.csv`, or keep it and run `tally ledger dismiss --site ID --to-batch BATCH` for each site, with the batch that the export printed.";
   private static final AlarmType TOTAL_WOULD_RESTART =
       new AlarmType(
           "total_would_restart",
@@ -44,13 +42,18 @@ public record RejectReport(
                   .formatted(usage, refused.size(), site.siteId(), site.count())));
     }
     if (refused.isEmpty() && openBytes > budgetBytes / 4 * 3) {
+      long lastBatch = sites.stream().mapToLong(SiteRejects::lastBatch).max().orElseThrow();
       alarms.add(
-          BUDGET_LOW.createAlarm(
+          new AlarmType("reject_budget_low", LOW_NEXT_STEP.formatted(lastBatch)).createAlarm(
               shardName,
               "%s; site %d has the most.".formatted(usage, largestFirst.get(0).siteId())));
     }
-    largestFirst.stream()
-        .filter(site -> site.conflictCount() > 0)
+    List<SiteRejects> conflicting = largestFirst.stream().filter(site -> site.conflictCount() > 0).toList();
+    String omissionNote =
+        conflicting.size() <= MAX_ALARM_SITE_COUNT
+            ? ""
+            : " %d sites have such rejects there, and only %d have an alarm.".formatted(conflicting.size(), MAX_ALARM_SITE_COUNT);
+    conflicting.stream()
         .limit(MAX_ALARM_SITE_COUNT)
         .map(
             site ->
@@ -58,9 +61,9 @@ public record RejectReport(
                     "sequence_conflict",
                     CONFLICT_NEXT_STEP,
                     site,
-                    "Site %d reused record ids: %s has %s with reason sequence_conflict."
+                    "Site %d reused record ids: %s has %s with reason sequence_conflict.%s"
                         .formatted(
-                            site.siteId(), shardName, formatRejectCount(site.conflictCount()))))
+                            site.siteId(), shardName, formatRejectCount(site.conflictCount()), omissionNote)))
         .forEach(alarms::add);
     long restartCount = sites.stream().mapToLong(SiteRejects::restartCount).sum();
     if (restartCount > 0) {
@@ -103,9 +106,10 @@ public record RejectReport(
     return count + (count == 1 ? " open reject" : " open rejects");
   }
 
+  /** The export's file name has the last batch, since an export never overwrites an earlier one. */
   private static Alarm createSiteAlarm(
       String code, String nextStepFormat, SiteRejects site, String cause) {
-    return new AlarmType(code, nextStepFormat.formatted(site.siteId()))
+    return new AlarmType(code, nextStepFormat.formatted(site.siteId(), site.lastBatch()))
         .createAlarm("site " + site.siteId(), cause);
   }
 }

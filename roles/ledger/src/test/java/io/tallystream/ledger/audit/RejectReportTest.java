@@ -32,15 +32,38 @@ class RejectReportTest {
   @Test
   void namesEachSiteWithAnOpenConflict() {
     List<SiteRejects> sites =
-        List.of(new SiteRejects(3, 5, 0, 0, 10), new SiteRejects(17, 2, 1, 0, 4));
+        List.of(new SiteRejects(3, 5, 0, 0, 10, 1), new SiteRejects(17, 2, 1, 0, 4, 1));
     List<Alarm> alarms = RejectReport.createReport("ledger-0", sites, BUDGET_BYTES).alarms();
     assertThat(alarms).extracting(Alarm::getSubject).containsExactly("site 17");
     assertThat(alarms.get(0).getNextStep()).contains("--site 17 --reason sequence_conflict");
   }
 
   @Test
+  void exportsLaterRejectsToAnotherFile() {
+    for (long byteCount : List.of(4L, 800L, 1000L)) {
+      for (long lastBatch : List.of(8L, 9L)) {
+        List<SiteRejects> sites = List.of(new SiteRejects(17, 2, 1, 0, byteCount, lastBatch));
+
+        assertThat(RejectReport.createReport("ledger-0", sites, BUDGET_BYTES).alarms())
+            .extracting(Alarm::getNextStep)
+            .isNotEmpty()
+            .allSatisfy(step -> assertThat(step).containsPattern("--output (\\S+-%d\\.csv)`.*`tally send \\1`".formatted(lastBatch)));
+      }
+    }
+  }
+
+  @Test
+  void countsTheConflictingSitesWithoutAlarm() {
+    List<SiteRejects> sites = IntStream.range(0, 30).mapToObj(site -> new SiteRejects(site, 1, 1, 0, 1, 1)).toList();
+
+    assertThat(RejectReport.createReport("ledger-0", sites, BUDGET_BYTES).alarms())
+        .hasSize(20)
+        .allSatisfy(alarm -> assertThat(alarm.getCause()).contains("30 sites"));
+  }
+
+  @Test
   void advisesOnlyDismissalsThatEndAtTheExportedBatch() {
-    List<SiteRejects> conflict = List.of(new SiteRejects(17, 2, 1, 0, 4));
+    List<SiteRejects> conflict = List.of(new SiteRejects(17, 2, 1, 0, 4, 1));
 
     assertThat(
             List.of(
@@ -56,7 +79,7 @@ class RejectReportTest {
   @Test
   void raisesOneAlarmForOpenRejectsThatWouldRestartATotal() {
     List<SiteRejects> sites =
-        List.of(new SiteRejects(3, 5, 0, 2, 10), new SiteRejects(17, 2, 0, 1, 4));
+        List.of(new SiteRejects(3, 5, 0, 2, 10, 1), new SiteRejects(17, 2, 0, 1, 4, 1));
 
     assertThat(RejectReport.createReport("ledger-0", sites, BUDGET_BYTES).alarms())
         .singleElement()
@@ -72,7 +95,7 @@ class RejectReportTest {
     return RejectReport.createReport(
         "ledger-0",
         IntStream.range(0, bytesBySite.length)
-            .mapToObj(site -> new SiteRejects(site, 1, 0, 0, bytesBySite[site]))
+            .mapToObj(site -> new SiteRejects(site, 1, 0, 0, bytesBySite[site], 1))
             .toList(),
         BUDGET_BYTES);
   }
