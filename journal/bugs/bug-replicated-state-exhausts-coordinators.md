@@ -13,7 +13,7 @@
 A limit must not block what ends it. Small commands, such as an event consumer's cursor, pass up to twice the plan memory. An upgrade, which may repair a stalled job, is not measured against the plans.
 Entries after the last intent count only while a batch awaits its intent.
 
-**Not chosen.** Archiving only the latest entry of idle time would keep manifests small, but they would no longer hold an unbroken sequence of entries, which the simulator checks. A manifest therefore still grows with the idle time, up to the bound above.
+From level 5, [only the latest entry of idle time is kept](bug-idle-entries-accumulate.md).
 
 **Tests.** `ArchiveMemoryTest` failed without the fix, with 4.3 MB of entries in a pause and with unbounded entries of idle time. In `LeaderMemoryTest`, a fourth JAR file was planned and no queued command was deferred.
 The tests of the reversed ids (`ReversedIdsTest`, `LeaderMemoryTest`) and of the registry (`SourceControllerTest`) were run only with the fix.

@@ -12,6 +12,8 @@ import io.tallystream.protocol.sources.SourceCommands;
 import io.tallystream.simulation.model.WindowedUsageModel;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.OptionalLong;
+import io.tallystream.simulation.runtime.Simulator;
 import org.junit.jupiter.api.Test;
 
 /** The metadata entries that the coordinators keep for the archive. */
@@ -40,7 +42,13 @@ class ArchiveMemoryTest extends ScenarioTestBase {
   void archivesTheEntriesOfAnIdleCluster() throws IOException {
     shape.setBatchIntervalMillis(1_000);
     model = new WindowedUsageModel(shape.getPartitionCount());
-    startWithArchive(1);
+    simulator = new Simulator(1);
+    // From feature level 5, the entries of idle time replace each other.
+    run = new SimulationRun(simulator, shape, traffic, model, OptionalLong.empty());
+    cluster = run.getCluster();
+    faults = run.getFaults();
+    cluster.getArchive().configureArchive();
+    run.waitForBatches(10);
     run.finishRun();
     // This heap allows 64 entries, which is about two idle minutes.
     faults.listHosts(Role.COORDINATOR).forEach(host -> host.setMaxHeapBytes(4 << 20));
@@ -49,6 +57,27 @@ class ArchiveMemoryTest extends ScenarioTestBase {
       simulator.runFor(60_000);
       assertThat(measureArchiveStateBytes()).isLessThan(3 << 10);
     }
+    assertThat(ArchiveVerifier.verifyArchive(cluster.getArchive().getStore(), 0).batchRanges())
+        .hasSize(1);
+  }
+
+  @Test
+  void keepsOnlyTheLatestEntryOfIdleTime() throws IOException {
+    shape.setBatchIntervalMillis(1_000);
+    model = new WindowedUsageModel(shape.getPartitionCount());
+    startWithArchive(1);
+    run.finishRun();
+    simulator.runFor(120_000);
+    int initialBytes = measureArchiveStateBytes();
+
+    simulator.runFor(60_000);
+
+    // Only variable-length integers grow.
+    assertThat(measureArchiveStateBytes()).isLessThanOrEqualTo(initialBytes + 8);
+    long batch = run.getPublishedBatch();
+    submitRegistryUpdate(0);
+    simulator.runFor(30_000);
+    assertThat(run.getPublishedBatch()).isGreaterThan(batch);
     assertThat(ArchiveVerifier.verifyArchive(cluster.getArchive().getStore(), 0).batchRanges())
         .hasSize(1);
   }

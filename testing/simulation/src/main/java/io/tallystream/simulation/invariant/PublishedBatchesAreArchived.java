@@ -147,15 +147,16 @@ final class PublishedBatchesAreArchived implements Invariant {
 
   private void checkEntries(ArchiveManifest manifest) {
     for (ByteString encoded : manifest.getArchivedBatch().getEntriesList()) {
-      TimelineLink link =
-          ByteStrings.parseMessage(MetadataEntry.parser(), ByteStrings.toSlice(encoded)).getLink();
+      MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), ByteStrings.toSlice(encoded));
+      TimelineLink link = entry.getLink();
+      long omittedCount = entry.hasIdleExpiryTimeMillis() ? entry.getOmittedIdleEntryCount() : 0;
       long entryCount =
           lastLink.getBranchId() == lastLink.getPreviousBranchId()
               ? lastLink.getPreviousEntryCount() + 1
               : 1;
       if (lastLink.getBranchId() != 0
           && (link.getPreviousBranchId() != lastLink.getBranchId()
-              || link.getPreviousEntryCount() != entryCount)) {
+              || link.getPreviousEntryCount() != entryCount + omittedCount)) {
         throw createViolation(
             "the manifest of batch=%d skips or repeats an entry".formatted(manifest.getBatch()));
       }

@@ -134,11 +134,13 @@ public final class ArchiveState {
     if (!isEnabled()) {
       return;
     }
+    if (!replaceIdleEntry(entry)) {
     // As in a log copy, only the link of a staged page matters.
     nextBatch.addEntries(
         entry.hasStagedPage()
             ? entry.toBuilder().setStagedPage(LogPage.getDefaultInstance()).build().toByteString()
             : ByteStrings.wrapSlice(encoded));
+    }
     if (plans.getIntentBatch() > previousIntentBatch) {
       pendingBatches.put(
           plans.getIntentBatch(), nextBatch.setOutputDigests(entry.getOutputDigests()).build());
@@ -180,6 +182,32 @@ public final class ArchiveState {
     firstBatch = snapshot.getFirstBatch();
     continuousBatch = snapshot.getContinuousBatch();
     moves.addAll(snapshot.getMovesList());
+  }
+
+  /**
+   * Returns whether {@code entry} has replaced the last one. An entry of idle time overwrites every
+   * value that the previous one has set, and a replay counts omitted entries by the next link.
+   */
+  private boolean replaceIdleEntry(MetadataEntry entry) {
+    int lastIndex = nextBatch.getEntriesCount() - 1;
+    if (lastIndex < 0 || !isReplaceableIdleEntry(entry)) {
+      return false;
+    }
+    MetadataEntry last =
+        ByteStrings.parseMessage(MetadataEntry.parser(), ByteStrings.toSlice(nextBatch.getEntries(lastIndex)));
+    if (!isReplaceableIdleEntry(last)) {
+      return false;
+    }
+    nextBatch.setEntries(
+        lastIndex,
+        entry.toBuilder().setOmittedIdleEntryCount(last.getOmittedIdleEntryCount() + 1).build().toByteString());
+    return true;
+  }
+
+  private static boolean isReplaceableIdleEntry(MetadataEntry entry) {
+    return entry.hasIdleExpiryTimeMillis()
+        && entry.getFormatVersion() >= FeatureLevel.LEVEL_5
+        && entry.getLink().getBranchId() == entry.getLink().getPreviousBranchId();
   }
 
   private static long measureEntryBytes(ArchivedBatchOrBuilder batch) {
