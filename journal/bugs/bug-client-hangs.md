@@ -27,3 +27,5 @@ Cost: a client with limited sites can take twice `maxPendingBytes`.
 Open: a spool reads its log in order, so a limited site still blocks the others (`known-bugs/limited_site_blocks_spool.py`); it would have to move held frames to a further log.
 An undecidable query also still delays its worker's other queries for as long as its sender waits. Partial answers need new fields in the poll. Neither was tried.
 Skipping a limited site's entries in place was rejected on paper: the state has one acknowledged prefix for each file, so a restart would resend the other sites' later records, which can become `unverified_duplicate` rejects.
+Storing a prefix for each site would prevent that, but a file with a skipped entry cannot be deleted, so the spool would still fill with the other sites' records and then block them.
+Copying held entries to the end of the same log, also considered only on paper, needs no new format. It rewrites the whole backlog for each later entry, and each moved frame takes one of the 1,024 ranges that retention can exclude.
