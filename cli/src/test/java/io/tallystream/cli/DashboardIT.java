@@ -2,8 +2,11 @@ package io.tallystream.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Playwright;
 import io.tallystream.cluster.admin.local.Ports;
 import io.tallystream.cluster.monitor.CoordinatorReport;
+import io.tallystream.cluster.monitor.CoordinatorReport.Sample;
 import io.tallystream.cluster.monitor.DashboardAssets;
 import io.tallystream.cluster.monitor.DashboardData;
 import io.tallystream.cluster.process.Json;
@@ -20,16 +23,13 @@ import io.tallystream.http.HttpServer;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.process.ProcessEnvironment;
 import java.net.URI;
-import com.microsoft.playwright.Page;
-import com.microsoft.playwright.Playwright;
-import io.tallystream.cluster.monitor.CoordinatorReport.Sample;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,17 +117,24 @@ class DashboardIT {
   @Test
   void namesTheSlowestBatchAlthoughItHasNoTimeline() {
     BatchTiming published = new BatchTiming(9, 1000, 50, 0, 5, 40, 50, 60, 640, 0, 0);
-    Sample spike = new Sample(1000, Optional.empty(), Optional.empty(), Optional.of(27_000L), Optional.of(8L));
-    String report = formatReport(createLeader(List.of(), List.of(published)), List.of(), List.of(spike));
+    Sample spike =
+        new Sample(1000, Optional.empty(), Optional.empty(), Optional.of(27_000L), Optional.of(8L));
+    String report =
+        formatReport(createLeader(List.of(), List.of(published)), List.of(), List.of(spike));
 
-    assertThat(serveDashboard(() -> HttpResponse.createJson(200, report), uri -> Chromium.renderPage(uri, scratchDirectory)))
+    assertThat(
+            serveDashboard(
+                () -> HttpResponse.createJson(200, report),
+                uri -> Chromium.renderPage(uri, scratchDirectory)))
         .contains("no timeline of batch 8");
   }
 
   @Test
   void dropsTheUnfinishedTimelineOfAFormerLeader() {
     BatchTiming running = new BatchTiming(8, 1000, 50, 0, 5, 40, -1, -1, -1, 0, 0);
-    AtomicReference<String> report = new AtomicReference<>(formatReport(createLeader(List.of(), List.of(running)), List.of(), List.of()));
+    AtomicReference<String> report =
+        new AtomicReference<>(
+            formatReport(createLeader(List.of(), List.of(running)), List.of(), List.of()));
 
     String details =
         serveDashboard(
@@ -151,7 +158,8 @@ class DashboardIT {
     return createLeader(alarms, List.of());
   }
 
-  private static Optional<LeaderStatus> createLeader(List<String> alarms, List<BatchTiming> batches) {
+  private static Optional<LeaderStatus> createLeader(
+      List<String> alarms, List<BatchTiming> batches) {
     WorkerStatus worker =
         new WorkerStatus("worker-0", "rack", true, true, 500, 333, 5, Optional.empty(), false);
     RecordFlow flow = new RecordFlow(0, false, Optional.empty(), Optional.of(60L));
@@ -180,39 +188,43 @@ class DashboardIT {
   private String renderReport(
       Optional<LeaderStatus> leader, List<String> unreachableLedgerNodes, int httpStatus) {
     String report = formatReport(leader, unreachableLedgerNodes, List.of());
-    return serveDashboard(() -> HttpResponse.createJson(httpStatus, report), uri -> Chromium.renderPage(uri, scratchDirectory));
+    return serveDashboard(
+        () -> HttpResponse.createJson(httpStatus, report),
+        uri -> Chromium.renderPage(uri, scratchDirectory));
   }
 
-  private static String formatReport(Optional<LeaderStatus> leader, List<String> unreachableLedgerNodes, List<Sample> samples) {
+  private static String formatReport(
+      Optional<LeaderStatus> leader, List<String> unreachableLedgerNodes, List<Sample> samples) {
     MetadataLog.Status log =
         new MetadataLog.Status(
             Optional.empty(), 3, true, List.of("coordinator-2"), List.of(), Optional.empty());
     return Json.formatJson(
-            new CoordinatorReport(
-                "id",
-                "coordinator-0",
-                2000,
-                "job",
-                1000,
-                1000,
-                log,
-                8,
-                4,
-                leader,
-                samples,
-                Map.of(),
-                Map.of(),
-                unreachableLedgerNodes,
-                Optional.empty(),
-                new DashboardData(
-                    List.of(),
-                    List.of(),
-                    leader.map(LeaderStatus::alarmDetails).orElse(List.of()),
-                    false,
-                    List.of())));
+        new CoordinatorReport(
+            "id",
+            "coordinator-0",
+            2000,
+            "job",
+            1000,
+            1000,
+            log,
+            8,
+            4,
+            leader,
+            samples,
+            Map.of(),
+            Map.of(),
+            unreachableLedgerNodes,
+            Optional.empty(),
+            new DashboardData(
+                List.of(),
+                List.of(),
+                leader.map(LeaderStatus::alarmDetails).orElse(List.of()),
+                false,
+                List.of())));
   }
 
-  private static String serveDashboard(Supplier<HttpResponse> statusResponse, Function<URI, String> browser) {
+  private static String serveDashboard(
+      Supplier<HttpResponse> statusResponse, Function<URI, String> browser) {
     Chromium.assumeInstalled();
     HttpRoutes routes = new HttpRoutes();
     DashboardAssets.addRoutes(routes);
@@ -220,8 +232,7 @@ class DashboardIT {
         "GET",
         "/v1/leader/status",
         Access.MONITOR,
-        (request, responder) ->
-            responder.sendResponse(statusResponse.get()));
+        (request, responder) -> responder.sendResponse(statusResponse.get()));
     Endpoint endpoint = new Endpoint("127.0.0.1", Ports.findFreeRange(1));
     try (ProcessEnvironment environment = ProcessEnvironment.createForClient("dashboard")) {
       HttpServer.startServer(environment, endpoint, routes);

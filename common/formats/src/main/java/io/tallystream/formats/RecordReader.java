@@ -86,6 +86,7 @@ public final class RecordReader {
   private long nextAssignedSequence;
   private long skippedRejectCount;
   private int previousRowCount;
+  private int maxChunkStringBytes = MAX_CHUNK_STRING_BYTES;
 
   /** Reads the id fields and those of {@code inputSchema}. The caller closes {@code input}. */
   public RecordReader(TextFormat format, InputStream input, Schema inputSchema) throws IOException {
@@ -116,6 +117,11 @@ public final class RecordReader {
    */
   public void setInitialSchema(Schema initialSchema) {
     this.initialSchema = initialSchema;
+  }
+
+  /** Sets the size of the strings at which a chunk ends early. */
+  public void setMaxChunkStringBytes(int byteCount) {
+    maxChunkStringBytes = byteCount;
   }
 
   public void setCorrectionListener(Consumer<Correction> listener) {
@@ -160,7 +166,7 @@ public final class RecordReader {
     LongList lineNumbers = new LongArrayList();
     long stringBytes = 0;
     while (rows.getRowCount() < rowLimit
-        && stringBytes < MAX_CHUNK_STRING_BYTES
+        && stringBytes < maxChunkStringBytes
         && reader.readRow(rows)) {
       int rowIndex = rows.getRowCount() - 1;
       boolean isUnfilled =

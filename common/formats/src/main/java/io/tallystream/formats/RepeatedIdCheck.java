@@ -13,6 +13,9 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
  * compare. It retains two hashes for each id.
  */
 public final class RepeatedIdCheck {
+  /** The most heap that a record takes, while the table grows. */
+  public static final int BYTES_PER_RECORD = 64;
+
   private final Long2LongMap valueHashesByIdHash = new Long2LongOpenHashMap();
 
   /** Throws {@link MalformedDataException} if an added record has the same id and other values. */

@@ -10,10 +10,10 @@ import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.sources.SourceCommands;
 import io.tallystream.simulation.model.WindowedUsageModel;
+import io.tallystream.simulation.runtime.Simulator;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.OptionalLong;
-import io.tallystream.simulation.runtime.Simulator;
 import org.junit.jupiter.api.Test;
 
 /** The metadata entries that the coordinators keep for the archive. */

@@ -125,6 +125,11 @@ public final class InvoiceRoutes {
       throw new MalformedDataException(
           "index=%s must be a number below 1000000".formatted(indexText));
     }
+    if (request.body().length() > SourceCommands.MAX_VALUE_BYTES) {
+      throw new MalformedDataException(
+          "the invoice has %d bytes, expected at most %d"
+              .formatted(request.body().length(), SourceCommands.MAX_VALUE_BYTES));
+    }
     int index = Integer.parseInt(indexText);
     Invoice invoice = parseInvoice(ByteStrings.wrapSlice(request.body()));
     SourceUpdate update =

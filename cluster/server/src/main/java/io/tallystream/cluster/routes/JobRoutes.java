@@ -172,7 +172,7 @@ public final class JobRoutes {
     ControlCommand command;
     long baseVersionNumber;
     try {
-      command = ByteStrings.parseMessage(ControlCommand.parser(), request.body());
+      command = ByteStrings.parseRequest(ControlCommand.parser(), request.body());
       baseVersionNumber = CommandValidator.getBaseVersionNumber(command);
     } catch (MalformedDataException invalid) {
       responder.sendResponse(createRefusal(invalid));

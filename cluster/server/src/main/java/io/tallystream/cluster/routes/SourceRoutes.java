@@ -130,7 +130,7 @@ public final class SourceRoutes {
 
   private static void handleQuery(
       SourceController sources, int featureLevel, HttpRequest request, HttpResponder responder) {
-    SourceQuery query = ByteStrings.parseMessage(SourceQuery.parser(), request.body());
+    SourceQuery query = ByteStrings.parseRequest(SourceQuery.parser(), request.body());
     int keyCount = query.getKeysCount() + query.getFingerprintsCount();
     if (keyCount > MAX_KEY_COUNT) {
       throw new MalformedDataException(
@@ -150,7 +150,7 @@ public final class SourceRoutes {
 
   private static void handleUpdate(
       SourceController sources, HttpRequest request, HttpResponder responder) {
-    SourceUpdate update = ByteStrings.parseMessage(SourceUpdate.parser(), request.body());
+    SourceUpdate update = ByteStrings.parseRequest(SourceUpdate.parser(), request.body());
     Optional<String> refusalReason = sources.findRefusalReason(update);
     if (refusalReason.isPresent()) {
       responder.sendResponse(HttpResponse.createError(422, refusalReason.get()));

@@ -143,7 +143,7 @@ public final class TimeRoutes {
     }
     ControlCommand command;
     try {
-      command = ByteStrings.parseMessage(ControlCommand.parser(), request.body());
+      command = ByteStrings.parseRequest(ControlCommand.parser(), request.body());
       if (command.getId().isEmpty() || command.getId().length() > 100) {
         throw new MalformedDataException("id must have 1 to 100 characters");
       }

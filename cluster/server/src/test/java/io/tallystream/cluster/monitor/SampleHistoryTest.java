@@ -46,7 +46,8 @@ class SampleHistoryTest {
     return addSample(timeMillis, publishedBatch, batches, flow);
   }
 
-  private Sample addSample(long timeMillis, long publishedBatch, List<BatchTiming> batches, RecordFlow flow) {
+  private Sample addSample(
+      long timeMillis, long publishedBatch, List<BatchTiming> batches, RecordFlow flow) {
     history.addSample(
         timeMillis,
         new LeaderStatus(

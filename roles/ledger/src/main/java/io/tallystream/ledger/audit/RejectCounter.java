@@ -13,9 +13,17 @@ import java.util.List;
  * It keeps nothing per reject, so only a new counter notices a correction or a dismissal.
  */
 final class RejectCounter {
-  /** One site's open rejects; {@code byteCount} is their share of the stored bytes, and {@code lastBatch} the latest batch that holds one. */
+  /**
+   * One site's open rejects; {@code byteCount} is their share of the stored bytes, and {@code
+   * lastBatch} the latest batch that holds one.
+   */
   record SiteRejects(
-      long siteId, long count, long conflictCount, long restartCount, long byteCount, long lastBatch) {}
+      long siteId,
+      long count,
+      long conflictCount,
+      long restartCount,
+      long byteCount,
+      long lastBatch) {}
 
   private static final class Counts {
     long count;
@@ -94,7 +102,8 @@ final class RejectCounter {
                     site.getValue().count,
                     site.getValue().conflictCount,
                     site.getValue().restartCount,
-                    Math.round(site.getValue().byteCount), site.getValue().lastBatch))
+                    Math.round(site.getValue().byteCount),
+                    site.getValue().lastBatch))
         .toList();
   }
 

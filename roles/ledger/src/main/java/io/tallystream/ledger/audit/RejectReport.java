@@ -17,7 +17,7 @@ public record RejectReport(
   private static final String FULL_NEXT_STEP =
       "Fix the cause, and export with `tally ledger rejects --site %1$d --output rejects-%1$d-%2$d.csv`. Correct that file and run `tally send rejects-%1$d-%2$d.csv`, or keep it and run `tally ledger dismiss --site %1$d --to-batch BATCH`, with the batch that the export printed.";
   private static final String LOW_NEXT_STEP =
-          "Before input is refused, export them with `tally ledger rejects --output rejects-%1$d.csv`. Correct that file and run `tally send rejects-%1$d.csv`, or keep it and run `tally ledger dismiss --site ID --to-batch BATCH` for each site, with the batch that the export printed.";
+      "Before input is refused, export them with `tally ledger rejects --output rejects-%1$d.csv`. Correct that file and run `tally send rejects-%1$d.csv`, or keep it and run `tally ledger dismiss --site ID --to-batch BATCH` for each site, with the batch that the export printed.";
   private static final AlarmType TOTAL_WOULD_RESTART =
       new AlarmType(
           "total_would_restart",
@@ -44,15 +44,18 @@ public record RejectReport(
     if (refused.isEmpty() && openBytes > budgetBytes / 4 * 3) {
       long lastBatch = sites.stream().mapToLong(SiteRejects::lastBatch).max().orElseThrow();
       alarms.add(
-          new AlarmType("reject_budget_low", LOW_NEXT_STEP.formatted(lastBatch)).createAlarm(
-              shardName,
-              "%s; site %d has the most.".formatted(usage, largestFirst.get(0).siteId())));
+          new AlarmType("reject_budget_low", LOW_NEXT_STEP.formatted(lastBatch))
+              .createAlarm(
+                  shardName,
+                  "%s; site %d has the most.".formatted(usage, largestFirst.get(0).siteId())));
     }
-    List<SiteRejects> conflicting = largestFirst.stream().filter(site -> site.conflictCount() > 0).toList();
+    List<SiteRejects> conflicting =
+        largestFirst.stream().filter(site -> site.conflictCount() > 0).toList();
     String omissionNote =
         conflicting.size() <= MAX_ALARM_SITE_COUNT
             ? ""
-            : " %d sites have such rejects there, and only %d have an alarm.".formatted(conflicting.size(), MAX_ALARM_SITE_COUNT);
+            : " %d sites have such rejects there, and only %d have an alarm."
+                .formatted(conflicting.size(), MAX_ALARM_SITE_COUNT);
     conflicting.stream()
         .limit(MAX_ALARM_SITE_COUNT)
         .map(
@@ -63,7 +66,10 @@ public record RejectReport(
                     site,
                     "Site %d reused record ids: %s has %s with reason sequence_conflict.%s"
                         .formatted(
-                            site.siteId(), shardName, formatRejectCount(site.conflictCount()), omissionNote)))
+                            site.siteId(),
+                            shardName,
+                            formatRejectCount(site.conflictCount()),
+                            omissionNote)))
         .forEach(alarms::add);
     long restartCount = sites.stream().mapToLong(SiteRejects::restartCount).sum();
     if (restartCount > 0) {

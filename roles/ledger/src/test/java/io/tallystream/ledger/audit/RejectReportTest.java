@@ -47,14 +47,19 @@ class RejectReportTest {
         assertThat(RejectReport.createReport("ledger-0", sites, BUDGET_BYTES).alarms())
             .extracting(Alarm::getNextStep)
             .isNotEmpty()
-            .allSatisfy(step -> assertThat(step).containsPattern("--output (\\S+-%d\\.csv)`.*`tally send \\1`".formatted(lastBatch)));
+            .allSatisfy(
+                step ->
+                    assertThat(step)
+                        .containsPattern(
+                            "--output (\\S+-%d\\.csv)`.*`tally send \\1`".formatted(lastBatch)));
       }
     }
   }
 
   @Test
   void countsTheConflictingSitesWithoutAlarm() {
-    List<SiteRejects> sites = IntStream.range(0, 30).mapToObj(site -> new SiteRejects(site, 1, 1, 0, 1, 1)).toList();
+    List<SiteRejects> sites =
+        IntStream.range(0, 30).mapToObj(site -> new SiteRejects(site, 1, 1, 0, 1, 1)).toList();
 
     assertThat(RejectReport.createReport("ledger-0", sites, BUDGET_BYTES).alarms())
         .hasSize(20)

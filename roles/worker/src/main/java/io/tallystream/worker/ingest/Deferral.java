@@ -13,6 +13,8 @@ import io.tallystream.worker.context.TimelineStore;
 record Deferral(int delayMillis, boolean switchReceiver, boolean limitsOneSite, String reason) {
   static final Deferral OUT_OF_MEMORY =
       new Deferral(50, false, "too much unacknowledged input; see max_pending_input_bytes");
+  static final Deferral REQUEST_MEMORY_FULL =
+      new Deferral(50, false, "other requests fill their share of this worker's heap");
   static final Deferral LOG_FULL =
       new Deferral(1_000, true, "the block log is full; see max_log_bytes and the free disk space");
   static final Deferral LOG_STALLED =

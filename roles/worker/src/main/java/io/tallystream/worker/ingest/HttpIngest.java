@@ -74,6 +74,9 @@ public final class HttpIngest {
     if (result instanceof IngestResult.Malformed malformed) {
       return HttpResponse.createError(400, malformed.reason());
     }
+    if (result instanceof IngestResult.TooLarge tooLarge) {
+      return HttpResponse.createError(413, tooLarge.reason());
+    }
     if (result instanceof IngestResult.Forbidden forbidden) {
       return HttpResponse.createError(403, forbidden.reason());
     }

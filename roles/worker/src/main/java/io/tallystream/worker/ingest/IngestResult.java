@@ -12,6 +12,9 @@ public sealed interface IngestResult {
   /** The text cannot be parsed. Nothing was kept. */
   record Malformed(String reason) implements IngestResult {}
 
+  /** The parsed records exceed the worker's limit for requests. Nothing was kept. */
+  record TooLarge(String reason) implements IngestResult {}
+
   /** The sender may not send for one of the sites. Nothing was kept. */
   record Forbidden(String reason) implements IngestResult {}
 

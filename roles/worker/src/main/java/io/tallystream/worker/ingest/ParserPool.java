@@ -29,10 +29,17 @@ final class ParserPool {
     this.environment = environment;
   }
 
-  /** Runs {@code task}, whose cost is proportional to the positive {@code byteCount}. */
+  /**
+   * Runs {@code task}, whose cost is proportional to the positive {@code byteCount}, on one of the
+   * first {@code maxParserCount} threads.
+   */
   <T> void submitTask(
-      long byteCount, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-    Parser parser = chooseParser();
+      int maxParserCount,
+      long byteCount,
+      Callable<T> task,
+      Consumer<T> onSuccess,
+      Consumer<Throwable> onFailure) {
+    Parser parser = chooseParser(maxParserCount);
     parser.pendingBytes += byteCount;
     parser.executor.submitTask(
         task,
@@ -46,12 +53,13 @@ final class ParserPool {
         });
   }
 
-  private Parser chooseParser() {
-    if (parsers.size() < environment.getComputeExecutor().getParallelism()
+  private Parser chooseParser(int maxParserCount) {
+    if (parsers.size() < Math.min(maxParserCount, environment.getComputeExecutor().getParallelism())
         && parsers.stream().allMatch(parser -> parser.pendingBytes > 0)) {
       parsers.add(new Parser(environment.createSerialExecutor("text-ingest-" + parsers.size())));
     }
     return parsers.stream()
+        .limit(maxParserCount)
         .min(Comparator.comparingLong(parser -> parser.pendingBytes))
         .orElseThrow();
   }

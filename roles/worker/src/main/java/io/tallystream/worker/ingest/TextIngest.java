@@ -28,8 +28,11 @@ import java.util.function.Consumer;
  * before any of it is logged, on a thread of the {@link ParserPool}.
  */
 public final class TextIngest {
-  /** Records are sorted into runs in chunks of this many, which bounds the parser's memory. */
-  private static final int CHUNK_RECORDS = 1 << 17;
+  private static final int PARSER_HEAP_DIVISOR = 8;
+  private static final int REQUEST_HEAP_DIVISOR = 4;
+
+  /** What the {@link GapRateLimiter} allocates for each stream of a request. */
+  private static final int STREAM_OVERHEAD_BYTES = 320;
 
   private static final int MAX_RUN_RECORDS = 4_096;
   private static final int REQUEST_OVERHEAD_BYTES = 1_024;
@@ -43,6 +46,7 @@ public final class TextIngest {
   private final Metric refusalCount;
   private final Metric deferralCount;
   private final ParserPool parsers;
+  private final RequestMemory requestMemory = new RequestMemory();
   private long pendingBytes;
 
   public TextIngest(WorkerContext context, Receiver receiver, Schema schema) {
@@ -75,51 +79,71 @@ public final class TextIngest {
       request.deferRequest(Deferral.OVERLOADED);
       return;
     }
+    Schema schema = SchemaVersions.applyInputFields(initialSchema, request.schemaVersion);
+    ParserLimits limits =
+        ParserLimits.computeLimits(schema, context.getHeapShareBytes(PARSER_HEAP_DIVISOR));
     parsers.submitTask(
+        limits.parserCount(),
         chargedBytes,
-        () -> parseFrames(format, text, request.schemaVersion, request.schemaCurrent),
+        () -> parseFrames(format, text, schema, limits, request),
         request::checkCorrections,
         request::handleParseFailure);
   }
 
   private ParsedRequest parseFrames(
-      TextFormat format, ByteSlice text, SchemaVersion version, boolean schemaCurrent)
+      TextFormat format, ByteSlice text, Schema schema, ParserLimits limits, Request request)
       throws IOException {
-    Schema schema = SchemaVersions.applyInputFields(initialSchema, version);
-    RecordReader reader = openReader(format, text, schema);
+    RecordReader reader = openReader(format, text, schema, limits);
     FrameValidator validator = new FrameValidator(schema);
     List<ValidFrame> frames = new ArrayList<>();
     ByteWriter body = new ByteWriter(256);
     for (int chunkCount = 0; ; chunkCount++) {
-      RecordReader.Chunk chunk = reader.readChunk(CHUNK_RECORDS, MAX_RUN_RECORDS);
-      if (!schemaCurrent && reader.hasUnknownField()) {
+      RecordReader.Chunk chunk = reader.readChunk(limits.chunkRecordCount(), MAX_RUN_RECORDS);
+      if (!request.schemaCurrent && reader.hasUnknownField()) {
         throw new MalformedDataException("a later schema may have the unknown field");
       }
       if (chunk.runs().isEmpty()) {
         if (chunkCount > 1 && haveCommonId(frames)) {
-          checkRepeatedIds(openReader(format, text, schema));
+          request.reservation.reserveBytes(
+              RepeatedIdCheck.BYTES_PER_RECORD
+                  * frames.stream().mapToLong(ValidFrame::recordCount).sum());
+          checkRepeatedIds(openReader(format, text, schema, limits), limits.chunkRecordCount());
         }
         return new ParsedRequest(frames, reader.getSkippedRejectCount(), reader.hasUnknownField());
       }
       for (RecordReader.Run run : chunk.runs()) {
         body.clear();
         chunk.records().writeRows(run.firstRow(), run.rowCount(), /* compact= */ true, body);
-        frames.add(
+        ValidFrame frame =
             validator.validateFrame(
                 run.siteId(),
                 run.streamId(),
                 run.firstSequence(),
                 run.rowCount(),
-                ByteSlice.wrap(body.asSlice().toByteArray())));
+                ByteSlice.wrap(body.asSlice().toByteArray()));
+        request.reservation.reserveBytes(estimateHeapBytes(frame, frames));
+        frames.add(frame);
       }
     }
   }
 
-  private RecordReader openReader(TextFormat format, ByteSlice text, Schema schema)
-      throws IOException {
+  /** Includes the copy of the frame's body in a block. */
+  private static long estimateHeapBytes(ValidFrame frame, List<ValidFrame> earlierFrames) {
+    ValidFrame previous =
+        earlierFrames.isEmpty() ? frame : earlierFrames.get(earlierFrames.size() - 1);
+    boolean isSameStream =
+        frame.siteId() == previous.siteId() && frame.streamId() == previous.streamId();
+    return (long) frame.getChargedBytes()
+        + frame.body().length()
+        + (isSameStream ? 0 : STREAM_OVERHEAD_BYTES);
+  }
+
+  private RecordReader openReader(
+      TextFormat format, ByteSlice text, Schema schema, ParserLimits limits) throws IOException {
     InputStream input = new ByteArrayInputStream(text.array(), text.offset(), text.length());
     RecordReader reader = new RecordReader(format, input, schema);
     reader.setInitialSchema(initialSchema);
+    reader.setMaxChunkStringBytes(limits.chunkStringBytes());
     return reader;
   }
 
@@ -141,11 +165,12 @@ public final class TextIngest {
     return false;
   }
 
-  private static void checkRepeatedIds(RecordReader reader) throws IOException {
+  private static void checkRepeatedIds(RecordReader reader, int chunkRecordCount)
+      throws IOException {
     RepeatedIdCheck check = new RepeatedIdCheck();
-    for (RecordReader.Chunk chunk = reader.readChunk(CHUNK_RECORDS, MAX_RUN_RECORDS);
+    for (RecordReader.Chunk chunk = reader.readChunk(chunkRecordCount, MAX_RUN_RECORDS);
         !chunk.runs().isEmpty();
-        chunk = reader.readChunk(CHUNK_RECORDS, MAX_RUN_RECORDS)) {
+        chunk = reader.readChunk(chunkRecordCount, MAX_RUN_RECORDS)) {
       check.addChunk(chunk);
     }
   }
@@ -154,6 +179,8 @@ public final class TextIngest {
   private final class Request implements AppendListener {
     final SchemaVersion schemaVersion = context.schemas().getVersion();
     final boolean schemaCurrent = context.schemas().isCurrent();
+    final RequestMemory.Reservation reservation =
+        requestMemory.createReservation(context.getHeapShareBytes(REQUEST_HEAP_DIVISOR));
     private final Principal sender;
     private final long chargedBytes;
     private final Consumer<IngestResult> callback;
@@ -237,6 +264,15 @@ public final class TextIngest {
       if (failure instanceof Error error) {
         throw error;
       }
+      if (failure instanceof RequestMemory.LimitExceededException exceeded) {
+        if (exceeded.isRetriable) {
+          deferRequest(Deferral.REQUEST_MEMORY_FULL);
+        } else {
+          refusalCount.increment();
+          finishRequest(new IngestResult.TooLarge(String.valueOf(exceeded.getMessage())));
+        }
+        return;
+      }
       if (!schemaCurrent) {
         deferRequest(Deferral.SCHEMA_UNCONFIRMED);
         return;
@@ -265,6 +301,7 @@ public final class TextIngest {
 
     private void finishRequest(IngestResult result) {
       pendingBytes -= chargedBytes;
+      reservation.releaseBytes();
       callback.accept(result);
     }
   }

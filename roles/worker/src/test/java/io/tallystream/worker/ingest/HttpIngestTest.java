@@ -99,6 +99,46 @@ class HttpIngestTest {
   }
 
   @Test
+  void refusesRequestWhoseRunsExceedTheHeapShare() {
+    startWithHeap(32 << 20);
+
+    assertThat(getText(postRecords("text/csv", formatRecords(50_000, 2), Principal.LOCAL)))
+        .startsWith("413")
+        .contains("send fewer records");
+    assertThat(cluster.getWorker(0).readAllRows()).isEmpty();
+    assertThat(getText(postRecords("text/csv", formatRecords(50_000, 1), Principal.LOCAL)))
+        .isEqualTo("200 {\"acknowledged\": 50000}");
+  }
+
+  @Test
+  void defersRequestUntilAnotherReleasesTheHeapShare() {
+    startWithHeap(32 << 20);
+    String csv = formatRecords(25_000, 2);
+    Map<String, String> headers = Map.of("content-type", "text/csv");
+    cluster.getWorker(1).host.setPaused(true);
+
+    RecordingResponder first = startRequest(headers, csv, Principal.LOCAL);
+    assertThat(getText(postRecords(headers, csv, Principal.LOCAL)))
+        .startsWith("503")
+        .contains("heap");
+
+    cluster.getWorker(1).host.setPaused(false);
+    assertThat(awaitResponse(first).status()).isEqualTo(200);
+    assertThat(postRecords(headers, csv, Principal.LOCAL).status()).isEqualTo(200);
+  }
+
+  private void startWithHeap(long heapBytes) {
+    cluster = new TestWorkers(1, "ab", Map.of());
+    cluster.getWorker(0).host.setMaxHeapBytes(heapBytes);
+  }
+
+  private static String formatRecords(int recordCount, int sequenceStep) {
+    return IntStream.range(0, recordCount)
+        .mapToObj(index -> "1,1," + index * sequenceStep + ",01,0,5")
+        .collect(Collectors.joining("\n", HEADER, ""));
+  }
+
+  @Test
   void defersRequestBeyondInputLimit() {
     String csv = HEADER + "1,1,0,01,0,5\n1,1,1,01,0,6\n1,1,2,01,0,6\n";
     cluster.getWorker(0).inputLimiter.renewLimit(1);
@@ -193,6 +233,11 @@ class HttpIngestTest {
   }
 
   private HttpResponse postRecords(Map<String, String> headers, String text, Principal sender) {
+    return awaitResponse(startRequest(headers, text, sender));
+  }
+
+  private RecordingResponder startRequest(
+      Map<String, String> headers, String text, Principal sender) {
     HttpRequest request =
         new HttpRequest(
             "POST",
@@ -210,6 +255,10 @@ class HttpIngestTest {
         .get(0)
         .handler()
         .handleRequest(request, responder);
+    return responder;
+  }
+
+  private HttpResponse awaitResponse(RecordingResponder responder) {
     cluster.simulator.runUntil("a response", 10_000, () -> !responder.responses.isEmpty());
     assertThat(responder.responses).hasSize(1);
     return responder.responses.get(0);

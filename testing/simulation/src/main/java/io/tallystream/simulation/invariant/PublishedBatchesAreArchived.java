@@ -147,7 +147,8 @@ final class PublishedBatchesAreArchived implements Invariant {
 
   private void checkEntries(ArchiveManifest manifest) {
     for (ByteString encoded : manifest.getArchivedBatch().getEntriesList()) {
-      MetadataEntry entry = ByteStrings.parseMessage(MetadataEntry.parser(), ByteStrings.toSlice(encoded));
+      MetadataEntry entry =
+          ByteStrings.parseMessage(MetadataEntry.parser(), ByteStrings.toSlice(encoded));
       TimelineLink link = entry.getLink();
       long omittedCount = entry.hasIdleExpiryTimeMillis() ? entry.getOmittedIdleEntryCount() : 0;
       long entryCount =

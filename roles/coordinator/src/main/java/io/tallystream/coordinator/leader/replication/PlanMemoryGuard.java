@@ -67,7 +67,9 @@ public record PlanMemoryGuard(LeaderContext context, ClusterState state) {
   }
 
   /**
-   * Returns whether an idle cluster needs a batch, whose manifest frees the entries of idle time. From feature level 5, only the entries that start a branch or precede another kind of entry accumulate.
+   * Returns whether an idle cluster needs a batch, whose manifest frees the entries of idle time.
+   * From feature level 5, only the entries that start a branch or precede another kind of entry
+   * accumulate.
    */
   public boolean isBatchDue() {
     return context.metadata.getIntentBatch() == context.metadata.getPlannedBatch()

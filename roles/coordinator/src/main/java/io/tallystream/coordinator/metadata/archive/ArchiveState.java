@@ -135,11 +135,11 @@ public final class ArchiveState {
       return;
     }
     if (!replaceIdleEntry(entry)) {
-    // As in a log copy, only the link of a staged page matters.
-    nextBatch.addEntries(
-        entry.hasStagedPage()
-            ? entry.toBuilder().setStagedPage(LogPage.getDefaultInstance()).build().toByteString()
-            : ByteStrings.wrapSlice(encoded));
+      // As in a log copy, only the link of a staged page matters.
+      nextBatch.addEntries(
+          entry.hasStagedPage()
+              ? entry.toBuilder().setStagedPage(LogPage.getDefaultInstance()).build().toByteString()
+              : ByteStrings.wrapSlice(encoded));
     }
     if (plans.getIntentBatch() > previousIntentBatch) {
       pendingBatches.put(
@@ -194,13 +194,17 @@ public final class ArchiveState {
       return false;
     }
     MetadataEntry last =
-        ByteStrings.parseMessage(MetadataEntry.parser(), ByteStrings.toSlice(nextBatch.getEntries(lastIndex)));
+        ByteStrings.parseMessage(
+            MetadataEntry.parser(), ByteStrings.toSlice(nextBatch.getEntries(lastIndex)));
     if (!isReplaceableIdleEntry(last)) {
       return false;
     }
     nextBatch.setEntries(
         lastIndex,
-        entry.toBuilder().setOmittedIdleEntryCount(last.getOmittedIdleEntryCount() + 1).build().toByteString());
+        entry.toBuilder()
+            .setOmittedIdleEntryCount(last.getOmittedIdleEntryCount() + 1)
+            .build()
+            .toByteString());
     return true;
   }
 
