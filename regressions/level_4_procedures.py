@@ -7,17 +7,17 @@ import pathlib
 import shutil
 
 from carrier_support import create_cluster, read_total, sum_uplink_bytes, write_usage_file
-from harness import Cluster, IS_CONTROL, format_job_configuration, report_result, require_condition, run_isolated, write_file
+from harness import Cluster, IS_CONTROL, format_job_configuration, report_result, run_isolated, write_file
+from level_4_support import start_at_level_4
 
 ADDITIONS = {"file/unfinished-replacement/", "file/replacing-version/", "file/closed-ids/", "invoice/0", "tallystream.descriptor_checksum", "bytes__input"}
 
 
 def start_cluster(cluster):
-    cluster.start_nodes("coordinator-0")
-    if not IS_CONTROL:
-        os.remove(f"{cluster.directory}/run/first-start")
-    cluster.start_cluster()
-    require_condition(cluster.read_metric("coordinator-0", "feature_level") == (5 if IS_CONTROL else 4), "the cluster has another feature level")
+    if IS_CONTROL:
+        cluster.start_cluster()
+    else:
+        start_at_level_4(cluster)
 
 
 def run_file_procedures(work_directory):

@@ -25,4 +25,21 @@ While the leader ran 0.4.0, `records reverse` exited with 1 for a job version fr
 The script also passed against nodes of 0.4.0. `former_ledger_removes_restored_one.py` had left out the `finalize-upgrade` of its documented set-up, and now runs it.
 
 **Cost.** An unfinalized cluster has the bugs of 0.4.0 that these additions fix. A new cluster claims a configured archive before it is finalized, so that claim has no log mark; the store is protected from its first batch or backup on.
-After a restore at level 4, confirmations wait for a new backup. A new cluster that has archived neither a batch nor a backup since its finalization is restored at level 4, with the alarm `upgrade_unfinalized`.
+After a restore at level 4, confirmations wait for a new backup.
+
+## What this fix caused
+
+An independent, model-run trial of the fix found seven problems. Its scripts failed twice each. The scripts below, which need no build of 0.4.0, were also seen to fail without their fixes.
+
+| Symptom | Fix | Test |
+|---|---|---|
+| A new cluster that was lost before its first batch was restored at level 4. | A rising level makes a backup due, and the first `cluster start` waits for one. | `new_cluster_is_restored_at_level_4.py` |
+| At level 4, a replaced coordinator's process excluded its successor, since the missing origin looked like a start. | Without an origin, only a probe of the restart gate shows a start. | `PeerProcessTrackerTest` |
+| At level 4, `records export` refused a job with a computed key named like an id field. | It writes the file of 0.4.0, whose batches lookups replay. A job that also reads the record id is still refused, because a lookup would take the key for the id. | `level_4_refuses_records_export.py` |
+| A paused `send` of a file that was replaced at level 4 was billed after the finalization, and said that it was not. | `finalize-upgrade` closes the ids of all replaced files. | `file_replaced_before_finalization_is_billed.py` |
+| A former ledger node removed the one of a cluster that was restored at level 4 and then finalized. | The finalization's membership takes the timeline as its generation. | `finalized_restore_loses_ledger_node.py` |
+| The former store of a move at level 4 is never marked. | **Open.** The snapshot of level 4 has no field for the former URL, so the finalization cannot find that store. No fix was tried; it needs a command that takes the URL. | `known-bugs/move_before_finalization_is_never_marked.py` |
+
+**Cost.** One more backup at the finalization, and a field of the membership at level 5. If the archive does not answer, the first `cluster start` returns 20 s later, without a backup.
+
+**What remains.** The first logged invoice accepts any position. The finalization does not close the ids of corrections for a replaced file's rejects.

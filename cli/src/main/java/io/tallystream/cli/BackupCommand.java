@@ -1,7 +1,7 @@
 package io.tallystream.cli;
 
 import io.tallystream.cli.common.DirectoryOption;
-import io.tallystream.cluster.recovery.BackupClient;
+import io.tallystream.cluster.admin.archive.BackupClient;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -30,7 +30,8 @@ public final class BatchItemizer {
 
   /**
    * Sets whether the rows have the copies of {@link StoredColumns}, as they do by default. Without
-   * them, a replay refuses a record whose id an output field changes.
+   * them, a replay refuses a record whose id an output field changes, unless lookups replay the
+   * batches of such rows.
    */
   public void setCopiesFields(boolean copiesFields) {
     this.copiesFields = copiesFields;
@@ -70,7 +71,7 @@ public final class BatchItemizer {
       rowDigest +=
           partition.reduceBatch(header, shuffleBlocks, OutputForm.NONE).summary().rowDigest;
       tables.billedRecords = null;
-      if (billedRecords.hasLostIds()) {
+      if (billedRecords.hasLostIds() && !lookupsReplayLostIds()) {
         throw new MalformedDataException(
             "an output field replaces a part of a record id in batch=%d, and Parquet files have a column for both only from feature_level=5; run 'tally cluster finalize-upgrade', and repeat the export after the next batch"
                 .formatted(header.getBatch()));
@@ -78,6 +79,13 @@ public final class BatchItemizer {
       consumer.accept(billedRecords.getRecords());
     }
     return rowDigest;
+  }
+
+  /** For any other job, a lookup would take the output field for the id. */
+  private boolean lookupsReplayLostIds() {
+    return !new StoredColumns(new BilledLayout(getInitialPipeline()))
+        .listRequiredCopies()
+        .isEmpty();
   }
 
   private BilledRecordCollector getCollector(BatchHeader header) {

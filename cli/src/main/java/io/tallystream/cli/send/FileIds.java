@@ -5,6 +5,8 @@ import io.tallystream.cli.records.BilledIds;
 import io.tallystream.cli.records.RecordReverser;
 import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.StreamKey;
+import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.sources.ClosedIds;
 import io.tallystream.protocol.sources.SourceCommands;
@@ -69,16 +71,30 @@ class FileIds implements RecordReverser.Selection {
     if (openIds.isEmpty() || !registry.hasLevel5()) {
       return false;
     }
+    storeClosedIds(registry, openIds);
+    closedIds.addAll(openIds);
+    return true;
+  }
+
+  /**
+   * Adds the ids of {@code entry}, including those of the rows that a concurrent sender may append.
+   */
+  static void addAssignedIds(FileEntry entry, RecordIdSet ids) {
+    ids.addIds(
+        new StreamKey(entry.getSiteId(), entry.getStreamId()),
+        0,
+        CorrectionIds.CONSECUTIVE_SEQUENCE_COUNT);
+  }
+
+  static void storeClosedIds(SourceStore registry, RecordIdSet ids) {
     // An update fails only if its entry is already present.
-    ClosedIds.encodeEntries(openIds)
+    ClosedIds.encodeEntries(ids)
         .forEach(
             (key, value) -> {
               if (registry.readValue(key).isEmpty()) {
                 registry.compareAndSet(key, ByteString.EMPTY, value);
               }
             });
-    closedIds.addAll(openIds);
-    return true;
   }
 
   /** Adds to {@code update} the entries that the first {@link #closeIds} would store. */

@@ -13,7 +13,6 @@ import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.job.JobClient;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.protocol.AlarmCommands;
-import io.tallystream.protocol.CorrectionIds;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.FileEntry;
@@ -341,10 +340,7 @@ final class FileReplacement {
             "the first %d rows of %s were billed under ids that the registry lacks, so they cannot be reversed"
                 .formatted(entry.getFirstSequence(), entry.getSourceName()));
       }
-      ids.addIds(
-          new StreamKey(entry.getSiteId(), entry.getStreamId()),
-          0,
-          CorrectionIds.CONSECUTIVE_SEQUENCE_COUNT);
+      FileIds.addAssignedIds(entry, ids);
     }
     return ids;
   }

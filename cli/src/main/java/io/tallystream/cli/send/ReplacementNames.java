@@ -3,12 +3,16 @@ package io.tallystream.cli.send;
 import com.google.protobuf.ByteString;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.protocol.AlarmCommands;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.protocol.sources.SourceStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -48,6 +52,25 @@ public record ReplacementNames(SourceStore registry) {
       registry.compareAndSet(key, value, ByteString.EMPTY);
     }
     return wasUnfinished;
+  }
+
+  /**
+   * Closes the ids of every replaced file, which a replacement below feature level 5 leaves open.
+   */
+  public void closeReplacedIds() {
+    Map<String, FileEntry> entriesByName = new TreeMap<>();
+    registry.listValues(FileKeys.ENTRY_PREFIX).values().stream()
+        .map(FileKeys::parseEntry)
+        .filter(entry -> !entry.getSourceName().isEmpty())
+        .forEach(entry -> entriesByName.put(entry.getSourceName(), entry));
+    RecordIdSet ids = new RecordIdSet();
+    for (String name : entriesByName.keySet()) {
+      for (int number = 0; entriesByName.containsKey(formatName(name, number + 1)); number++) {
+        FileIds.addAssignedIds(
+            Objects.requireNonNull(entriesByName.get(formatName(name, number))), ids);
+      }
+    }
+    FileIds.storeClosedIds(registry, ids);
   }
 
   /** Returns the entries of the original and its replacements, oldest first. */

@@ -105,7 +105,8 @@ final class MetadataReplay {
             .setMembership(
                 Membership.newBuilder()
                     .setVersion(Members.getBaseVersion(generation))
-                    .setFeatureLevel(former.getMembership().getFeatureLevel()))
+                    .setFeatureLevel(former.getMembership().getFeatureLevel())
+                    .setHasBatchesBelowLevel5(former.getMembership().getHasBatchesBelowLevel5()))
             .clearLedgerView()
             .setWorkerDisks(former.getWorkerDisks().toBuilder().clearVersions())
             // The terms and indexes of the former Raft log are not comparable with the new one's.

@@ -22,7 +22,7 @@ public final class Members {
     return membership.getDefinitionCount() > 0;
   }
 
-  /** Returns the timeline of the restore that a membership of {@code version} follows, or 0. */
+  /** Returns the timeline of the restore or finalization that {@code version} follows, or 0. */
   public static int getGeneration(long version) {
     return (int) (version >>> Integer.SIZE);
   }
@@ -64,6 +64,7 @@ public final class Members {
         Membership.newBuilder()
             .setVersion(previous.getVersion() + 1)
             .setFeatureLevel(previous.getFeatureLevel())
+            .setHasBatchesBelowLevel5(previous.getHasBatchesBelowLevel5())
             .addAllWorkers(mergeWorkers(cluster, previous).values())
             .putAllDefinition(ClusterDefinition.fromSpec(cluster).values())
             .setSingleCopy(cluster.singleCopy());

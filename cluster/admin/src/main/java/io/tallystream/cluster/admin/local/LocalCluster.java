@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;
 import io.tallystream.cluster.admin.Polling;
+import io.tallystream.cluster.admin.archive.BackupClient;
 import io.tallystream.cluster.admin.credentials.SecureClusterSetup;
 import io.tallystream.cluster.config.ClusterConfig;
 import io.tallystream.cluster.config.ClusterTemplate;
@@ -47,6 +48,7 @@ public final class LocalCluster {
 
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration FIRST_BACKUP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration TERMINATE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
 
@@ -231,6 +233,7 @@ public final class LocalCluster {
     }
     if (firstStart.isPending()) {
       finalizeNewCluster();
+      waitForFirstBackup();
     }
     firstStart.markFinished();
     // A long repair does not delay readiness.
@@ -284,6 +287,18 @@ public final class LocalCluster {
                     READY_TIMEOUT.toSeconds(),
                     getLogFile(node.name())));
       }
+    }
+  }
+
+  /** Until the first batch, only a backup gives a restore the finalized feature level. */
+  private void waitForFirstBackup() {
+    if (config.archiveUrl().isEmpty()) {
+      return;
+    }
+    try {
+      new BackupClient(config).createBackup(FIRST_BACKUP_TIMEOUT);
+    } catch (ClusterException unavailable) {
+      // The cluster runs. The leader keeps trying the backup, and an alarm names the cause.
     }
   }
 

@@ -20,6 +20,7 @@ import io.tallystream.protocol.proto.MembershipRequest;
 import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.protocol.proto.WorkerMember.State;
+import io.tallystream.runtime.FeatureLevel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -288,13 +289,25 @@ public final class MembershipManager {
     List<String> obstacles =
         UpgradePolicy.listObstacles(logged, level, context::findSupportedLevel);
     if (obstacles.isEmpty()) {
-      appendMembership(logged.toBuilder().setFeatureLevel(level).build());
+      appendMembership(createFinalizedMembership(logged, level));
     } else if (context.getMonotonicMillis() - state.startMillis > Timeouts.SETTLE_MILLIS) {
       return MembershipResult.refuse(
           "every member must support feature_level=%d, but %s; start those nodes with the new release, or remove them"
               .formatted(level, String.join(", ", obstacles)));
     }
     return MembershipResult.PENDING;
+  }
+
+  /** Adds what a restore and the invoices could not log below level 5. */
+  private Membership createFinalizedMembership(Membership logged, int level) {
+    Membership.Builder finalized = logged.toBuilder().setFeatureLevel(level);
+    if (Members.getFeatureLevel(logged) < FeatureLevel.LEVEL_5) {
+      int generation = context.metadata.getTimeline().getResolution().getHistoryNumber();
+      finalized
+          .setVersion(Math.max(logged.getVersion(), Members.getBaseVersion(generation)))
+          .setHasBatchesBelowLevel5(context.metadata.getPlannedBatch() > 0);
+    }
+    return finalized.build();
   }
 
   /**

@@ -1,4 +1,4 @@
-package io.tallystream.cluster.recovery;
+package io.tallystream.cluster.admin.archive;
 
 import io.tallystream.cluster.admin.ClusterException;
 import io.tallystream.cluster.admin.NodeHttpClient;

@@ -1,0 +1,1 @@
+../regressions/level_4_support.py
