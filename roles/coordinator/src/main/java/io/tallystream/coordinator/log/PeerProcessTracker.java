@@ -68,9 +68,16 @@ final class PeerProcessTracker {
   }
 
   private boolean needsChallenge(RaftMessage message) {
-    // An unknown process that is already verified may be the earlier one.
-    return admittedNonces.size() > 1
-        ? message.getLogOrigin() != RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED
-        : needsResponse;
+    return admittedNonces.size() > 1 ? isStarting(message) : needsResponse;
+  }
+
+  /** An unknown process that has finished its start may be the earlier one. */
+  private static boolean isStarting(RaftMessage message) {
+    if (message.getLogOrigin() != RaftLogOrigin.RAFT_LOG_ORIGIN_LOST) {
+      return message.getLogOrigin() != RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED;
+    }
+    // Every process below feature level 5 has this origin, so only a probe of its gate counts.
+    // That has a random 64-bit nonce, while the nonces of challenges count from 1.
+    return message.getProbe().getNonce() >>> Integer.SIZE != 0;
   }
 }

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.protocol.proto.RaftLogOrigin;
 import io.tallystream.protocol.proto.RaftMessage;
+import io.tallystream.protocol.proto.RaftProbe;
 import io.tallystream.protocol.proto.RaftProbeResponse;
 import org.junit.jupiter.api.Test;
 
 class PeerProcessTrackerTest {
   private static final long EARLIER_NONCE = 11;
   private static final long LATER_NONCE = 12;
+  private static final long GATE_PROBE_NONCE = 0x5eed_0000_0001L;
 
   private final PeerProcessTracker tracker = new PeerProcessTracker(new ReplacedProcesses());
 
@@ -48,8 +50,25 @@ class PeerProcessTrackerTest {
     assertThat(tracker.findProbeNonce()).isEmpty();
   }
 
+  @Test
+  void unknownRunningProcessAtLevel4ReplacesNothing() {
+    deliverMessage(LATER_NONCE);
+    tracker.admitMessage(RaftMessage.newBuilder().setStartNonce(EARLIER_NONCE).setPing(1).build());
+    deliverProbe(EARLIER_NONCE, /* probeNonce= */ 1);
+
+    assertThat(tracker.findProbeNonce()).isEmpty();
+  }
+
   private boolean deliverMessage(long startNonce) {
-    return tracker.admitMessage(RaftMessage.newBuilder().setStartNonce(startNonce).build());
+    return deliverProbe(startNonce, GATE_PROBE_NONCE);
+  }
+
+  private boolean deliverProbe(long startNonce, long probeNonce) {
+    return tracker.admitMessage(
+        RaftMessage.newBuilder()
+            .setStartNonce(startNonce)
+            .setProbe(RaftProbe.newBuilder().setNonce(probeNonce))
+            .build());
   }
 
   private void answerProbe(long startNonce, long probeNonce) {
