@@ -17,3 +17,5 @@ No checksum can close this. A value is unprotected while it is computed, and bet
 Detecting every flip needs a second execution on another machine, for the reducer and for each read, which is what ECC memory does more cheaply. `StateDamageTest` is expected to fail.
 
 `RowValidatorTest.refusesTotalsThatChangedAfterTheReducerEncodedThem` shows it. Cost: one CRC-32C of each commit on both sides, and 12 bytes. The fix [waits for feature level 5](bug-additions-at-level-4.md).
+
+After an independent, model-run review, `detectsABitThatFlipsBetweenTheValidationAndTheWrite` opens the storage again before it repeats the commit, as the shard does. That showed no further fault.

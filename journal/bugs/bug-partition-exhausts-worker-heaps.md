@@ -20,3 +20,16 @@ No worker exited with heaps of 160 MiB and a checkpoint every second, or with he
 
 **Still open.** A job with windows has no limit (`known-bugs/windows_exhaust_worker_heaps.py`). The bootstrap of a ledger shard and the isolated run of a poison record still hold a whole image. A failover can load a large partition beside other resident states.
 A [sudden rise](bug-sudden-expansion.md) of the state per record can pass the limit. All but the first follow from reading the code, and have no test.
+
+## Faults of the fix
+
+An independent, model-run trial found the first two, and suspected the third.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| After its checkpoint, a state that fits was loaded and spilled by every batch. | The spill for the image counted as a lack of room, and the reserve for loads then exceeded the limit. | Such a state keeps its resident bytes in the cache, and causes no reserve. | `ExecutorCommitTest.keepsALargeStateInTheHeapAgainAfterItsCheckpoint` failed before. |
+| With heaps of 320 MiB, a worker exited in `rebuildIndex` at 181 of 192 MiB. | The index doubles within one batch, which the latest growth does not predict, and the former index stayed in the heap meanwhile. | Each key counts its share of the next doubling towards the limit, which costs up to 6 bytes per key. The former index is released first. | `RowHashTableTest` and `LeaderReduceLimitsTest`, run only with the fix. The trial's script now passes, also with 340 MiB, where the index doubles just below the limit. |
+| At the limit, `period close --skip-pending` freed no state. | Eviction batches followed expiry time, which stands still during a backlog. | At the limit, they follow the monotonic clock. | `LeaderReduceLimitsTest.plansEvictionBatchesWhileAPartitionAtItsLimitDefersInput` got no batch before. |
+
+**Still open.** At the limit, a plain `period close` times out (`known-bugs/large_partition_blocks_period_close.py`), and by the code no key expires. Both wait for the deferred input, which could belong to the period or the key.
+Billing that input needs the heap that the limit protects. A close that waits only for deferred records of its own period was not built. Larger heaps end the wait.

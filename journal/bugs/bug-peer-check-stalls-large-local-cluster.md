@@ -10,3 +10,6 @@ The tables remain for a kernel without `tcp_diag`, where refusing every connecti
 
 Cost: the dependency JNA, whose native library a node without TLS loads at its first check.
 Test: `SocketOwnersTest.findsOnlyOpenSocketsWithoutReadingTables` offers no tables, so the former code cannot pass it. It was not run against that code.
+
+An independent, model-run trial found that JNA created `?/.cache` in the working directory of a user without a passwd entry, whose `user.home` is `?`. Such a node now sets `jna.tmpdir` to `java.io.tmpdir`.
+`regressions/node_creates_directory_for_unknown_home.py` is the trial's script, which failed before.

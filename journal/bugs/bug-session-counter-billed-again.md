@@ -24,6 +24,10 @@ The job option `check_sessions_from=DATE` gives such a cluster the checks within
 The recent updates and the rating group are appended to the session's one string field. A session that starts on or after DATE has the rating group 0 in its key, so all its updates meet in one row. DATE must follow every start date that an accepted record can have, and is permanent; otherwise a running session would get a new key.
 The cost is a longer string that each update rewrites; its speed was not measured. Tests: `SessionTotalsVersion1Test`, whose three cases were expected failures without the option, `SessionTotalsCheckedVersion1Test` and `regressions/session_checks_in_earlier_cluster.py`.
 
+An independent, model-run review noticed that the earliest date followed only the current `max_future_time`. After that was lowered, an accepted session could get another key and be billed again.
+The date must now also follow the latest accepted event time (`SessionTotalsVersion1Test.firstCheckedDateFollowsASessionThatAHigherFutureLimitAccepted`).
+Without the option, restarts are still missed: `reportsRestartedCounterWithoutFirstCheckedDate` is expected to fail.
+
 ## What stays open
 
 | Case | Attempt or argument |
@@ -32,3 +36,4 @@ The cost is a longer string that each update rewrites; its speed was not measure
 | The update that shows a restart arrives after four later ones, outside the session's longest gap. | An update between two others is valid only if its counters are between theirs, so an exact check needs every update of the session, and no bounded state suffices. An attempt rejected each update that precedes the four stored ones with lower counters. It reported the restart, but rejected valid delayed updates in `orderOfUpdatesAndAccountChangesLeavesNoNegativeRowAndTheSameMonths`, and was not kept. |
 | State version 1: another rating group in a session with an earlier start date or none | Its rows are partitioned by rating group. An update does not say whether such a session began before the upgrade, so it can neither move to the new key nor see the other groups' rows. |
 | State version 1: the account of moved usage | No state names the account that was billed, so that is lost for running sessions. For new ones, the first stage cannot join `accounts`, which is partitioned by subscriber, and the second has no string field to keep an account in. A fix needs an upgrade that changes a stage's state layout in checkpoints, changelogs and the ledger, which was not built. Rejecting every update that moves usage would reject valid input at each month's end. |
+| `check_sessions_from` after a session that a higher `max_future_time` accepted at feature level 4 | Only level 5 stores the latest accepted event time, and the metadata keeps only the current job version. A fix needs a scan of the workers' keys, which was not built. `known-bugs/lowered_future_limit_bills_session_again.py` shows it. |

@@ -22,3 +22,5 @@ A trial over the public methods of 28 classes of Jackson, Gson, Guava, Commons, 
 **Still open:** other state in a library, and content that survives a reset, as after `ByteBuffer.clear()`. An attempt that counted every instance call into a library as shared state refused every call of an immutable object, and was not kept. A thread-safe cache and a thread-safe set of seen keys change the same fields. Whether a call's result depends on earlier calls is undecidable, so a scan must either accept some state or refuse some valid jobs.
 
 Tests: `DeterminismScannerTest`. Its cases `refusesStateInAWrappedByteArrayOfAThreadLocal` and `refusesStateInALibraryObjectWhoseMethodReturnsAValue` were expected failures before, and `refusesStateThatALibraryKeepsUnderALock` is one now. `regressions/hidden_counter_publishes.py` keeps its counter in a cleared `ByteBuffer`, and checks that each record of such a job has one outcome.
+
+An independent, model-run trial found that this fix refused a change of the result of `BitSet.get(from, to)` on a constant. That result is a copy, and no longer counts as shared. `acceptsAChangeOfARangeThatIsCopiedFromASharedBitSet` failed before.

@@ -11,3 +11,6 @@ An independent, model-run test of clocks found the first two cases, and reproduc
 
 The leader now raises `site_clocks_ahead` once most sampled sites, and at least three, are in the future (`SiteClocksTest`). That costs the decoding of up to 16 blocks' runs per batch. The alarm follows the first rejects, so `known-bugs/equal_wrong_clocks_reject_records.py` still fails.
 Clocks that are equally ahead raise no alarm, because the input then equals a backfill.
+
+An independent, model-run trial raised the alarm with 40 of 1,000 sites, because the sample was the first runs of the first blocks. It is now the 64 sites with the lowest hashes, from blocks at a stride whose offset rotates.
+That costs one hash for each decoded run. All four cases of `SiteClocksTest.sampleDoesNotDependOnTheOrderOfSites` failed without it: two raised the alarm for a minority, and two missed a majority.

@@ -71,6 +71,11 @@ final class KeyedPartition implements PartitionState {
   }
 
   @Override
+  public long getIndexReserveBytes() {
+    return state.table.getIndexReserveBytes();
+  }
+
+  @Override
   public ReduceResult applyBatch(BatchHeader header, List<ByteSlice> shuffleBlocks) {
     return reduceBatch(header, shuffleBlocks, OutputForm.ROWS);
   }

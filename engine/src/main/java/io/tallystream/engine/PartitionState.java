@@ -20,6 +20,9 @@ public interface PartitionState {
 
   long getRetainedBytes();
 
+  /** Returns the heap to reserve beside {@link #getRetainedBytes} for the key index's doubling. */
+  long getIndexReserveBytes();
+
   /**
    * Applies batch {@code getBatch() + 1}.
    *

@@ -28,6 +28,7 @@ public final class RowHashTable {
 
   private static final int MIN_SLOT_COUNT = 4;
   private static final int MAX_SLOT_COUNT = 1 << 30;
+  private static final int[] NO_SLOTS = {};
 
   private final Schema schema;
   private final Schema keySchema;
@@ -72,6 +73,15 @@ public final class RowHashTable {
 
   public long getRetainedBytes() {
     return rows.getRetainedBytes() + (long) slots.length * Integer.BYTES;
+  }
+
+  /**
+   * Returns the part of the index's next doubling that the rows so far account for. Its sum with
+   * {@link #getRetainedBytes} grows evenly with the rows, and does not jump at a doubling.
+   */
+  public long getIndexReserveBytes() {
+    // A doubled index has 3 rows for every 8 slots.
+    return Math.max(0, 8L * getRowCount() / 3 - slots.length) * Integer.BYTES;
   }
 
   /** Returns the index of the row with the key of {@code keys} at {@code keyRow}, or ABSENT. */
@@ -326,6 +336,8 @@ public final class RowHashTable {
   }
 
   private void rebuildIndex(int slotCount) {
+    // Lets the collector reclaim the former index for the new one.
+    slots = NO_SLOTS;
     slots = new int[slotCount];
     Columns keys = new Columns(keySchema, 0);
     for (int start = 0; start < getRowCount(); start += GROUP_SIZE) {

@@ -17,6 +17,25 @@ class RowHashTableTest {
   private static final Schema SCHEMA =
       Schema.of(Field.ofInteger("id"), Field.ofString("name"), Field.ofString("value"));
 
+  @Test
+  void indexReserveCoversEachDoublingOfTheIndex() {
+    Schema schema = Schema.of(Field.ofInteger("id"));
+    RowHashTable table = new RowHashTable(schema, 1);
+    Columns key = new Columns(schema, 1);
+    key.addRows(1);
+    long previousBytes = table.getRetainedBytes() - table.getRows().getRetainedBytes();
+    for (int id = 0; id < 10_000; id++) {
+      key.setLong(0, 0, id);
+      table.findOrAddRows(key, new int[1]);
+      long indexBytes =
+          table.getRetainedBytes()
+              - table.getRows().getRetainedBytes()
+              + table.getIndexReserveBytes();
+      assertThat(indexBytes - previousBytes).isBetween(0L, 12L);
+      previousBytes = indexBytes;
+    }
+  }
+
   @Property(tries = 30)
   void behavesLikeAMapUnderInsertsReplacementsAndRemovals(@ForAll long seed) {
     Random random = new Random(seed);

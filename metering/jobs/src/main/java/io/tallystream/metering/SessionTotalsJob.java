@@ -123,12 +123,15 @@ public final class SessionTotalsJob implements Job {
    * Refuses a new {@link #CHECK_SESSIONS_FROM} that would change the key of an accepted session.
    *
    * @param nowMillis the time at which the upgrade from {@code current} is submitted
+   * @param maxAcceptedEventTimeMillis can exceed the limit of {@code current} if that was lowered
    */
   public static void checkFirstCheckedDate(
-      JobParameters current, JobParameters next, long nowMillis) {
-    long maxEventTimeMillis = TimeOptions.parseOptions(current).getMaxEventTimeMillis(nowMillis);
+      JobParameters current, JobParameters next, long nowMillis, long maxAcceptedEventTimeMillis) {
     // One more day covers the records that are accepted until the upgrade is planned.
-    LocalDate minimum = LocalDate.ofEpochDay(getMaxStartDay(maxEventTimeMillis + DAY_MILLIS) + 1);
+    long limitMillis =
+        TimeOptions.parseOptions(current).getMaxEventTimeMillis(nowMillis + DAY_MILLIS);
+    LocalDate minimum =
+        LocalDate.ofEpochDay(getMaxStartDay(Math.max(limitMillis, maxAcceptedEventTimeMillis)) + 1);
     Optional<LocalDate> date = findFirstCheckedDate(next);
     if (findFirstCheckedDate(current).isEmpty() && date.filter(minimum::isAfter).isPresent()) {
       throw new IllegalArgumentException(

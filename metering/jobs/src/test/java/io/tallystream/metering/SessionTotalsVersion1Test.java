@@ -41,6 +41,20 @@ class SessionTotalsVersion1Test extends AbstractSessionTotalsTest {
         .containsExactly(createRow("former", JANUARY, 0, 500, 500, 1));
   }
 
+  /** Expected to fail; see the known issues in README.md. */
+  @Test
+  void reportsRestartedCounterWithoutFirstCheckedDate() {
+    addHourlyUpdate(1, 5000);
+    addHourlyUpdate(3, 6000);
+    addHourlyUpdate(2, 100);
+    List<String> reasons = tester.runBatch().getRejectReasons();
+    assumeFalse(
+        reasons.isEmpty()
+            && tester.getLedgerRows().contains(createRow("1", JANUARY, 0, 0, 6000, 0, 3)),
+        "failed as expected: 5000 bytes are neither billed nor rejected");
+    assertThat(reasons).containsExactly("counter_decreased");
+  }
+
   @Test
   void reportsRestartedCounterThatArrivesBeforeEarlierUpdate() {
     addUpdate("1", 1, 100);
@@ -103,14 +117,26 @@ class SessionTotalsVersion1Test extends AbstractSessionTotalsTest {
   void firstCheckedDateFollowsEveryAcceptedSessionAndIsPermanent() {
     JobParameters checks = new JobParameters(CHECKS);
     long lastMillis = Instant.parse("2025-12-28T23:59:59.999Z").toEpochMilli();
-    SessionTotalsJob.checkFirstCheckedDate(JobParameters.EMPTY, checks, lastMillis);
-    SessionTotalsJob.checkFirstCheckedDate(checks, checks, lastMillis + 1);
+    SessionTotalsJob.checkFirstCheckedDate(JobParameters.EMPTY, checks, lastMillis, Long.MIN_VALUE);
+    SessionTotalsJob.checkFirstCheckedDate(checks, checks, lastMillis + 1, Long.MIN_VALUE);
     assertThatThrownBy(
             () ->
-                SessionTotalsJob.checkFirstCheckedDate(JobParameters.EMPTY, checks, lastMillis + 1))
+                SessionTotalsJob.checkFirstCheckedDate(
+                    JobParameters.EMPTY, checks, lastMillis + 1, Long.MIN_VALUE))
         .hasMessageContaining("must be 2026-01-02 or later");
     assertThatThrownBy(() -> job.checkParameterChange(checks, JobParameters.EMPTY))
         .hasMessageContaining("check_sessions_from=2026-01-01 cannot change");
+  }
+
+  @Test
+  void firstCheckedDateFollowsASessionThatAHigherFutureLimitAccepted() {
+    long nowMillis = Instant.parse("2025-12-20T00:00:00Z").toEpochMilli();
+    long acceptedMillis = Instant.parse("2026-01-05T00:00:00Z").toEpochMilli();
+    assertThatThrownBy(
+            () ->
+                SessionTotalsJob.checkFirstCheckedDate(
+                    JobParameters.EMPTY, new JobParameters(CHECKS), nowMillis, acceptedMillis))
+        .hasMessageContaining("must be 2026-01-07 or later");
   }
 
   @Test

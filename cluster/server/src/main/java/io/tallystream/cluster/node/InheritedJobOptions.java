@@ -12,16 +12,12 @@ import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.proto.Membership;
-import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.net.PortReservation;
 import io.tallystream.runtime.security.Credential;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
-import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
@@ -116,9 +112,7 @@ final class InheritedJobOptions {
           config,
           credential,
           () ->
-              coordinators.stream()
-                      .filter(other -> other.equals(node) || acceptsConnections(other))
-                      .count()
+              coordinators.stream().filter(other -> other.equals(node) || isWaiting(other)).count()
                   > coordinators.size() / 2);
     } finally {
       reservation.releasePort();
@@ -126,27 +120,23 @@ final class InheritedJobOptions {
   }
 
   private static JsonNode pollEntries(
-      ClusterConfig config, @Nullable Credential credential, BooleanSupplier hasListeningMajority) {
+      ClusterConfig config, @Nullable Credential credential, BooleanSupplier hasWaitingMajority) {
     while (true) {
-      // Tested first, so that a coordinator which starts to serve meanwhile is still asked.
-      boolean isLastAttempt = hasListeningMajority.getAsBoolean();
       Optional<JsonNode> entries = fetchEntries(config, credential);
-      if (entries.isPresent() || isLastAttempt) {
-        return entries.orElse(NO_ENTRIES);
+      if (entries.isPresent()) {
+        return entries.get();
+      }
+      if (hasWaitingMajority.getAsBoolean()) {
+        // A coordinator may have started to serve meanwhile.
+        return fetchEntries(config, credential).orElse(NO_ENTRIES);
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_INTERVAL_MILLIS));
     }
   }
 
-  private static boolean acceptsConnections(NodeSpec coordinator) {
-    Endpoint endpoint = coordinator.getHttpEndpoint();
-    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
-      socket.connect(
-          new InetSocketAddress(endpoint.host(), endpoint.port()), NodeHttpRequests.TIMEOUT_MILLIS);
-      return true;
-    } catch (IOException unreachable) {
-      return false;
-    }
+  private static boolean isWaiting(NodeSpec coordinator) {
+    return PortReservation.isReserved(
+        coordinator.getHttpEndpoint(), NodeHttpRequests.TIMEOUT_MILLIS);
   }
 
   /**

@@ -193,6 +193,7 @@ public final class JobRoutes {
           coordinator.getMetadata().getJobRegistry().listLoadedTables();
       long reachedMillis =
           coordinator.getTime().findTimeStatus().orElseThrow().computeReachedMillis();
+      long maxAcceptedEventTimeMillis = coordinator.getMetadata().getMaxAcceptedEventTimeMillis();
       boolean awaitsSeal = coordinator.getMetadata().getSourceRegistry().awaitsEvictedKeyDecision();
 
       runJobCode(
@@ -206,7 +207,8 @@ public final class JobRoutes {
                     JobCommands.parseUpgrade(command).getVersion().getJobName())) {
               probe.checkUpgrade(command, version, jar);
             }
-            return validator.validateCommand(command, version, jar, loadedTables, reachedMillis);
+            return validator.validateCommand(
+                command, version, jar, loadedTables, reachedMillis, maxAcceptedEventTimeMillis);
           },
           valid ->
               findRefusal(valid)

@@ -72,6 +72,10 @@ final class SocketDiagnostics {
 
   /** A kernel without the module tcp_diag answers that no socket exists, so this queries one. */
   private static Optional<SocketDiagnostics> loadInstance() {
+    // A user without a passwd entry has user.home=?, which JNA would create as a relative path.
+    if (!System.getProperty("user.home", "").startsWith("/")) {
+      System.getProperties().putIfAbsent("jna.tmpdir", System.getProperty("java.io.tmpdir"));
+    }
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       SocketDiagnostics diagnostics =
           new SocketDiagnostics(Native.load(Platform.C_LIBRARY_NAME, SocketLibrary.class));

@@ -124,6 +124,30 @@ class LeaderReduceLimitsTest {
   }
 
   @Test
+  void countsTheIndexReserveTowardsThePartitionLimit() {
+    reportSizes(ReduceSizes.newBuilder().setIndexReserveBytes(40 << 20), 575 << 20);
+    cluster.writeBlock(10);
+
+    assertThat(cluster.waitForAlarm("partition_too_large").cause()).contains("takes 615 MiB");
+    cluster.simulator.runFor(3_000);
+    assertThat(cluster.getMetadata().getPlans().countRecords(1, Long.MAX_VALUE)).isZero();
+  }
+
+  @Test
+  void plansEvictionBatchesWhileAPartitionAtItsLimitDefersInput() {
+    reportSizes(ReduceSizes.newBuilder(), 615 << 20);
+    cluster.writeBlock(10);
+    cluster.waitForAlarm("partition_too_large");
+    cluster.simulator.runFor(10_000);
+    long previousBatch = cluster.getMetadata().getPlannedBatch();
+
+    cluster.simulator.runFor(10_000);
+
+    assertThat(cluster.getMetadata().getPlannedBatch() - previousBatch).isBetween(3L, 5L);
+    assertThat(cluster.getMetadata().getPlans().countRecords(1, Long.MAX_VALUE)).isZero();
+  }
+
+  @Test
   void plansInputForALargePartitionOfAJobWithWindows() {
     reportSizes(ReduceSizes.newBuilder(), 700 << 20);
     for (FakeWorker worker : cluster.workers) {

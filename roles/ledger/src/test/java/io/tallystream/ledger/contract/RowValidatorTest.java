@@ -127,13 +127,13 @@ class RowValidatorTest {
 
     WriteToken token = new WriteToken(0, 0);
     try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory);
-        FileSink sink =
-            FileSink.openSink(
-                new SinkSpec("cluster", 0, 1, 1, SCHEMAS),
-                new StoreContext(disk, new Metrics(), 1 << 20, 1),
-                new FileSink.Options(600, 1 << 20))) {
+        FileSink sink = openSink(disk)) {
       assertThatThrownBy(() -> sink.commitStates(token, List.of(commit)))
           .hasMessageContaining("batch=1, partition=0 changed in memory");
+    }
+    // After an IOException, the shard opens its storage again, with the damaged record in the log.
+    try (FileSystemDisk disk = FileSystemDisk.openDirectory(directory);
+        FileSink sink = openSink(disk)) {
       sink.commitStates(token, List.of(createCommit(intact)));
       sink.publishBatch(
           token, 1, 1, new SinkManifest(ByteSlice.EMPTY, 0, PackedRows.EMPTY, 0, 0, 0, 0));
@@ -143,6 +143,13 @@ class RowValidatorTest {
           .forEach(chunk -> chunk.appendTo(rows));
       assertThat(rows.getLong(1, 0)).isEqualTo(2);
     }
+  }
+
+  private static FileSink openSink(FileSystemDisk disk) throws IOException {
+    return FileSink.openSink(
+        new SinkSpec("cluster", 0, 1, 1, SCHEMAS),
+        new StoreContext(disk, new Metrics(), 1 << 20, 1),
+        new FileSink.Options(600, 1 << 20));
   }
 
   private static StateCommit createCommit(PartitionOutput.Builder output) {

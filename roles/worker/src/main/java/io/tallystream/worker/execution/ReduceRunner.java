@@ -373,16 +373,16 @@ final class ReduceRunner {
         work.addForwardedBlocks(
             input.header(), state.replayBatch(input.header(), input.shuffleBlocks()));
       } else {
-        long previousStateBytes = state.getRetainedBytes();
+        long previousStateBytes = state.getRetainedBytes() + state.getIndexReserveBytes();
         ReduceResult result =
             work.attempt().spec.getSendsChangelog()
                 ? state.applyBatchWithChanges(
                     input.header(), input.shuffleBlocks(), work.minOmittedRowCount())
                 : state.applyBatch(input.header(), input.shuffleBlocks());
         work.addForwardedBlocks(input.header(), result.getForwardedBlocks());
-        outputs.add(
-            new UncommittedOutput(
-                input.header(), result, state.getRetainedBytes() - previousStateBytes));
+        long reserveBytes = state.getIndexReserveBytes();
+        long growthBytes = state.getRetainedBytes() + reserveBytes - previousStateBytes;
+        outputs.add(new UncommittedOutput(input.header(), result, growthBytes, reserveBytes));
       }
     }
     return outputs;

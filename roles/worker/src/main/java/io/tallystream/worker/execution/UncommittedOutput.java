@@ -30,7 +30,8 @@ final class UncommittedOutput {
   private final Map<Integer, ByteSlice> recordsByRange = new TreeMap<>();
   private @Nullable PartitionOutput output;
 
-  UncommittedOutput(BatchHeader header, ReduceResult result, long stateGrowthBytes) {
+  UncommittedOutput(
+      BatchHeader header, ReduceResult result, long stateGrowthBytes, long indexReserveBytes) {
     batch = header.getBatch();
     planHash = header.getPlanHash();
     previousPlanHash = header.getPreviousPlanHash();
@@ -41,6 +42,7 @@ final class UncommittedOutput {
             .setBatch(batch)
             .setEmittedBytes(result.estimateEmittedBytes())
             .setStateGrowthBytes(Math.max(0, stateGrowthBytes))
+            .setIndexReserveBytes(indexReserveBytes)
             .build();
     missingRecords = new TreeMap<>(result.getRejectedRecordIndexes());
     if (missingRecords.isEmpty()) {

@@ -26,6 +26,9 @@ public final class SpillableState {
   private volatile long retainedBytes;
   private volatile boolean spilled;
 
+  /** Whether the cache had no room. A state that is spilled for its image keeps its room. */
+  private volatile boolean exceedsLimit;
+
   /** What this state has added to the cache's resident bytes, and to its loading bytes. */
   private long residentBytes;
 
@@ -42,6 +45,10 @@ public final class SpillableState {
 
   public boolean isSpilled() {
     return spilled;
+  }
+
+  boolean exceedsLimit() {
+    return exceedsLimit;
   }
 
   /** Returns whether the state may not fit in the heap beside its own image. */
@@ -98,7 +105,8 @@ public final class SpillableState {
   public void storeState(PartitionState state) {
     releaseResidentState();
     retainedBytes = state.getRetainedBytes();
-    spilled = !cache.tryAddResidentBytes(retainedBytes);
+    exceedsLimit = !cache.tryAddResidentBytes(retainedBytes);
+    spilled = exceedsLimit;
     if (spilled) {
       spillState(state);
     } else {
@@ -124,13 +132,13 @@ public final class SpillableState {
 
   /**
    * Returns the chunks of the state's image, without loading a spilled state. A large state is
-   * spilled first. Blocks.
+   * spilled first, and keeps its resident bytes in the cache until its next update. Blocks.
    */
   public List<ByteSlice> readImage() {
     if (resident != null && isLarge()) {
       spilled = true;
       spillState(resident);
-      releaseResidentState();
+      resident = null;
     }
     return resident != null
         ? resident.writeCheckpoint()

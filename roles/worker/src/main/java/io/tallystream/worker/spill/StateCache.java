@@ -55,16 +55,16 @@ public final class StateCache {
   /** Sets the reserve for loads from {@code states}, which are all of this worker's. */
   public void updateSizes(Stream<SpillableState> states) {
     long spilledBytes = 0;
+    boolean exceedsLimit = false;
     largestStateBytes = 0;
     for (SpillableState state : states.toList()) {
       largestStateBytes = Math.max(largestStateBytes, state.getRetainedBytes());
       spilledBytes += state.isSpilled() ? state.getRetainedBytes() : 0;
+      exceedsLimit |= state.exceedsLimit();
     }
     spilledBytesGauge.set(spilledBytes);
     loadReserveBytes =
-        spilledBytes == 0
-            ? 0
-            : largestStateBytes * (limitLoadCount(getParallelism()) + GROWTH_FACTOR);
+        exceedsLimit ? largestStateBytes * (limitLoadCount(getParallelism()) + GROWTH_FACTOR) : 0;
   }
 
   public boolean hasSpilledStates() {

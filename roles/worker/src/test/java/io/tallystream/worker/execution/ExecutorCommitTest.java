@@ -156,6 +156,22 @@ class ExecutorCommitTest {
   }
 
   @Test
+  void keepsALargeStateInTheHeapAgainAfterItsCheckpoint() {
+    TestExecutor worker = assignStateOf500Mebibytes();
+    cluster.runBatch(1, 5);
+    requestCheckpoint();
+    publishBatch(1);
+    assertThat(worker.getMetric("state_spills_total")).isEqualTo(1);
+
+    cluster.runBatch(2, 5);
+    cluster.runBatch(3, 5);
+
+    assertThat(cluster.listTotals(3)).hasSize(KEY_COUNT).containsOnly(15L);
+    assertThat(worker.getMetric("state_spills_total")).isEqualTo(1);
+    assertThat(worker.getMetric("spilled_state_bytes")).isZero();
+  }
+
+  @Test
   void loadsNoLargeStateBesideALargeImageInTransit() {
     TestExecutor worker = assignStateOf500Mebibytes();
     cluster.runBatch(1, 5);

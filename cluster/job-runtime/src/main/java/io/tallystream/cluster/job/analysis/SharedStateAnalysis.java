@@ -70,10 +70,12 @@ final class SharedStateAnalysis extends MethodAnalysis {
       Pattern.compile(
           "(?!java/|io/tallystream/api/).*\\.(add|put|remove|insert|append)([A-Z]\\w*)?");
 
+  /** Excludes {@code BitSet.get}, which returns a copy. */
   private static final Pattern RETURNS_CONTENT =
       Pattern.compile(
-          "java/(util/.*|lang/Iterable)\\.(get|getOrDefault|getValue|computeIfAbsent|peek|keySet|values|entrySet|subList|asList)"
+          "java/(util/(?!BitSet\\.).*|lang/Iterable)\\.(get|getOrDefault|getValue|computeIfAbsent|peek|keySet|values|entrySet|subList|asList)"
               + "|java/nio/\\w*Buffer\\.(wrap|duplicate|slice|order|array|as\\w+Buffer)");
+
   private static final Pattern CHANGES_ITERATED_COLLECTION =
       Pattern.compile("java/util/(List)?Iterator\\.(remove|set|add)");
   private static final Pattern RETURNS_SAME_ELEMENTS =

@@ -71,7 +71,8 @@ public final class UpgradeProbe {
               command.getId(),
               JobCommands.parseUpgrade(command).toBuilder().clearDroppedTableNames().build());
       new CommandValidator(loader, 1)
-          .validateCommand(upgrade, version, jar, List.of(), System.currentTimeMillis());
+          .validateCommand(
+              upgrade, version, jar, List.of(), System.currentTimeMillis(), Long.MIN_VALUE);
     } catch (RuntimeException invalid) {
       // The coordinator's own validation reports it.
     }

@@ -33,6 +33,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Calendar;
 import java.util.Collections;
 import java.util.Comparator;
@@ -1381,6 +1382,21 @@ class DeterminismScannerTest {
           @Override
           boolean keepRow(Row row) {
             return Counters.incrementCount() > 7;
+          }
+        });
+  }
+
+  @Test
+  void acceptsAChangeOfARangeThatIsCopiedFromASharedBitSet() {
+    assertAccepted(
+        new FilterJob() {
+          private static final BitSet MASK = BitSet.valueOf(new long[] {0b101});
+
+          @Override
+          boolean keepRow(Row row) {
+            BitSet flags = MASK.get(0, Long.SIZE);
+            flags.and(BitSet.valueOf(new long[] {row.getLong(KEY)}));
+            return flags.isEmpty();
           }
         });
   }

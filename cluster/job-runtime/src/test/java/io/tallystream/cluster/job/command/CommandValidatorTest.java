@@ -92,7 +92,8 @@ class CommandValidatorTest {
                     JobVersion.getDefaultInstance(),
                     ByteSlice.EMPTY,
                     loaded,
-                    NOW_MILLIS))
+                    NOW_MILLIS,
+                    Long.MIN_VALUE))
         .hasMessageContaining("\"cycle_days\" was loaded with other fields");
   }
 
@@ -110,7 +111,8 @@ class CommandValidatorTest {
                     JobVersion.getDefaultInstance(),
                     ByteSlice.EMPTY,
                     List.of(),
-                    NOW_MILLIS));
+                    NOW_MILLIS,
+                    Long.MIN_VALUE));
 
     assertThat(isClose)
         .rejects(Map.of("require_session_start_date", "true"))
@@ -120,7 +122,12 @@ class CommandValidatorTest {
 
   private ControlCommand validateCommand(ControlCommand command) {
     return validator.validateCommand(
-        command, JobVersion.getDefaultInstance(), ByteSlice.EMPTY, List.of(), NOW_MILLIS);
+        command,
+        JobVersion.getDefaultInstance(),
+        ByteSlice.EMPTY,
+        List.of(),
+        NOW_MILLIS,
+        Long.MIN_VALUE);
   }
 
   private static ControlCommand createChunk(long cycleDay, int partitionCount) {

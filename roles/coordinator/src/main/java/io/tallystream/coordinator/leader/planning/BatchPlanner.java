@@ -8,6 +8,7 @@ import io.tallystream.coordinator.leader.polling.WorkerPoller;
 import io.tallystream.coordinator.leader.replication.PlanMemoryGuard;
 import io.tallystream.coordinator.leader.resends.ComparisonResultQueue;
 import io.tallystream.coordinator.leader.resends.ResendVerifier;
+import io.tallystream.coordinator.leader.scheduling.PartitionSizeLimit;
 import io.tallystream.coordinator.leader.scheduling.StateMemoryPolicy;
 import io.tallystream.coordinator.leader.state.ClusterState;
 import io.tallystream.coordinator.leader.time.TimePlanner;
@@ -31,6 +32,7 @@ public final class BatchPlanner {
   private final TimePlanner timePlanner;
 
   private long intervalStartBatch;
+  private long lastAllocationMillis;
   private boolean batchDue = true;
   private boolean allocating;
 
@@ -50,6 +52,7 @@ public final class BatchPlanner {
     this.verifier = verifier;
     this.timePlanner = timePlanner;
     intervalStartBatch = context.metadata.getPlannedBatch();
+    lastAllocationMillis = context.getMonotonicMillis();
   }
 
   /**
@@ -130,9 +133,14 @@ public final class BatchPlanner {
             >= IDLE_LOG_INTERVAL_MILLIS;
   }
 
-  /** Only a batch evicts keys, so one replaces the entry of idle time while heaps are short. */
+  /**
+   * Only a batch evicts keys, so one replaces the entry of idle time while heaps are short. Expiry
+   * time stands still while a partition's limit defers input, so the monotonic clock applies then.
+   */
   private boolean isEvictionDue(BatchTimes times) {
-    return isIdleTimeDue(times)
+    return (isIdleTimeDue(times)
+            || (context.getMonotonicMillis() - lastAllocationMillis >= IDLE_LOG_INTERVAL_MILLIS
+                && PartitionSizeLimit.findAlarmCause(state).isPresent()))
         && state.publication.getPublishedBatch() == context.metadata.getPlannedBatch()
         && !StateMemoryPolicy.listHeapShortages(state).isEmpty();
   }
@@ -199,6 +207,7 @@ public final class BatchPlanner {
       logIdleTimeIfDue(allocation.getTimes(), onFinished);
       return;
     }
+    lastAllocationMillis = startMillis;
     allocation.getCommandsList().forEach(commands::markProposed);
     batchDue |= (selection.capped() && !selection.ranges().isEmpty()) || comparisonResults.capped();
     long batch = context.metadata.getPlannedBatch() + 1;

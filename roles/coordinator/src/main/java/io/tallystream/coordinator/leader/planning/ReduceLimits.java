@@ -148,7 +148,8 @@ record ReduceLimits(ClusterState state, Metadata metadata) {
       if (measuredCount > 0) {
         long fittingCount =
             divideBytes(
-                PartitionSizeLimit.computeLimitBytes(report) - progress.getStateBytes(),
+                PartitionSizeLimit.computeLimitBytes(report)
+                    - PartitionSizeLimit.computeRequiredBytes(progress),
                 (double) progress.getReduceSizes().getStateGrowthBytes() / (double) measuredCount);
         long unappliedCount =
             metadata

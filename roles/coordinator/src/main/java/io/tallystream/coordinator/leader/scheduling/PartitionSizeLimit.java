@@ -29,11 +29,16 @@ public final class PartitionSizeLimit {
 
   /** The limit applies from feature level 5, so that a rolling upgrade does not stop billing. */
   public static boolean isAtLimit(AttemptProgress progress, WorkerReport report) {
-    return progress.hasReduceSizes() && progress.getStateBytes() >= computeLimitBytes(report);
+    return progress.hasReduceSizes() && computeRequiredBytes(progress) >= computeLimitBytes(report);
+  }
+
+  /** The key index doubles within one batch, so its reserve counts towards the limit. */
+  public static long computeRequiredBytes(AttemptProgress progress) {
+    return progress.getStateBytes() + progress.getReduceSizes().getIndexReserveBytes();
   }
 
   /** Returns the cause of the alarm, if a partition is at its limit. */
-  static Optional<String> findAlarmCause(ClusterState state) {
+  public static Optional<String> findAlarmCause(ClusterState state) {
     for (WorkerView worker : state.workers.getWorkers()) {
       WorkerReport report = worker.getReport();
       for (AttemptProgress progress : report.getAttemptsList()) {
@@ -42,7 +47,7 @@ public final class PartitionSizeLimit {
               "The state of partition %d takes %d MiB, and the heap of %s allows %d MiB for one partition, so acknowledged input is not billed yet."
                   .formatted(
                       progress.getPartition(),
-                      progress.getStateBytes() >> 20,
+                      computeRequiredBytes(progress) >> 20,
                       worker.name,
                       computeLimitBytes(report) >> 20));
         }

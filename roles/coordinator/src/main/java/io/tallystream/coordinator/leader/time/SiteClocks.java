@@ -1,14 +1,16 @@
 package io.tallystream.coordinator.leader.time;
 
+import com.google.protobuf.ByteString;
+import io.tallystream.api.data.KeyHash;
 import io.tallystream.protocol.AlarmType;
 import io.tallystream.protocol.RunList;
 import io.tallystream.protocol.proto.AllocatedRange;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Compares the event times of a sample of sites with the cluster's limit on future times. Only the
@@ -27,37 +29,36 @@ final class SiteClocks {
 
   private record Sample(long eventTimeMillis, long monotonicMillis) {}
 
-  /** In ascending order of {@link Sample#monotonicMillis}. */
-  private final Map<Long, Sample> samplesBySite = new LinkedHashMap<>();
+  /** The sites with the lowest hashes, so that the order of the input does not select them. */
+  private final NavigableMap<Long, Sample> samplesBySiteHash = new TreeMap<>();
 
   private final RunList runs = new RunList();
+  private long sampledBatchCount;
 
   void sampleRanges(List<AllocatedRange> ranges, long nowMillis) {
-    ranges.stream()
-        .flatMap(range -> range.getBlockRunsList().stream())
-        .limit(MAX_SAMPLED_BLOCK_COUNT)
-        .forEach(
-            encodedRuns -> {
-              runs.readBlockRuns(encodedRuns);
-              for (int index = 0; index < Math.min(runs.getRunCount(), MAX_SITE_COUNT); index++) {
-                addSample(
-                    runs.getSiteId(index), new Sample(runs.getMaxEventTime(index), nowMillis));
-              }
-            });
-    samplesBySite
+    samplesBySiteHash
         .values()
         .removeIf(sample -> nowMillis - sample.monotonicMillis() > MAX_SAMPLE_AGE_MILLIS);
+    List<ByteString> blocks =
+        ranges.stream().flatMap(range -> range.getBlockRunsList().stream()).toList();
+    int stride = (blocks.size() - 1) / MAX_SAMPLED_BLOCK_COUNT + 1;
+    for (int index = Math.floorMod(sampledBatchCount++, stride);
+        index < blocks.size();
+        index += stride) {
+      runs.readBlockRuns(blocks.get(index));
+      sampleRuns(nowMillis);
+    }
   }
 
   /** Returns the alarm's cause if most sampled sites are past {@code maxEventTimeMillis}. */
   Optional<String> findAlarmCause(long maxEventTimeMillis) {
     long[] futureTimes =
-        samplesBySite.values().stream()
+        samplesBySiteHash.values().stream()
             .mapToLong(Sample::eventTimeMillis)
             .filter(timeMillis -> timeMillis > maxEventTimeMillis)
             .sorted()
             .toArray();
-    if (futureTimes.length < MIN_SITE_COUNT || futureTimes.length <= samplesBySite.size() / 2) {
+    if (futureTimes.length < MIN_SITE_COUNT || futureTimes.length <= samplesBySiteHash.size() / 2) {
       return Optional.empty();
     }
     return Optional.of(
@@ -65,11 +66,15 @@ final class SiteClocks {
             .formatted(Instant.ofEpochSecond(futureTimes[futureTimes.length / 2] / 1000)));
   }
 
-  private void addSample(long siteId, Sample sample) {
-    samplesBySite.remove(siteId);
-    samplesBySite.put(siteId, sample);
-    if (samplesBySite.size() > MAX_SITE_COUNT) {
-      samplesBySite.remove(samplesBySite.keySet().iterator().next());
+  private void sampleRuns(long nowMillis) {
+    for (int index = 0; index < runs.getRunCount(); index++) {
+      long siteHash = KeyHash.combineHash(0, runs.getSiteId(index));
+      if (samplesBySiteHash.size() < MAX_SITE_COUNT || siteHash <= samplesBySiteHash.lastKey()) {
+        samplesBySiteHash.put(siteHash, new Sample(runs.getMaxEventTime(index), nowMillis));
+        if (samplesBySiteHash.size() > MAX_SITE_COUNT) {
+          samplesBySiteHash.pollLastEntry();
+        }
+      }
     }
   }
 }

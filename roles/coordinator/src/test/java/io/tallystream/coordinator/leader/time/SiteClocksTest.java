@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SiteClocksTest {
   private static final long LIMIT_MILLIS = 1_000_000;
@@ -32,6 +34,27 @@ class SiteClocksTest {
     assertThat(clocks.findAlarmCause(LIMIT_MILLIS + 1)).isEmpty();
     clocks.sampleRanges(List.of(), Duration.ofMinutes(11).toMillis());
     assertThat(clocks.findAlarmCause(LIMIT_MILLIS)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0,40,false", "1,100,1000,true", "100,0,160,false", "100,200,1000,true"})
+  void sampleDoesNotDependOnTheOrderOfSites(
+      int blockCount, int firstAheadSite, int endAheadSite, boolean expectsAlarm) {
+    int sitesPerBlock = 1_000 / blockCount;
+    AllocatedRange.Builder range = AllocatedRange.newBuilder();
+    for (int firstSite = 0; firstSite < 1_000; firstSite += sitesPerBlock) {
+      RunList runs = new RunList();
+      for (int site = firstSite; site < firstSite + sitesPerBlock; site++) {
+        boolean isAhead = site >= firstAheadSite && site < endAheadSite;
+        runs.addRun(site, 1, 0, 1, isAhead ? LIMIT_MILLIS + 1 : LIMIT_MILLIS);
+      }
+      range.addBlockRuns(runs.encodeRuns());
+    }
+
+    for (int batch = 0; batch < 10; batch++) {
+      clocks.sampleRanges(List.of(range.build()), batch);
+      assertThat(clocks.findAlarmCause(LIMIT_MILLIS).isPresent()).isEqualTo(expectsAlarm);
+    }
   }
 
   private void sampleSites(long eventTimeMillis, long... siteIds) {
