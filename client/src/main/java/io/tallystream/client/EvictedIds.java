@@ -20,9 +20,10 @@ final class EvictedIds {
    * What the spool's state holds.
    *
    * @param incomplete whether records were evicted whose ids are not among {@code ranges}
+   * @param mayReuseIds whether the application may have chosen any id of {@code ranges}
    */
-  record Stored(List<IdRange> ranges, boolean incomplete) {
-    static final Stored NONE = new Stored(List.of(), false);
+  record Stored(List<IdRange> ranges, boolean incomplete, boolean mayReuseIds) {
+    static final Stored NONE = new Stored(List.of(), /* incomplete= */ false, /* mayReuseIds= */ false);
   }
 
   private IdRangeSet queriedIds = new IdRangeSet();
@@ -36,7 +37,7 @@ final class EvictedIds {
   private boolean incompleteUnreported;
 
   EvictedIds(Stored stored) {
-    stored.ranges().forEach(range -> addEarlierRange(range, /* mayReuseIds= */ true));
+    stored.ranges().forEach(range -> addEarlierRange(range, stored.mayReuseIds()));
     incomplete = stored.incomplete();
     incompleteUnreported = incomplete;
   }
@@ -121,10 +122,11 @@ final class EvictedIds {
 
   Stored toStored() {
     return queriedIds.countRanges() + laterIds.countRanges() > MAX_STORED_RANGE_COUNT
-        ? new Stored(List.of(), true)
+        ? new Stored(List.of(), /* incomplete= */ true, /* mayReuseIds= */ false)
         : new Stored(
             Stream.concat(queriedIds.listRanges().stream(), laterIds.listRanges().stream())
                 .toList(),
-            incompleteUnreported);
+            incompleteUnreported,
+            mayReuseIds());
   }
 }

@@ -1,6 +1,7 @@
 package io.tallystream.client;
 
 import io.tallystream.protocol.site.IdRange;
+import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.protocol.site.SiteCodec;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.PublicationAnswer;
@@ -25,9 +26,11 @@ final class PublicationQueries {
   private static final class Query {
     final List<IdRange> missingRanges = new ArrayList<>();
     final Consumer<List<IdRange>> listener;
+    final boolean isMarkerQuery;
     List<IdRange> remainingRanges;
 
-    Query(List<IdRange> ranges, Consumer<List<IdRange>> listener) {
+    Query(List<IdRange> ranges, boolean isMarkerQuery, Consumer<List<IdRange>> listener) {
+      this.isMarkerQuery = isMarkerQuery;
       remainingRanges = ranges;
       this.listener = listener;
     }
@@ -55,7 +58,13 @@ final class PublicationQueries {
   }
 
   void addQuery(List<IdRange> ranges, Consumer<List<IdRange>> listener) {
-    queries.add(new Query(ranges, listener));
+    queries.add(new Query(ranges, /* isMarkerQuery= */ false, listener));
+    transmitAction.run();
+  }
+
+  /** See {@link LossProbe#MARKER_QUERY_ID}. */
+  void addMarkerQuery(Consumer<List<IdRange>> listener) {
+    queries.add(new Query(List.of(), /* isMarkerQuery= */ true, listener));
     transmitAction.run();
   }
 
@@ -66,7 +75,7 @@ final class PublicationQueries {
     resetTransmission();
     pageConnection = connection;
     connection.sendFrame(
-        SiteCodec.encodeMessage(new PublicationQuery(pageId, queries.element().getPage())));
+        SiteCodec.encodeMessage(new PublicationQuery(getQueryId(), queries.element().getPage())));
     repeatTimer =
         eventLoop.schedule(
             REPEAT_MILLIS,
@@ -82,7 +91,7 @@ final class PublicationQueries {
   }
 
   void handleAnswer(PublicationAnswer answer) {
-    if (queries.isEmpty() || answer.queryId() != pageId) {
+    if (queries.isEmpty() || answer.queryId() != getQueryId()) {
       return;
     }
     pageId++;
@@ -96,6 +105,10 @@ final class PublicationQueries {
       queries.remove().listener.accept(query.missingRanges);
     }
     transmitAction.run();
+  }
+
+  private long getQueryId() {
+    return queries.element().isMarkerQuery ? LossProbe.MARKER_QUERY_ID : pageId;
   }
 
   private void resetTransmission() {

@@ -3,11 +3,13 @@ package io.tallystream.client;
 import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.protocol.site.IdRange;
+import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.runtime.Endpoint;
 import io.tallystream.runtime.EventLoop;
 import io.tallystream.runtime.NodeEnvironment;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,6 +159,12 @@ public final class SiteClient {
 
   List<Endpoint> getAnnouncedReceivers() {
     return selector.getAnnounced();
+  }
+
+  /** Calls {@code listener} if the receiver knows a loss marker. */
+  void findLossMarker(LongConsumer listener) {
+    link.getQueries()
+        .addMarkerQuery(ranges -> LossProbe.findLossMarker(ranges).ifPresent(listener));
   }
 
   long getConnectionChangeCount() {

@@ -20,7 +20,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -83,6 +82,7 @@ public final class Spool implements Closeable {
   private int drainLossCount;
   private boolean drainHasUnconfirmable;
   private SpoolRetention.@Nullable Answer newAnswer;
+  private boolean markerRequested;
   private boolean queryDue;
   private boolean cycleRunning;
   private boolean cycleRequested;
@@ -127,7 +127,7 @@ public final class Spool implements Closeable {
     environment.getEventLoop().scheduleRepeating(FULL_DISK_RETRY_MILLIS, this::retryWrites);
     environment.getEventLoop().scheduleRepeating(QUERY_INTERVAL_MILLIS, this::requestQuery);
     // A restore, and the loss of the receiver, end the connection.
-    client.setWelcomeListener(this::requestQuery);
+    client.setWelcomeListener(this::handleWelcome);
     requestCycle();
   }
 
@@ -338,6 +338,21 @@ public final class Spool implements Closeable {
     diskExecutor.submitTask(() -> store.runCycle(request), this::finishCycle);
   }
 
+  /** The marker query precedes the first frame, so its answer precedes every acknowledgement. */
+  private void handleWelcome() {
+    if (!markerRequested) {
+      markerRequested = true;
+      client.findLossMarker(this::handleInitialMarker);
+    }
+    requestQuery();
+  }
+
+  private void handleInitialMarker(long lossMarker) {
+    if (client.getConnectionChangeCount() == 0) {
+      var unusedOutcome = runOnStore(() -> store.setInitialLossMarker(lossMarker));
+    }
+  }
+
   private void requestQuery() {
     queryDue = true;
     requestCycle();
@@ -346,11 +361,6 @@ public final class Spool implements Closeable {
   private void handleMissingIds(List<IdRange> answeredRanges) {
     List<IdRange> missingRanges =
         answeredRanges.stream().filter(range -> !LossProbe.isProbe(range)).toList();
-    OptionalLong lossMarker =
-        answeredRanges.stream()
-            .filter(LossProbe::isProbe)
-            .mapToLong(LossProbe::getLossMarker)
-            .max();
     if (!missingRanges.isEmpty()) {
       LOG.warn(
           "The cluster lacks {} acknowledged records; the spool sends them again",
@@ -360,7 +370,7 @@ public final class Spool implements Closeable {
         new SpoolRetention.Answer(
             client.getLearnedClusterId(),
             missingRanges,
-            lossMarker,
+            LossProbe.findLossMarker(answeredRanges),
             client.getConnectionChangeCount() > 0);
     requestCycle();
   }

@@ -28,18 +28,21 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry is the format version (1 byte), the checksum of the field names and types (4), its
  * time (8), cursor, refusal reason and frames. A frame is its site id, stream id and first sequence
  * (8 each), record count (4) and body. In version 1, one frame follows the checksum, and its body
- * has no length.
+ * has no length. The time's lowest bit is 1 if the application chose the ids; it is arbitrary in an
+ * entry of release 0.4.
  *
  * <p>A state is the length (4) and the CRC-32C (4) of the rest, the format version (1), and the
  * components of {@link SpoolState}. Bytes after it are ignored. Version 2 lacks the files' complete
  * offsets and the configured receivers. A state that ends before the cluster id has an empty one.
  * The acknowledging cluster's id and each file's retention follow; without them, nothing is
- * retained. The evicted ids, the least cursor version and the loss marker come last, and may be
+ * retained. The evicted ids with their flags (1), the least cursor version and the loss marker come last, and may be
  * absent too.
  */
 final class SpoolCodec {
   private static final int FORMAT_VERSION = 3;
   private static final int STATE_HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int INCOMPLETE_FLAG = 1;
+  private static final int CHOSEN_IDS_FLAG = 2;
 
   private final int layoutChecksum;
 
@@ -126,8 +129,7 @@ final class SpoolCodec {
       output.writeVarLong(file.retainedOffset());
       writeList(file.refusedSiteIds(), output, output::writeVarLong);
     }
-    writeRanges(state.evictedIds().ranges(), output);
-    output.writeByte(state.evictedIds().incomplete() ? 1 : 0);
+    writeEvictedIds(state.evictedIds(), output);
     output.writeVarLong(state.minCursorVersion());
     state.files().forEach(file -> writeRanges(file.refusedIds(), output));
     if (state.lossMarker() != 0) {
@@ -179,9 +181,7 @@ final class SpoolCodec {
       }
       boolean hasEvictedIds = input.getRemaining() > 0;
       EvictedIds.Stored evictedIds =
-          hasEvictedIds
-              ? new EvictedIds.Stored(readRanges(input), input.readByte() != 0)
-              : EvictedIds.Stored.NONE;
+          hasEvictedIds ? readEvictedIds(input) : EvictedIds.Stored.NONE;
       long minCursorVersion = hasEvictedIds ? input.readVarLong() : 0;
       if (input.getRemaining() > 0) {
         files.replaceAll(file -> file.withRefusedIds(readRanges(input)));
@@ -202,6 +202,19 @@ final class SpoolCodec {
     } catch (MalformedDataException truncated) {
       return null;
     }
+  }
+
+  private static void writeEvictedIds(EvictedIds.Stored ids, ByteWriter output) {
+    writeRanges(ids.ranges(), output);
+    output.writeByte(
+        (ids.incomplete() ? INCOMPLETE_FLAG : 0) | (ids.mayReuseIds() ? CHOSEN_IDS_FLAG : 0));
+  }
+
+  private static EvictedIds.Stored readEvictedIds(ByteReader input) {
+    List<IdRange> ranges = readRanges(input);
+    int flags = input.readByte();
+    return new EvictedIds.Stored(
+        ranges, (flags & INCOMPLETE_FLAG) != 0, (flags & CHOSEN_IDS_FLAG) != 0);
   }
 
   private static void writeRanges(List<IdRange> ranges, ByteWriter output) {

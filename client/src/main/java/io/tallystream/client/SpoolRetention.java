@@ -93,6 +93,14 @@ final class SpoolRetention {
     return lossMarker;
   }
 
+  /** Takes a marker that the cluster had before it acknowledged any entry of this process. */
+  void setInitialLossMarker(long initialMarker) {
+    if (!hasEarlierEntries) {
+      lossMarker = initialMarker;
+      reportedLossMarker = initialMarker;
+    }
+  }
+
   /** Returns the id of the cluster that acknowledged the retained entries, or the empty string. */
   String getClusterId() {
     return clusterId;

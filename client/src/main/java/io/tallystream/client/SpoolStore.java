@@ -332,6 +332,11 @@ final class SpoolStore implements Closeable {
     return new Result(storedCount, reads, queriedIds, createSummary());
   }
 
+  /** The state gets the marker with the next acknowledgement. */
+  void setInitialLossMarker(long lossMarker) {
+    retention.setInitialLossMarker(lossMarker);
+  }
+
   /** Lets the next start forget the first {@code count} losses, which the application has seen. */
   void markLossesReported(int count) throws IOException {
     if (count > reportedLossCount && checkAttached()) {

@@ -128,6 +128,14 @@ final class FakeReceiver {
           environment
               .getEventLoop()
               .schedule(answerDelayMillis, () -> connection.sendMessage(answer));
+        } else if (request instanceof PublicationQuery query
+            && query.queryId() == LossProbe.MARKER_QUERY_ID) {
+          List<IdRange> ranges =
+              lossMarker == 0
+                  ? List.of()
+                  : List.of(LossProbe.createAnswer(LossProbe.createProbe(0), lossMarker));
+          connection.sendMessage(
+              SiteCodec.encodeMessage(new PublicationAnswer(query.queryId(), ranges)));
         } else if (request instanceof PublicationQuery query) {
           queries.add(
               new PublicationQuery(

@@ -589,6 +589,29 @@ class SpoolTest {
   }
 
   @Test
+  void resendsNothingAfterARestartForALossBeforeItsFirstConnection() {
+    receiver.lossMarker = 5;
+    acknowledgeWithoutPublication(3);
+    site.killProcess();
+    restartSite();
+
+    assertThat(awaitPublication()).isCompleted();
+
+    assertThat(listReceivedSequences()).isEmpty();
+  }
+
+  @Test
+  void confirmsEvictedFramesWithAssignedIdsAfterALoss() {
+    mayReuseIds = false;
+    acknowledgeWithoutPublication(500);
+    site.killProcess();
+    receiver.lossMarker = 5;
+    restartSite();
+
+    assertThat(awaitPublication()).isCompleted();
+  }
+
+  @Test
   void confirmsNoEvictedFrameWithChosenIdsAfterALoss() {
     acknowledgeWithoutPublication(500);
     site.killProcess();

@@ -1,11 +1,20 @@
 package io.tallystream.protocol.site;
 
+import java.util.List;
+import java.util.OptionalLong;
+
 /**
  * A reserved id for publication queries. It is absent, so the answer waits for all earlier input.
  * From feature level 5, its missing range is longer by the cluster's loss marker, which is 0 at
  * first and changes with each possible loss of acknowledged records.
  */
 public final class LossProbe {
+  /**
+   * A query with this id and no ranges is answered at once. The answer has the last marker that the
+   * worker has received, unless that is 0.
+   */
+  public static final long MARKER_QUERY_ID = Long.MAX_VALUE;
+
   private static final long STREAM_ID = Long.MAX_VALUE;
   private static final long MARKER_MASK = (1L << 61) - 1;
 
@@ -27,7 +36,11 @@ public final class LossProbe {
         probe.firstSequence(), probe.firstSequence() + (lossMarker & MARKER_MASK));
   }
 
-  public static long getLossMarker(IdRange answer) {
-    return answer.count() - 1;
+  /** Returns the marker in the missing ranges of an answer, if it has one. */
+  public static OptionalLong findLossMarker(List<IdRange> missingRanges) {
+    return missingRanges.stream()
+        .filter(LossProbe::isProbe)
+        .mapToLong(answer -> answer.count() - 1)
+        .max();
   }
 }

@@ -41,6 +41,7 @@ public final class ConfirmationRelay {
   private final Map<Site, PublicationAnswer> answersBySite = new LinkedHashMap<>();
   private final List<RequestedRange> requestedRanges = new ArrayList<>();
   private int queuedRangeCount;
+  private long lossMarker;
   private long requestId;
   private long requestStartMillis;
   private boolean hasAbandonedQuery;
@@ -60,7 +61,11 @@ public final class ConfirmationRelay {
     }
     cancelQuery(site);
     if (query.ranges().isEmpty()) {
-      site.handlePublicationAnswer(new PublicationAnswer(query.queryId(), List.of()));
+      List<IdRange> ranges =
+          query.queryId() == LossProbe.MARKER_QUERY_ID && lossMarker != 0
+              ? List.of(LossProbe.createAnswer(LossProbe.createProbe(0), lossMarker))
+              : List.of();
+      site.handlePublicationAnswer(new PublicationAnswer(query.queryId(), ranges));
     } else if (queuedRangeCount < MAX_QUEUED_RANGES) {
       queuedQueriesBySite.put(site, query);
       queuedRangeCount += query.ranges().size();
@@ -75,6 +80,7 @@ public final class ConfirmationRelay {
 
   public void handlePoll(WorkerPoll poll) {
     ConfirmationStatus status = poll.getConfirmation();
+    lossMarker = status.getLossMarker();
     leaderHasRequest = poll.hasConfirmation() && status.getRequestId() == requestId;
     if (!leaderHasRequest || !status.getComplete() || requestedRanges.isEmpty()) {
       return;
@@ -87,7 +93,7 @@ public final class ConfirmationRelay {
           .missingRanges()
           .add(
               range.count() == 1 && LossProbe.isProbe(range)
-                  ? LossProbe.createAnswer(range, status.getLossMarker())
+                  ? LossProbe.createAnswer(range, lossMarker)
                   : range.withSequences(missing.getFirstSequence(), missing.getLastSequence()));
     }
     Map<Site, PublicationAnswer> completedAnswers = new LinkedHashMap<>(answersBySite);

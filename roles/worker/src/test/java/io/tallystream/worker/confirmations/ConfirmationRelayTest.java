@@ -8,9 +8,11 @@ import io.tallystream.protocol.proto.QueriedRange;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.protocol.site.IdRange;
+import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.protocol.site.SiteMessage.PublicationQuery;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +47,24 @@ class ConfirmationRelayTest {
     assertThat(answeredSiteIds).isEmpty();
     completeRequest(second);
     assertThat(answeredSiteIds).containsExactly(2L);
+  }
+
+  @Test
+  void answersOnlyAMarkerQueryWithTheLastPollsLossMarker() {
+    List<OptionalLong> markers = new ArrayList<>();
+    ConfirmationRelay.Site site =
+        answer -> markers.add(LossProbe.findLossMarker(answer.missingRanges()));
+    PublicationQuery markerQuery = new PublicationQuery(LossProbe.MARKER_QUERY_ID, List.of());
+    relay.submitQuery(site, markerQuery);
+    relay.handlePoll(
+        WorkerPoll.newBuilder()
+            .setConfirmation(ConfirmationStatus.newBuilder().setLossMarker(5))
+            .build());
+    relay.submitQuery(site, markerQuery);
+    relay.submitQuery(site, new PublicationQuery(1, List.of()));
+
+    assertThat(markers)
+        .containsExactly(OptionalLong.empty(), OptionalLong.of(5), OptionalLong.empty());
   }
 
   private ConfirmationRelay.Site submitQuery(long siteId) {

@@ -7,8 +7,11 @@ import io.tallystream.protocol.proto.ConfirmationRequest;
 import io.tallystream.protocol.proto.ConfirmationStatus;
 import io.tallystream.protocol.proto.ConfirmationStatus.MissingRange;
 import io.tallystream.protocol.proto.PossibleLoss;
+import io.tallystream.protocol.proto.QueriedRange;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
+import io.tallystream.protocol.site.IdRange;
+import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.runtime.TaskExecutor;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +101,7 @@ public final class ConfirmationController {
             // The index gets the ids of an allocation before the metadata gets its plan.
             query.awaitedBatch =
                 metadata.getPlannedBatch() + (metadata.isPreparingAllocation() ? 1 : 0);
-            if (results.get(index).isEmpty()
+            if (results.get(index).stream().noneMatch(range -> awaitsEarlierInput(query.request, range))
                 || nowMillis - query.arrivalMillis > planningDelayMillis) {
               query.missingRanges = results.get(index);
             }
@@ -113,12 +116,25 @@ public final class ConfirmationController {
           ConfirmationStatus.newBuilder().setRequestId(query.request.getId());
       if (query.missingRanges != null && query.awaitedBatch <= archivedBatch.getAsLong()) {
         status.setComplete(true).addAllMissingRanges(query.missingRanges);
-        if (metadata.getFormatVersion() >= 5) {
-          status.setLossMarker(computeLossMarker());
-        }
       }
       poll.setConfirmation(status);
     }
+    long lossMarker = hasLossMarker() ? computeLossMarker() : 0;
+    if (lossMarker != 0) {
+      poll.setConfirmation(poll.getConfirmation().toBuilder().setLossMarker(lossMarker));
+    }
+  }
+
+  private boolean hasLossMarker() {
+    return metadata.getFormatVersion() >= 5;
+  }
+
+  /** Without a loss marker, a probe reports no loss, so its wait would protect no record. */
+  private boolean awaitsEarlierInput(ConfirmationRequest request, MissingRange absentRange) {
+    QueriedRange range = request.getRanges(absentRange.getRangeIndex());
+    return hasLossMarker()
+        || !LossProbe.isProbe(
+            new IdRange(range.getSiteId(), range.getStreamId(), range.getFirstSequence(), 1));
   }
 
   /** A restore can repeat the number of a loss that was not archived, but not its time. */
