@@ -31,3 +31,10 @@ Found by independent, model-run tests of the clients. Each case billed a file's 
 - **Cost.** One read of the summaries for each send, and one more pass over the file if any is registered.
 - **What remains.** A site's credential cannot read the registry, and a file with ids must be accepted without a leader, so those sends are not compared.
   A copy with few of the rows (`known-bugs/partial_copy_is_billed_again.py`) and a small excerpt can miss every sampled row. Finding them needs a stored hash of every row, which the registry in the coordinators' heap cannot hold.
+
+## That check refused files for one equal row
+
+- **Found by** an independent, model-run trial of that fix. A registered file of up to 7 rows with one equal row got a file with ids refused, even its unchanged resend.
+- **Fix.** Without `--assign-ids`, a file passes if all of its ids are accepted, and one match counts only in a file of up to four records.
+- **Test.** `regressions/file_with_ids_and_equal_rows_is_sent.py`, an extension of the trial's script, which failed without the fix.
+- **Cost.** A single registered row that returns with an id in a larger file is billed again, because it cannot be told from equal usage.

@@ -142,7 +142,7 @@ final class FileRegistrar {
       return;
     }
     long sourceHash = rows.getRowCount() == 0 ? RecordReader.NO_ID : deriveSource().siteId();
-    if (new FileSummaries(registry, rows, sourceHash).hasRowsWithAddedIds()) {
+    if (new FileSummaries(registry, rows, sourceHash).hasRowsWithAddedIds(/* minMatchCount= */ 1)) {
       throw FileRefusals.createIdentifiedCopy();
     }
   }

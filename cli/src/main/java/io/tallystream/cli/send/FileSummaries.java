@@ -118,9 +118,9 @@ final class FileSummaries {
 
   /**
    * Returns whether the records with a complete id include a quarter of the sampled rows of another
-   * file, once they lose the id fields that the rows of that file lack.
+   * file, once they lose the id fields that the rows of that file lack, and at least {@code minMatchCount}.
    */
-  boolean hasRowsWithAddedIds() throws IOException {
+  boolean hasRowsWithAddedIds(int minMatchCount) throws IOException {
     int idFieldCount = RecordReader.ID_FIELDS.size();
     LongSet absentHashes = collectSampledHashes();
     if (absentHashes.isEmpty()) {
@@ -139,7 +139,7 @@ final class FileSummaries {
           }
           return !absentHashes.isEmpty();
         });
-    return !listMatchingSummaries(absentHashes, 1).isEmpty();
+    return !listMatchingSummaries(absentHashes, minMatchCount).isEmpty();
   }
 
   /** Returns the part of {@link #MAX_TOTAL_FILTER_BYTES} that is left for {@link FilterShards}. */

@@ -334,7 +334,7 @@ public final class SendCommand implements Callable<Integer> {
     ReplacementNames names = new ReplacementNames(registry);
     if (!assignIds && !HoldPlan.isSiteCredential(options.credential())) {
       checkAddedIdsAtOnce(
-          path, new SourceRegistryClient(config, httpClient, Duration.ZERO), fileRows);
+          path, new SourceRegistryClient(config, httpClient, Duration.ZERO), fileRows, spool, acceptedIds);
     }
     if (replace) {
       checkReplaceable(spool, fileRows);
@@ -405,19 +405,27 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   /** A file with ids needs no leader, so it is compared with the registry only if one answers. */
-  private static void checkAddedIdsAtOnce(Path path, SourceStore registry, FileRows fileRows)
+  private static void checkAddedIdsAtOnce(Path path, SourceStore registry, FileRows fileRows, ChunkSpool spool, AcceptedIds acceptedIds)
       throws IOException {
+    // Equal rows can be separate usage, so a single one counts only if it is a quarter of this file.
+    int minMatchCount = spool.getRecordCount() > 4 ? 2 : 1;
     boolean hasRegisteredRows;
     try {
       hasRegisteredRows =
-          new FileSummaries(registry, fileRows, RecordReader.NO_ID).hasRowsWithAddedIds();
+          new FileSummaries(registry, fileRows, RecordReader.NO_ID).hasRowsWithAddedIds(minMatchCount);
     } catch (ClusterException unanswered) {
       return;
     }
-    if (hasRegisteredRows) {
+    if (hasRegisteredRows && !hasOnlyDuplicates(spool, acceptedIds)) {
       MalformedDataException refusal = FileRefusals.createIdentifiedCopy();
       throw createRefusal(path, String.valueOf(refusal.getMessage()), refusal);
     }
+  }
+
+  private static boolean hasOnlyDuplicates(ChunkSpool spool, AcceptedIds acceptedIds)
+      throws IOException {
+    spool.startReading(AssignedIds.NONE);
+    return acceptedIds.countDuplicates(spool).equals(OptionalLong.of(spool.getRecordCount()));
   }
 
   /** A schema from a worker's welcome does not say which fields the file's ids derive from. */
