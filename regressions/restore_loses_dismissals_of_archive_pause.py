@@ -1,43 +1,50 @@
-"""A restore would lose a reject of an archive pause with its dismissal, and could bill its resend. So until the archive has the reject, its dismissal must be refused
-and its export must keep its id. An earlier reject stays correctable, and --allow-unarchived overrides both."""
+"""Records before min_event_time are rejected, one before an archive pause and one during it, and the operator dismisses both during the pause. After a restore, an upgrade lowers that limit,
+and the sites resend. No record whose dismissal succeeded may be billed. The earlier reject's dismissal must succeed, and only the later one may be refused.
+
+--control lets the archive catch up before the loss."""
+import datetime
+import os
+
+from archive_support import RestoredCluster
 from clients_support import read_current_totals
-from harness import Cluster, create_records, format_records, report_result, require_condition, run_isolated, wait_until
+from harness import Cluster, IS_CONTROL, START_MILLIS, create_records, format_records, report_result, require_condition, run_isolated, wait_until
 
-SITE_IDS = (2, 3, 4)
-
-
-def post_reject(cluster, site_id):
-    cluster.post_records(format_records([(site_id, 1, 0, 2000, 1_769_342_400, 10, 100)]), timeout=120)
-    require_condition(wait_until(lambda: cluster.read_rows(f"/v1/rejects?site_id={site_id}"), 120), f"the record of site_id={site_id} was not rejected")
-
-
-def list_correctable_sites(cluster, query=""):
-    return sorted(int(row["site_id"]) for row in cluster.read_rows(f"/v1/rejects{query}") if row["stream_id"] != row["rejected_stream_id"])
+DAY_MILLIS = 86_400_000
+OLD_RECORD_BODIES = {site_id: format_records([(site_id, 1, 0, 2000, START_MILLIS - 4 * DAY_MILLIS, 10, 100)]) for site_id in (2, 3)}
 
 
 def run_case(work_directory):
-    cluster = Cluster(work_directory, coordinator_count=1, worker_count=2, configuration=f'archive = "{work_directory}/archive"')
-    cluster.start_cluster()
-    cluster.post_records(format_records(create_records(0, 1)), timeout=120)
-    post_reject(cluster, 2)
-    cluster.run_tally("backup", check=True)
-    cluster.run_tally("archive", "pause", check=True)
-    for site_id in SITE_IDS[1:]:
-        post_reject(cluster, site_id)
-    refusal = cluster.run_tally("ledger", "dismiss", "--site", "3")
-    actual = {"is_refused": refusal.returncode == 1 and "a restore would lose" in refusal.stderr, "paused": list_correctable_sites(cluster),
-              "has_note": "2 of them are in batches that a restore would lose" in cluster.run_tally("ledger", "rejects").stderr}
-    if actual["is_refused"]:
-        actual["overridden"] = list_correctable_sites(cluster, "?allow_unarchived=1")
-        cluster.run_tally("ledger", "dismiss", "--site", "4", "--allow-unarchived", check=True)
-        cluster.run_tally("archive", "resume", check=True)
-        cluster.run_tally("backup", check=True)
-        actual["resumed"] = list_correctable_sites(cluster)
-        cluster.run_tally("ledger", "dismiss", "--site", "3", check=True)
-        actual["dismissed"] = list_correctable_sites(cluster)
-        actual["billed"] = read_current_totals(cluster)["billed"]
-    expected = {"is_refused": True, "paused": [2], "has_note": True, "overridden": [2, 3, 4], "resumed": [2, 3], "dismissed": [2], "billed": 1}
-    return report_result(expected, actual, actual == expected)
+    archive_directory, min_event_date = f"{work_directory}/archive", datetime.date.today() - datetime.timedelta(days=2)
+    former = Cluster(work_directory, coordinator_count=1, worker_count=2, configuration=f'archive = "{archive_directory}"\njob_options.min_event_time = "{min_event_date}"')
+    former.start_cluster()
+    former.post_records(format_records(create_records(0, 1)), timeout=120)
+    former.post_records(OLD_RECORD_BODIES[3], timeout=120)
+    former.require_outcomes(2, timeout=120)
+    former.run_tally("backup", check=True)
+    former.run_tally("archive", "pause", check=True)
+    former.post_records(OLD_RECORD_BODIES[2], timeout=120)
+    require_condition(wait_until(lambda: former.read_rows("/v1/rejects?site_id=2"), 120), "the record of site_id=2 was not rejected")
+    former.run_tally("ledger", "dismiss", "--site", "3", check=True)
+    dismissal = former.run_tally("ledger", "dismiss", "--site", "2")
+    is_refused = dismissal.returncode != 0
+    require_condition(not is_refused or "a restore would lose" in dismissal.stderr, f"the dismissal failed: {dismissal.stderr}")
+    if IS_CONTROL:
+        former.run_tally("archive", "resume", check=True)
+        former.run_tally("backup", check=True)
+    former.stop_cluster()
+
+    restored = RestoredCluster(work_directory)
+    restored.restore_archive(archive_directory, "--coordinators", "1", "--workers", "2")
+    former.run_tally("cluster", "export-records", "--output", f"{work_directory}/rescued", "--after-batch", str(restored.last_batch))
+    restored.start_cluster()
+    restored.run_tally("job", "upgrade", "--job-option", "min_event_time=2020-01-01", check=True)
+    if os.path.exists(rescued_path := f"{work_directory}/rescued/records.csv"):
+        restored.run_tally("send", rescued_path)
+    for body in OLD_RECORD_BODIES.values():
+        restored.post_records(body, timeout=120)
+    billed_count = read_current_totals(restored)["billed"]
+    expected_count = 2 if is_refused and not IS_CONTROL else 1
+    return report_result(f"billed={expected_count}", f"billed={billed_count}", billed_count == expected_count)
 
 
 run_isolated(run_case)

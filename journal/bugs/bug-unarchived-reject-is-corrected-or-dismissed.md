@@ -10,10 +10,14 @@ No sender then has a correction id, whichever route it uses. `--allow-unarchived
 
 **Not built.** The restored cluster could reject each correction whose accepted original has no stored reject. The leader would have to hold blocks until the ledger has answered for them, and could still not know a lost dismissal.
 
-**Test.** `regressions/restore_loses_dismissals_of_archive_pause.py`, in which the dismissal succeeded and the export had correction ids without the fix.
-The two scripts with a restore, adapted so that their corrections may be left out, billed 201 records for 101 and 200 bytes for 100 without the fix, and the expected totals with it. They take too long for `regressions/`.
+**Test.** `regressions/archive_pause_defers_dismissals_and_corrections.py`, in which the dismissal succeeded and the export had correction ids without the fix.
+The two scripts with a restore, adapted so that their corrections may be left out, billed 201 records for 101 and 200 bytes for 100 without the fix, and the expected totals with it. They are `posted_correction_is_billed_beside_resend.py` and `conflict_correction_is_billed_beside_resend.py` in `regressions/`.
+`restore_loses_dismissals_of_archive_pause.py` restores after the dismissals. A second reader had found its first replacement weaker, because that restored nothing.
 
 **Cost.** Rejects of a pause stay open until it ends. After a gap or `archive enable`, all rejects wait for the next backup, and a new leader may withhold ids until it has read the archive's position.
 An export reads the shards' progress twice. Three messages have a new field at feature level 5; at level 4, only the dismissal is refused.
+
+**The fix refused too much.** An independent, model-run trial could not dismiss an archived reject during a pause, because the command's filter reached the visible batch.
+It now ends at the batch of the last matching reject. The trial's script failed without that, and both regressions of dismissals now have such a reject.
 
 **Open.** A restore from an earlier copy of the archive loses archived rejects too, so their corrections can still be billed twice unless `tally send` checks them (`known-bugs/correction_is_billed_beside_resend_after_restore_of_copy.py`).

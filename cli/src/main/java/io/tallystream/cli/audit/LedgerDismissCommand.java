@@ -7,6 +7,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cluster.admin.job.JobClient;
+import io.tallystream.ledger.audit.RejectExport.AddedField;
 import io.tallystream.protocol.proto.RejectFilter;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -51,10 +52,16 @@ final class LedgerDismissCommand extends ReadCommand {
     }
     long count = 0;
     long lastBatch;
+    // The leader refuses a filter that reaches an unarchived batch, even one without a match.
+    long lastRejectedBatch = 0;
     try (LedgerConnection.RowSource source = ledger.openRows(filterOptions.formatPath())) {
       lastBatch = Math.min(filter.getLastBatch(), source.batch());
       for (Columns page = new Columns(source.schema(), 0); source.readPage(page); page.clear()) {
         count += page.getRowCount();
+        int batchField = AddedField.BATCH.getIndex(page);
+        for (int row = 0; row < page.getRowCount(); row++) {
+          lastRejectedBatch = Math.max(lastRejectedBatch, page.getLong(batchField, row));
+        }
       }
     }
     long batch = lastBatch;
@@ -65,7 +72,7 @@ final class LedgerDismissCommand extends ReadCommand {
               getTimeout().plusMillis(ledger.getConfig().spec().batchIntervalMillis()));
       batch =
           client.dismissRejects(
-              filter.toBuilder().setLastBatch(lastBatch).build(), allowsUnarchived);
+              filter.toBuilder().setLastBatch(lastRejectedBatch).build(), allowsUnarchived);
       ledger.waitUntilVisible(batch);
       client.checkCommandsKept(batch);
     }
