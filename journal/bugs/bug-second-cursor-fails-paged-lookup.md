@@ -12,3 +12,6 @@
 
 **Open** (`known-bugs/combined_fetch_fails_paged_lookup.py`): a `FETCH` in a function or in a message of several statements, and a commit of `WITH HOLD` cursors that were declared over 5 s apart.
 PostgreSQL does not tell a function which cursor it runs for. Accepting the time of any open cursor would let a plain query of the same message read a former primary. `REPEATABLE READ` avoids it.
+
+**The fix missed some names.** An independent, model-run trial got 55000 for a name with a non-ASCII letter, with over 63 bytes, or with `--` in quotes.
+Quoted names are now kept while comments are removed, and a name is folded and truncated as the server does it. The same test has such names.

@@ -3,6 +3,7 @@
 -- Fails unless the totals are complete, and no reader had seen later ones when the statement started.
 -- A transaction with one snapshot sees no renewal of the lease, so its own start counts instead.
 -- Neither does a cursor, so its creation counts. A commit reads the rest of its transaction's WITH HOLD cursors, and the latest counts.
+-- As in the server's parser, an unquoted cursor name has only its ASCII letters folded, and the cast to name truncates it.
 -- A clock that was set back to before the lease's start says nothing about its end.
 CREATE OR REPLACE FUNCTION get_visible_batch() RETURNS bigint
 LANGUAGE sql STABLE PARALLEL SAFE
@@ -16,10 +17,10 @@ RETURN (
             WHEN lease_end_time > statement_timestamp() THEN statement_timestamp()
             ELSE coalesce((
               SELECT max(creation_time)
-              FROM pg_cursors, regexp_replace(current_query(), '''[^'']*''|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/', ' ', 'g') code
-              WHERE code !~ ';\s*\S' AND CASE
-                WHEN code ~* '^\s*(fetch|move)\s[\w\s$+-]*("([^"]|"")+")?\s*;?\s*$'
-                  THEN name = coalesce(replace(substring(code FROM '"(.*)"'), '""', '"'), lower(substring(code FROM '([\w$]+)\s*;?\s*$')))
+              FROM pg_cursors, regexp_replace(current_query(), '("([^"]|"")*")|''[^'']*''|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/', '\1 ', 'g') code
+              WHERE regexp_replace(code, '"[^"]*"', '""', 'g') !~ ';\s*\S' AND CASE
+                WHEN code ~* '^\s*(fetch|move)\M'
+                  THEN name = coalesce(replace(substring(code FROM '"(.*)"'), '""', '"'), lower(substring(code FROM '([^\s;]+)\s*;?\s*$') COLLATE "C"))::name
                 WHEN code ~* '^\s*(commit|end)\M' THEN is_holdable AND creation_time >= now() AND pg_trigger_depth() = 0
                 ELSE statement = current_query()
               END), statement_timestamp())

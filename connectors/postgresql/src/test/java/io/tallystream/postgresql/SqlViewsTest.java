@@ -232,6 +232,10 @@ class SqlViewsTest {
         .executeScript(
             "DECLARE declared_page CURSOR FOR %1$s; DECLARE \"Quoted page\" CURSOR FOR %1$s; DECLARE held_page CURSOR WITH HOLD FOR %1$s"
                 .formatted(join));
+    List<String> cursorNames = List.of("Größe_Ä", "p".repeat(70), "\"a--1; /* 'b' */ \"\"c\"");
+    for (String name : cursorNames) {
+      new Session(connection).executeScript("DECLARE %s CURSOR FOR %s".formatted(name, join));
+    }
     try (PreparedStatement statement = connection.prepareStatement(join)) {
       statement.setFetchSize(1);
       ResultSet rows = statement.executeQuery();
@@ -240,6 +244,9 @@ class SqlViewsTest {
       new Session(connection).executeScript("DECLARE c CURSOR FOR " + join);
       assertThat(queryRows("FETCH ALL declared_page")).hasSize(rowCount);
       assertThat(queryRows("/* c; */ FETCH ALL FROM \"Quoted page\" -- c")).hasSize(rowCount);
+      for (String name : cursorNames) {
+        assertThat(queryRows("FETCH ALL FROM " + name)).as(name).hasSize(rowCount);
+      }
       int fetchedCount = 0;
       while (rows.next()) {
         fetchedCount++;
