@@ -35,4 +35,13 @@ The stored rejects of assigned ids are now compared too (`regressions/reversal_c
 
 An export of rejects can be sent at any later time, so no entry can be deleted safely, and their number must be limited. Above 4,096 runs, a reversal first left the corrections of dismissed rejects billable, as its own refusal advised.
 It now counts those rejects too, and its refusal says to reverse the file in parts. In `regressions/reversal_limits_closed_ids.py`, the second reversal was not refused without that.
-By reading, a dismissed reject that the ledger has deleted before the reversal is not closed, under an id that the file states. Closing whole correction streams would also reject the corrections of other records, and storing every run filled the registry, as above.
+Closing whole correction streams would also reject the corrections of other records, and storing every run filled the registry, as above.
+
+## A dismissed reject that the ledger had deleted was not closed
+
+- **Found by** an independent, model-run trial. After the reversal, an earlier export of those rejects billed 50 bytes for 0.
+- **Cause.** Under the ids that a file states, only runs with a stored reject were closed.
+- **Fix.** Runs with an accepted, unbilled id and no stored reject are closed too, if there are at most 256.
+- **Test.** `regressions/deleted_dismissed_reject_of_reversed_file_is_billed.py`, which failed without the fix.
+- **Cost.** Filtered rows look the same, so their file's reversal takes up to about 120 KB of the registry. If the deleted reject was another record's, its later correction is rejected as `file_reversed`.
+- **Open** above 256 runs (`known-bugs/deleted_rejects_in_many_runs_outlive_reversal.py`). A refusal would stop the reversal of ordinary filtered files, and a higher limit would let them fill the registry. Reversing in parts avoids it.

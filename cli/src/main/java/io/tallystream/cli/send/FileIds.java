@@ -142,7 +142,7 @@ class FileIds implements RecordReverser.Selection {
     RecordIdSet archivedIds = found.getAcceptedIds();
     RecordIdSet correctableIds =
         selectRuns(archivedIds.subtractIds(rejects.getStatedIds()), found.listUnbilledIds());
-    correctableIds.addAll(rejects.listCorrectableRuns(archivedIds));
+    correctableIds.addAll(rejects.listCorrectableRuns(archivedIds, found.listUnbilledIds()));
     RecordIdSet openIds = new RecordIdSet();
     if (!assignedIds.subtractIds(archivedIds).isEmpty()) {
       openIds.addAll(assignedIds);

@@ -24,6 +24,9 @@ final class FileRejects {
   /** The closed corrections of each run take about 480 bytes of the source registry, for good. */
   private static final int MAX_CLOSED_RUN_COUNT = 4096;
 
+  /** Lower, because most files of a job with a filter have such runs. */
+  private static final int MAX_UNMATCHED_RUN_COUNT = 256;
+
   private record BilledConflict(StreamKey stream, long sequence, IdRange correctionId) {}
 
   private final List<BilledConflict> billedConflicts = new ArrayList<>();
@@ -150,9 +153,10 @@ final class FileRejects {
   /**
    * Returns the runs of the stated ids in {@code archivedIds} whose corrections are to be closed.
    * Above the limit, those are only the runs with an open or dismissed reject, whose export can
-   * still be sent.
+   * still be sent. An id of {@code unbilledIds} without a stored reject is filtered, or its reject
+   * is deleted, so its run is included too, up to a lower limit.
    */
-  RecordIdSet listCorrectableRuns(RecordIdSet archivedIds) {
+  RecordIdSet listCorrectableRuns(RecordIdSet archivedIds, RecordIdSet unbilledIds) {
     RecordIdSet candidateIds = archivedIds.intersectIds(statedIds).subtractIds(listForeignIds());
     RecordIdSet runs = FileIds.selectRuns(candidateIds, matchingIds);
     if (runs.countIntervals() > MAX_CLOSED_RUN_COUNT) {
@@ -162,6 +166,11 @@ final class FileRejects {
       throw new MalformedDataException(
           "the file has open or dismissed rejects in %d runs of consecutive ids, and one reversal prevents the corrections of at most %d; split the file, for example by site_id, and reverse each part"
               .formatted(runs.countIntervals(), MAX_CLOSED_RUN_COUNT));
+    }
+    RecordIdSet unmatchedRuns =
+        FileIds.selectRuns(candidateIds, unbilledIds.subtractIds(matchingIds)).subtractIds(runs);
+    if (unmatchedRuns.countIntervals() <= MAX_UNMATCHED_RUN_COUNT) {
+      runs.addAll(unmatchedRuns);
     }
     return runs;
   }
