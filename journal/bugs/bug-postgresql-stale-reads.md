@@ -30,6 +30,7 @@ A former primary whose clock was set back answered for the 5 s in which the cloc
 | Also require a session that the server ends after 5 s of silence | Queries would fail at each restart of a ledger node, which the lease now bridges. |
 
 **Test.** `FailoverTest.erasesAnExpiredLeaseAfterItsSinkIsClosed`. Only the finder's script, with a real clock step, ran without the fix, and failed.
+A second reader found the unit test weaker than that script, which is now `regressions/stepped_clock_reenters_postgresql_lease.py`. A trigger copies each lease, so that it need not read the last one before its erasure.
 
 **Cost.** One more connection for each shard, with two small statements every 250 ms.
 

@@ -22,6 +22,6 @@ An export of release 0.4 has no list, so its unfilled row was billed after a ran
 
 **Fix.** Ranges only widen, so without a list, each value between 0 and the placeholder of job version 0 counts as a placeholder. So does any number in an appended field, whose first range is not stored.
 
-**Test.** `RecordReaderTest.leavesOutAnUnfilledSourceErrorWithoutAListAfterAWidenedRange`. A script on real processes billed the row without the fix, and left it open with it.
+**Test.** `RecordReaderTest.leavesOutAnUnfilledSourceErrorWithoutAListAfterAWidenedRange`. `regressions/widened_range_bills_unfilled_source_error.py` also covers `tally send`, and billed the row without the fix.
 
 **Cost.** A row that was filled in with only such values is left out until its `reason` is emptied. `tally send` takes version 0 from the job that `cluster.conf` names.
