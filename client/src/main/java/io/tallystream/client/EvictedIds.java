@@ -23,7 +23,8 @@ final class EvictedIds {
    * @param mayReuseIds whether the application may have chosen any id of {@code ranges}
    */
   record Stored(List<IdRange> ranges, boolean incomplete, boolean mayReuseIds) {
-    static final Stored NONE = new Stored(List.of(), /* incomplete= */ false, /* mayReuseIds= */ false);
+    static final Stored NONE =
+        new Stored(List.of(), /* incomplete= */ false, /* mayReuseIds= */ false);
   }
 
   private IdRangeSet queriedIds = new IdRangeSet();

@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * components of {@link SpoolState}. Bytes after it are ignored. Version 2 lacks the files' complete
  * offsets and the configured receivers. A state that ends before the cluster id has an empty one.
  * The acknowledging cluster's id and each file's retention follow; without them, nothing is
- * retained. The evicted ids with their flags (1), the least cursor version and the loss marker come last, and may be
- * absent too.
+ * retained. The evicted ids with their flags (1), the least cursor version and the loss marker come
+ * last, and may be absent too.
  */
 final class SpoolCodec {
   private static final int FORMAT_VERSION = 3;
@@ -180,8 +180,7 @@ final class SpoolCodec {
                     List.of()));
       }
       boolean hasEvictedIds = input.getRemaining() > 0;
-      EvictedIds.Stored evictedIds =
-          hasEvictedIds ? readEvictedIds(input) : EvictedIds.Stored.NONE;
+      EvictedIds.Stored evictedIds = hasEvictedIds ? readEvictedIds(input) : EvictedIds.Stored.NONE;
       long minCursorVersion = hasEvictedIds ? input.readVarLong() : 0;
       if (input.getRemaining() > 0) {
         files.replaceAll(file -> file.withRefusedIds(readRanges(input)));

@@ -118,7 +118,8 @@ final class FileSummaries {
 
   /**
    * Returns whether the records with a complete id include a quarter of the sampled rows of another
-   * file, once they lose the id fields that the rows of that file lack, and at least {@code minMatchCount}.
+   * file, once they lose the id fields that the rows of that file lack, and at least {@code
+   * minMatchCount}.
    */
   boolean hasRowsWithAddedIds(int minMatchCount) throws IOException {
     int idFieldCount = RecordReader.ID_FIELDS.size();

@@ -334,7 +334,11 @@ public final class SendCommand implements Callable<Integer> {
     ReplacementNames names = new ReplacementNames(registry);
     if (!assignIds && !HoldPlan.isSiteCredential(options.credential())) {
       checkAddedIdsAtOnce(
-          path, new SourceRegistryClient(config, httpClient, Duration.ZERO), fileRows, spool, acceptedIds);
+          path,
+          new SourceRegistryClient(config, httpClient, Duration.ZERO),
+          fileRows,
+          spool,
+          acceptedIds);
     }
     if (replace) {
       checkReplaceable(spool, fileRows);
@@ -405,14 +409,17 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   /** A file with ids needs no leader, so it is compared with the registry only if one answers. */
-  private static void checkAddedIdsAtOnce(Path path, SourceStore registry, FileRows fileRows, ChunkSpool spool, AcceptedIds acceptedIds)
+  private static void checkAddedIdsAtOnce(
+      Path path, SourceStore registry, FileRows fileRows, ChunkSpool spool, AcceptedIds acceptedIds)
       throws IOException {
-    // Equal rows can be separate usage, so a single one counts only if it is a quarter of this file.
+    // Equal rows can be separate usage, so a single one counts only if it is a quarter of this
+    // file.
     int minMatchCount = spool.getRecordCount() > 4 ? 2 : 1;
     boolean hasRegisteredRows;
     try {
       hasRegisteredRows =
-          new FileSummaries(registry, fileRows, RecordReader.NO_ID).hasRowsWithAddedIds(minMatchCount);
+          new FileSummaries(registry, fileRows, RecordReader.NO_ID)
+              .hasRowsWithAddedIds(minMatchCount);
     } catch (ClusterException unanswered) {
       return;
     }

@@ -101,7 +101,8 @@ public final class ConfirmationController {
             // The index gets the ids of an allocation before the metadata gets its plan.
             query.awaitedBatch =
                 metadata.getPlannedBatch() + (metadata.isPreparingAllocation() ? 1 : 0);
-            if (results.get(index).stream().noneMatch(range -> awaitsEarlierInput(query.request, range))
+            if (results.get(index).stream()
+                    .noneMatch(range -> awaitsEarlierInput(query.request, range))
                 || nowMillis - query.arrivalMillis > planningDelayMillis) {
               query.missingRanges = results.get(index);
             }
