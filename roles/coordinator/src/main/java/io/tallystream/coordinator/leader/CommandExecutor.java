@@ -98,6 +98,10 @@ final class CommandExecutor {
     } else if (command instanceof CopyBlocks copy) {
       requestBlockCopy(copy);
     } else if (command instanceof CopyRetainedBlocks copy) {
+      // The releases of the same poll can use up the reported capacity, in every round of a drain.
+      boolean evictsOlderBlocks =
+          copy.source().isDraining()
+              || !copy.target().getReport().getStorage().getHasRetentionCapacity();
       context
           .outbox
           .getStorageCommands(copy.target().name)
@@ -105,8 +109,7 @@ final class CommandExecutor {
               BlockCopyCommand.newBuilder()
                   .setBlocks(copy.blocks())
                   .setSource(copy.source().name)
-                  .setEvictsOlderBlocks(
-                      !copy.target().getReport().getStorage().getHasRetentionCapacity()));
+                  .setEvictsOlderBlocks(evictsOlderBlocks));
     } else if (command instanceof CopyCheckpoint copy) {
       requestCheckpointCopy(copy);
     } else if (command instanceof FinishRepairRound round) {
