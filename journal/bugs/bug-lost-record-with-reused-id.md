@@ -27,7 +27,7 @@ An independent, model-run trial of the fix found them.
 | In such a cluster, `awaitPublication` threw after a restart for evicted records whose ids the client had assigned. | The same, and the state did not say who chose the evicted ids. | The state has a flag for that. | `SpoolTest.confirmsEvictedFramesWithAssignedIdsAfterALoss` |
 | With two workers dead, `awaitPublication` did not return for published records with chosen ids. | The probe waits for all earlier input. | At feature level 4, where it has no marker, it does not wait. | `regressions/chosen_ids_are_confirmed_with_dead_workers_at_level_4.py` |
 
-The trial's scripts failed without these fixes. The marker that a spool learns can only be too old, which costs one needless resend. That happens if the worker has had no poll since its start, or if the loss comes later but before the spool has chosen ids.
+The two cases of `SpoolTest` and the trial's scripts failed without these fixes. The marker that a spool learns can only be too old, which costs one needless resend. That happens if the worker has had no poll since its start, or if the loss comes later but before the spool has chosen ids.
 
 **Open at level 5** (`known-bugs/chosen_ids_wait_for_dead_workers.py`). The leader cannot tell a published record from one that reuses its id and is held only by the dead workers, so the wait is needed after any restart or failover.
 A client that has had only one connection could wait for just that worker's blocks. That needs a second kind of probe and the planning progress of each segment, and was not tried.

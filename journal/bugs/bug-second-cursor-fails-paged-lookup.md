@@ -14,4 +14,4 @@
 PostgreSQL does not tell a function which cursor it runs for. Accepting the time of any open cursor would let a plain query of the same message read a former primary. `REPEATABLE READ` avoids it.
 
 **The fix missed some names.** An independent, model-run trial got 55000 for a name with a non-ASCII letter, with over 63 bytes, or with `--` in quotes.
-Quoted names are now kept while comments are removed, and a name is folded and truncated as the server does it. The same test has such names.
+Quoted names are now kept while comments are removed, and a name is folded and truncated as the server does it. The same test has such names, and failed with 55000 without this.
