@@ -150,7 +150,7 @@ final class InvoiceRegistrar {
         period.toString(),
         afterBatch,
         lastBatch,
-        listPassedPeriods(history, period, afterBatch),
+        listPassedPeriods(history, period, afterBatch != 0 || status.mayLackInvoices()),
         overrides.ignoresEarlierInvoices,
         overrides.ignoresEarlierInvoices && !status.closedThrough().isEmpty()
             ? status.closedThrough()
@@ -158,11 +158,12 @@ final class InvoiceRegistrar {
   }
 
   /** Returns the periods with rows before {@code period} that no earlier invoice has or lists. */
-  private List<String> listPassedPeriods(InvoiceHistory history, LocalDate period, long afterBatch)
+  private List<String> listPassedPeriods(
+      InvoiceHistory history, LocalDate period, boolean mayLackInvoices)
       throws IOException, InterruptedException {
     Optional<LocalDate> latestPeriod = history.findLatestPeriod().map(LocalDate::parse);
     boolean followsUnloggedInvoices =
-        latestPeriod.isEmpty() && afterBatch != 0 && !overrides.ignoresEarlierInvoices;
+        latestPeriod.isEmpty() && mayLackInvoices && !overrides.ignoresEarlierInvoices;
     List<String> periods =
         !overrides.ignoresEarlierInvoices && latestPeriod.map(period::isAfter).orElse(true)
             ? listPeriodsBetween(latestPeriod, period)
@@ -175,7 +176,7 @@ final class InvoiceRegistrar {
         && unknownPeriods.isEmpty()
         && !overrides.uninvoicedPeriods.isEmpty()) {
       throw new MalformedDataException(
-          "--uninvoiced-periods applies only to the first logged invoice with a position other than 0, or to one that passes periods which were closed before a forced invoice, and excludes --ignore-earlier-invoices (nothing was exported)");
+          "--uninvoiced-periods applies only to the first logged invoice of an upgraded cluster or with a position other than 0, or to one that passes periods which were closed before a forced invoice, and excludes --ignore-earlier-invoices (nothing was exported)");
     }
     List<String> uninvoicedPeriods = selectUninvoicedPeriods(unknownPeriods);
     return periods.stream()
@@ -191,7 +192,7 @@ final class InvoiceRegistrar {
     }
     if (statedPeriods.isEmpty() && !earlierPeriods.isEmpty()) {
       throw new MalformedDataException(
-          "the log may lack earlier invoices, so it is unknown whether the closed periods from %s are invoiced. Give those that are on no invoice with --uninvoiced-periods, or --uninvoiced-periods=none (nothing was exported; see docs/invoicing.md)"
+          "the log may lack earlier invoices, so it is unknown whether the closed periods from %s are invoiced. Give those that are on no invoice with --uninvoiced-periods, or --uninvoiced-periods=none. If any is invoiced, give the position that its latest export printed, which the log cannot check (nothing was exported; see docs/invoicing.md)"
               .formatted(String.join(", ", earlierPeriods)));
     }
     if (!earlierPeriods.containsAll(statedPeriods)) {

@@ -79,6 +79,7 @@ public final class InvoiceRoutes {
    * @param closedThrough that option of the latest job version, or empty
    * @param jobBatch the first batch of that version, or 0 for the initial version
    * @param logsInvoices false below feature level 5, where the log stays empty
+   * @param mayLackInvoices whether the cluster had batches before it reached that level
    */
   public record Status(
       List<Invoice> invoices,
@@ -86,7 +87,8 @@ public final class InvoiceRoutes {
       boolean archivePaused,
       String closedThrough,
       long jobBatch,
-      boolean logsInvoices) {}
+      boolean logsInvoices,
+      boolean mayLackInvoices) {}
 
   private final Coordinator coordinator;
   private final EventLoop loop;
@@ -222,7 +224,8 @@ public final class InvoiceRoutes {
         (isInitial ? initialOptions : JobVersions.getParameters(version).values())
             .getOrDefault(KeyBound.CLOSED_THROUGH, ""),
         isInitial ? 0 : jobs.getFirstBatch(),
-        logsInvoices());
+        logsInvoices(),
+        coordinator.getMetadata().getMembership().getHasBatchesBelowLevel5());
   }
 
   private static Invoice parseInvoice(ByteString json) {
