@@ -36,7 +36,7 @@ An independent, model-run trial of the fix found seven problems. Its scripts fai
 | A new cluster that was lost before its first batch was restored at level 4. | A rising level makes a backup due, and the first `cluster start` waits for one. | `new_cluster_is_restored_at_level_4.py` |
 | At level 4, a replaced coordinator's process excluded its successor, since the missing origin looked like a start. | Without an origin, only a probe of the restart gate shows a start. | `PeerProcessTrackerTest` |
 | At level 4, `records export` refused a job with a computed key named like an id field. | It writes the file of 0.4.0, whose batches lookups replay. A job that also reads the record id is still refused, because a lookup would take the key for the id. | `level_4_refuses_records_export.py` |
-| A paused `send` of a file that was replaced at level 4 was billed after the finalization, and said that it was not. | `finalize-upgrade` closes the ids of all replaced files. | `file_replaced_before_finalization_is_billed.py` |
+| A paused `send` of a file that was replaced at level 4 was billed after the finalization, and said that it was not. | `finalize-upgrade` closes the ids of all replaced files. The message names the rows that may be billed. | `file_replaced_before_finalization_is_billed.py` |
 | A former ledger node removed the one of a cluster that was restored at level 4 and then finalized. | The finalization's membership takes the timeline as its generation. | `finalized_restore_loses_ledger_node.py` |
 | The first logged invoice advised exporting a period that was invoiced at level 4. | The finalization logs whether batches preceded it. The export then asks for `--uninvoiced-periods` at position 0 too. | `invoice_before_finalization_is_forgotten.py` |
 | The former store of a move at level 4 is never marked. | **Open.** The snapshot of level 4 has no field for the former URL, so the finalization cannot find that store. No fix was tried; it needs a command that takes the URL. | `known-bugs/move_before_finalization_is_never_marked.py` |

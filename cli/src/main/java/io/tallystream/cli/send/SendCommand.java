@@ -461,7 +461,7 @@ public final class SendCommand implements Callable<Integer> {
   private static void checkNotReplaced(@Nullable String sentName, Optional<String> successor) {
     if (successor.isPresent()) {
       throw new ClusterException(
-          "--source-name=%s was replaced by '%s' during this send, so its rows are reversed or rejected; repeat 'tally send --replace' with the file that should be billed"
+          "--source-name=%s was replaced by '%s' during this send. Its rows are reversed or rejected, but those that arrived after the replacement and before finalize-upgrade had finished may be billed; repeat 'tally send --replace' with the file that should be billed"
               .formatted(sentName, successor.get()));
     }
   }
