@@ -22,6 +22,14 @@ def start_cluster(work_directory, configuration='job = "period-totals"\n', has_a
     return cluster
 
 
+def start_level_4_cluster(cluster):
+    """Starts a new cluster without finalizing it. With --control, it starts at feature level 5."""
+    cluster.start_nodes("coordinator-0")
+    if not harness.IS_CONTROL:
+        os.remove(f"{cluster.directory}/run/first-start")
+    cluster.start_cluster()
+
+
 def create_file(work_directory, file_name, amounts, event_time=JANUARY_TIME):
     """Writes a usage file without ids, with one row of subscriber 1 for each uplink_bytes value in amounts."""
     path = f"{work_directory}/{file_name}"

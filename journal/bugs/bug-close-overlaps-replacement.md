@@ -4,6 +4,6 @@
 - **Symptom.** January was closed while the replacement ran its checks. February's row was reversed, January's was refused, and the new file was never sent.
 - **Cause.** The checks used the job version of the command's start, and the registry update had no condition on it. The leader tested a close for unfinished replacements only at its submission.
 - **Fix.** The update that starts a replacement has the condition `expected_job_version`; if it fails, the command repeats its checks. The metadata state machine refuses a close while a replacement is unfinished, so the log's order decides.
-- **What remains.** Feature level 4 has neither the condition nor unfinished replacements. The command there compares the version just before its first reversal, so a close during the reversals still has this effect.
+- **What remains.** Feature level 4 has neither the condition nor unfinished replacements. The command there compares the version just before its first reversal, so a close during the reversals still has this effect. In `known-bugs/close_interrupts_replacement_at_level_4.py`, February's total becomes 0, and a repetition is refused. A close that follows the last reversal of its period only makes that period's new rows rejects.
 - **Tests.** `MetadataTest.refusesCloseThatFollowsTheStartOfAReplacement` and `refusesReplacementThatWasCheckedBeforeAClose`. Without the fix, both commands were applied.
 - **Cost.** One field at level 5. Any job upgrade during the checks repeats them.

@@ -15,7 +15,9 @@
 - **Not chosen.** Resending at each start and failover, as `send` does: a start after some days would turn billed records into `unverified_duplicate` rejects.
 - **Tests.** `SpoolTest.resendsFramesWithChosenIdsOnceAfterEachLossOfTheCluster` and two more cases, and `regressions/spool_confirms_lost_record_with_reused_id.py`, which failed without the fix.
 - **Cost.** Such a confirmation takes about one more batch, and waits, with its worker's other queries, while a worker that may hold input is unreachable. After a loss, the resends add duplicates or repeat conflicts. A worker of release 0.4 counts each probe in `site_missing_records_total`.
-- **Limits.** That bit is arbitrary in the entries of a client of release 0.4. `remove-worker --accept-loss` does not change the marker.
+- **Limits.** That bit is arbitrary in the entries of a client of release 0.4.
+- **Not reproduced.** `remove-worker --accept-loss` was suspected of leaving the marker unchanged. It counts as a lost disk, so the leader logs a possible loss once the lost workers span two domains.
+  The spool resent all 100 records in one run each of concurrent removals, consecutive removals, and one removal beside an emptied disk. `single_copy` was not run.
 
 ## That fix caused three bugs
 
