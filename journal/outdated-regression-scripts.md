@@ -89,7 +89,7 @@ An independent, model-run test found that seven adapted copies lack their trigge
 | `fork_reuses_abandoned_version.py` | No version number is used twice. | `JobLoaderTest.distinguishesVersionsWithEqualNumbers` |
 | `follow_cursor_passes_last_batch.py` | It does not resume from `--cursor`. | `regressions/follow_cursor_passes_buffered_rows.py` requires every row after a run into a pipe, and `AuditIT.followMovesItsCursorOnlyPastWholeLinesInAFile` that such a run writes no cursor. |
 | `kafka_stale_history_rewinds_to_zero.py` | A rewind gives rejects, which it does not count. | `OffsetCommitterTest.rewindsOnlyOnAHistoryRequestedAfterTheAssignmentAndNotBelowTheOperatorsOffset` checks the rewinds themselves. |
-| `window_records_late_after_restore.py` | The export may have no unpublished record. | `ForkResolutionTest` covered only the watermark. **New:** `regressions/export_is_billed_in_window_after_restore.py` requires that the export bills 100 records. Without the original's 10 s of uptime it fails, which is [an open bug](bugs/bug-restore-after-short-uptime.md). |
+| `window_records_late_after_restore.py` | The export may have no unpublished record. | `ForkResolutionTest` covered only the watermark. **New:** `regressions/export_is_billed_in_window_after_restore.py` requires that the export bills 100 records. Without the original's 10 s of uptime it failed, which showed [another bug](bugs/bug-restore-after-short-uptime.md). |
 
 ## A script that a later limit outdated
 

@@ -304,6 +304,41 @@ class ForkResolutionTest {
   }
 
   @SeededTest
+  void reportsLossOfWorkersCopiedWithTheLogAfterShortUptime(long seed) {
+    restoreCopiesAfterShortUptime(seed);
+    waitForFork();
+    waitForResolution();
+    assertEventTimeHeldUntilDismissal();
+  }
+
+  @SeededTest
+  void reportsLossOfCopiedWorkersAfterPowerLossDuringTheResolution(long seed) {
+    restoreCopiesAfterShortUptime(seed);
+    waitForFork();
+    waitForResolution();
+    simulator.runFor(simulator.getRandom().nextInt(2_000));
+    faults.cutPower(cluster.listNodes()).endFault();
+    assertEventTimeHeldUntilDismissal();
+  }
+
+  @SeededTest
+  void reportsNoLossForCopiedCoordinatorsOrALaterCopyOfAllNodes(long seed) {
+    startClusterWithCopyDetection(seed);
+    var backup = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
+    produceRecords();
+    restoreFileCopies(backup, 2);
+    resolveFork();
+    produceRecords();
+    assertNoPossibleLoss();
+
+    ActiveFault outage = faults.killNodes(cluster.listNodes());
+    cluster.listNodes().forEach(node -> node.getHost().getDisk().setChangeTimeNanos(3));
+    outage.endFault();
+    produceRecords();
+    assertNoPossibleLoss();
+  }
+
+  @SeededTest
   void stopsTheFormerQuorumWhateverItsTerm(long seed) {
     startUnderLoad(seed);
     var formerQuorum = ForkTest.copyDisks(cluster.listNodes(Role.COORDINATOR));
@@ -457,6 +492,77 @@ class ForkResolutionTest {
 
   private Metadata getLeaderMetadata() {
     return cluster.findLeader().orElseThrow().node().callCoordinator(Coordinator::getMetadata);
+  }
+
+  private void startClusterWithCopyDetection(long seed) {
+    startCluster(seed, 3_600_000);
+    ActiveFault outage = faults.killNodes(cluster.listNodes());
+    cluster.listNodes().forEach(node -> node.getHost().getDisk().setChangeTimeNanos(1));
+    outage.endFault();
+    produceRecords();
+  }
+
+  /** The coordinators fail before they log a directory version above those of the backup. */
+  private void restoreCopiesAfterShortUptime(long seed) {
+    startClusterWithCopyDetection(seed);
+    long backupBatch = getLeaderMetadata().getPlannedBatch();
+    ActiveFault outage = faults.killNodes(cluster.listNodes());
+    var backup =
+        ForkTest.copyDisks(
+            cluster.listNodes().stream().filter(node -> !node.hasRole(Role.LEDGER)).toList());
+    outage.endFault();
+    workload.setProducing(true);
+    simulator.runUntil(
+        "a batch after the backup",
+        30_000,
+        () ->
+            cluster.findLeader().isPresent() && getLeaderMetadata().getIntentBatch() > backupBatch);
+    simulator.runFor(50);
+    ActiveFault coordinatorOutage = faults.killNodes(cluster.listNodes(Role.COORDINATOR));
+    simulator.runFor(1_000);
+    workload.setProducing(false);
+    coordinatorOutage.endFault();
+    restoreFileCopies(backup, 2);
+  }
+
+  private void restoreFileCopies(
+      Map<SimulatedNode, SimulatedDisk.Image> images, long changeTimeNanos) {
+    ActiveFault outage = faults.killNodes(List.copyOf(images.keySet()));
+    images.forEach(
+        (node, image) -> {
+          node.getHost().getDisk().restoreImage(image);
+          node.getHost().getDisk().setChangeTimeNanos(changeTimeNanos);
+        });
+    outage.endFault();
+  }
+
+  /** After the dismissal, a restart of all nodes must report no further loss. */
+  private void assertEventTimeHeldUntilDismissal() {
+    simulator.runFor(20_000);
+    assertThat(listLossAlarms()).singleElement().asString().startsWith("Possible loss 1");
+    long watermarkMillis = getLeaderMetadata().getLastHeader().getWatermarkMillis();
+    produceRecords();
+    assertThat(getLeaderMetadata().getLastHeader().getWatermarkMillis()).isEqualTo(watermarkMillis);
+
+    SimulatedNode leader = cluster.findLeader().orElseThrow().node();
+    leader.runOnCoordinator(role -> role.getMembers().dismissLoss(1, result -> {}));
+    produceRecords();
+    assertThat(getLeaderMetadata().getLastHeader().getWatermarkMillis())
+        .isGreaterThan(watermarkMillis);
+    faults.killNodes(cluster.listNodes()).endFault();
+    simulator.runFor(20_000);
+    assertThat(listLossAlarms()).isEmpty();
+  }
+
+  private List<String> listLossAlarms() {
+    return cluster.findLeader().orElseThrow().status().alarms().stream()
+        .filter(alarm -> alarm.startsWith("Possible loss"))
+        .toList();
+  }
+
+  private void assertNoPossibleLoss() {
+    assertThat(cluster.findLeader().orElseThrow().status())
+        .matches(status -> status.fullyReplicated() && status.alarms().isEmpty());
   }
 
   private void startUnderLoad(long seed) {

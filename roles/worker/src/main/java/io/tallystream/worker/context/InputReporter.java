@@ -1,6 +1,7 @@
 package io.tallystream.worker.context;
 
 import io.tallystream.protocol.membership.CopyDetector;
+import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.protocol.proto.WorkerPoll;
 import io.tallystream.protocol.proto.WorkerReport;
 import java.util.function.Consumer;
@@ -41,6 +42,18 @@ public final class InputReporter {
   public void recordDamagedBlock() {
     recordLostBlock();
     timeline.resetDirectoryVersion();
+  }
+
+  /**
+   * Counts a copied directory as rolled back if {@code leaderMark} follows a later fork resolution.
+   * The leader trusts a copy whose log was copied too, but a fork shows that the cluster ran after
+   * the copy. Call this before the mark is stored, so that a crash cannot keep the old version.
+   */
+  public void resetVersionOfOutdatedCopy(TimelineMark leaderMark) {
+    if (copies.isCopied()
+        && leaderMark.getHistoryNumber() > timeline.getMark().getHistoryNumber()) {
+      timeline.resetDirectoryVersion();
+    }
   }
 
   /** Returns whether the senders are still resending what a restore has lost. */

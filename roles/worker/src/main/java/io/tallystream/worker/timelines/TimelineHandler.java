@@ -24,6 +24,7 @@ public final class TimelineHandler {
 
   /** Returns true if the poll resolves a fork, so that all state in memory must be discarded. */
   public boolean handlePoll(WorkerPoll poll) {
+    worker.inputReporter().resetVersionOfOutdatedCopy(poll.getTimeline().getMark());
     if (worker.timeline().applyUpdate(poll.getTimeline())) {
       return true;
     }

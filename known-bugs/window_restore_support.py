@@ -1,1 +1,0 @@
-../regressions/window_restore_support.py
