@@ -23,5 +23,6 @@ Reading suggested that a worker and a ledger node suffice to publish, while a le
 failed in all four seeds, with two plans for one batch, a lower visible batch, or two primaries in one epoch.
 
 Such a leader now also waits if a worker and a ledger node of different domains are silent, which costs availability with those two down after a restart of most coordinators.
-Billing and reads wait, but [input continues](bug-input-waits-for-worker-and-standby.md).
+Input stops too, which release 0.4 accepted: an independent, model-run trial saw `history_unverified` after a power loss with one worker and one standby ledger node down.
+The test shows that billing and reads must wait. It does not show that for input, which workers without a leader accept with the same nodes down, by reading. [That stop is open](bug-input-waits-for-worker-and-standby.md).
 If they share a domain, that is the loss of one domain, so it continues unless the coordinators' [directories are copies](bug-restored-directories-pass-for-restart.md).

@@ -449,32 +449,6 @@ class ForkTest extends ScenarioTestBase {
   }
 
   @SeededTest
-  void acceptsInputAfterPowerLossWithoutAWorkerAndALedgerNode(long seed) {
-    shape.setShardCount(2).setWorkerCount(4);
-    startCluster(seed);
-    run.waitUntil("full replication", cluster::isFullyReplicated);
-    ActiveFault outage =
-        faults.cutPower(
-            cluster.listNodes().stream()
-                .filter(node -> !listSilentNodes().contains(node))
-                .toList());
-    ActiveFault absence = faults.killNodes(listSilentNodes());
-    simulator.runFor(1_000);
-    outage.endFault();
-
-    assertThat(waitForAlarm("Started nodes refuse")).contains("worker-0, ledger-1");
-    int acknowledgedCount = getAcknowledgedCount();
-    simulator.runUntil(
-        "an acknowledgement", 60_000, () -> getAcknowledgedCount() > acknowledgedCount);
-    absence.endFault();
-    run.finishRun();
-  }
-
-  private List<SimulatedNode> listSilentNodes() {
-    return List.of(getWorker(0), cluster.listNodes(Role.LEDGER).get(1));
-  }
-
-  @SeededTest
   void refusesResumeBesideEmptiedCoordinator(long seed) {
     startCluster(seed);
     List<SimulatedNode> coordinators = cluster.listNodes(Role.COORDINATOR);

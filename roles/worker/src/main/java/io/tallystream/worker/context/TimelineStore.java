@@ -208,7 +208,7 @@ public final class TimelineStore {
     hasCurrentDirectory = true;
   }
 
-  /** Returns when this worker started, or a poll last ruled out a leaderless verification. */
+  /** Returns when a leader last polled this worker, or when it started. */
   public long getLastPollMillis() {
     return lastPollMillis;
   }
@@ -229,9 +229,7 @@ public final class TimelineStore {
 
   /** Receives the update of a poll, and returns whether it shows that a fork was resolved. */
   public boolean applyUpdate(TimelineUpdate update) {
-    if (!update.getAllowsLeaderlessVerification()) {
-      lastPollMillis = environment.getEventLoop().getMonotonicMillis();
-    }
+    lastPollMillis = environment.getEventLoop().getMonotonicMillis();
     outdated |= update.getLineageMissing();
     TimelineMark previous = getMark();
     TimelineMark next = update.getMark();

@@ -292,7 +292,6 @@ public final class ForkDetector {
             .setForked(isForked())
             .setVerified(isVerified() && !lineageMissing)
             .setLineageMissing(lineageMissing)
-            .setAllowsLeaderlessVerification(verifier.allowsLeaderlessVerification())
             .setLastReversalBatch(context.metadata.getReversedIds().getLastReversalBatch())
             .setReleasedBatch(context.metadata.getPlans().getLatestReleasedCheckpointBatch());
     WorkerReport report = reportsByWorker.get(worker.name);

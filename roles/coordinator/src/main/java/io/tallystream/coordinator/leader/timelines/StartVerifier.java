@@ -92,21 +92,6 @@ final class StartVerifier {
     return logCurrent;
   }
 
-  /**
-   * Returns whether only {@link #mayHideOtherSide} keeps the log from being current. That must stop
-   * billing and reads, but not input, which the resolution of a fork keeps. The workers take over
-   * the log's mark, so only their inventories still show that they were not restored.
-   */
-  boolean allowsLeaderlessVerification() {
-    return context.metadata.getFormatVersion() >= FeatureLevel.LEVEL_5
-        && !isLogCurrent()
-        && !lacksRestoredLog()
-        && context.getMajorityOrigin() == RaftLogOrigin.RAFT_LOG_ORIGIN_RECOVERED
-        && hasAgreeingDomains()
-        && hasReleasedCheckpoints()
-        && hasInheritedBlocks();
-  }
-
   /** Returns whether both the workers and the ledger have been compared. */
   boolean isVerified() {
     return (hasVerifiedWorker && isLogCurrent()) || state.publication.hasFencedAll();
@@ -204,9 +189,8 @@ final class StartVerifier {
     context.alarms.raiseAlarm(
         HISTORY_UNVERIFIED,
         "",
-        "Started nodes refuse %s until the metadata log has been compared with %s."
+        "Started nodes refuse input and reads until the metadata log has been compared with %s."
             .formatted(
-                allowsLeaderlessVerification() ? "reads" : "input and reads",
                 awaitedNames
                     .distinct()
                     .limit(MAX_LISTED_NODE_COUNT)
