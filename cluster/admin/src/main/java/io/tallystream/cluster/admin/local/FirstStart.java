@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.function.Predicate;
@@ -31,8 +32,18 @@ record FirstStart(ClusterConfig config, Path runDirectory) {
    */
   boolean isPending() {
     File marker = getMarkerFile().toFile();
-    return marker.exists()
-        && !hasEntry(entry -> entry.toFile().lastModified() < marker.lastModified());
+    return marker.exists() && !hasEntry(entry -> isModifiedBefore(entry, marker.lastModified()));
+  }
+
+  /** A running node can rename or delete {@code entry} after it was listed. */
+  private static boolean isModifiedBefore(Path entry, long timeMillis) {
+    try {
+      return Files.getLastModifiedTime(entry).toMillis() < timeMillis;
+    } catch (NoSuchFileException deleted) {
+      return false;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   void markFinished() {

@@ -35,6 +35,9 @@ class FirstStartTest {
         Files.createFile(
             Files.createDirectories(config.getDataDirectory("worker-0")).resolve("identity"));
     assertThat(start.isPending()).isTrue();
+    // Like a file that a node renames after the listing, this entry has no modification time.
+    Files.createSymbolicLink(file.resolveSibling("renamed"), directory.resolve("absent"));
+    assertThat(start.isPending()).isTrue();
 
     Files.setLastModifiedTime(file, FileTime.fromMillis(1_000));
 
