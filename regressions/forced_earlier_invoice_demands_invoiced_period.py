@@ -14,11 +14,12 @@ def run_case(work_directory):
     cluster = start_cluster(work_directory, has_archive=False)
     for index in range(5):
         post_usage(cluster, index, 10 ** index, f"2026-0{index + 1}-10T09:00:00Z")
-    amounts, positions = [], ["0"]
+    amounts, positions, question_options = [], ["0"], []
 
     def export_rows(*options):
         result = cluster.run_tally("ledger", "export", *options)
         if "whether the closed periods from 2026-03-01 are invoiced" in result.stderr:
+            question_options.append(options)
             result = cluster.run_tally("ledger", "export", *options, "--uninvoiced-periods=none")
         require_condition(result.returncode == 0, f"the export with options={options} failed")
         amounts.append(sum(int(row["uplink_bytes"]) for row in csv.DictReader(io.StringIO(result.stdout))))
@@ -41,7 +42,9 @@ def run_case(work_directory):
     for named_period in invoice_period("2026-04-01"):
         invoice_period(named_period)
     invoice_period("2026-05-01")
-    return report_result("invoiced uplink_bytes=11111", f"invoiced uplink_bytes={sum(amounts)}", sum(amounts) == 11111)
+    actual = {"invoiced_uplink_bytes": sum(amounts), "april_export_asks": any("2026-04-01" in options for options in question_options)}
+    expected = {"invoiced_uplink_bytes": 11111, "april_export_asks": not IS_CONTROL}
+    return report_result(expected, actual, actual == expected)
 
 
 run_isolated(run_case)

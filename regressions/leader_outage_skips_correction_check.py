@@ -1,12 +1,15 @@
 """A Kafka message is rejected, and its site's resend is billed. `send` must then refuse the message's correction, because the id in its reason has arrived.
 If no leader answers while `send` reads the file, it must fail instead of omitting that check.
 
-The only coordinator is killed for the first of two sends. --control leaves it running."""
+The only coordinator is killed for the first of three sends, and returns during the second. --control leaves it running."""
 import json
+import time
 
 from connectors_support import KafkaCluster, format_message, run_parallel, run_source
-from credits_support import sum_totals
+from credits_support import finish_tally, start_tally, sum_totals
 from harness import Cluster, IS_CONTROL, log_step, report_result, require_condition, resolve_kafka_class_path, run_isolated, write_file
+
+OUTAGE_SECONDS = 20
 
 
 def run_case(work_directory):
@@ -26,13 +29,17 @@ def run_case(work_directory):
     write_file(path, json.dumps(rejects[0] | {name: record[name] for name in ("subscriber_id", "event_time", "uplink_bytes", "downlink_bytes")}) + "\n")
     if not IS_CONTROL:
         cluster.kill_nodes("coordinator-0")
-    cluster.run_tally("send", path, "--timeout=10s", "--publication-timeout=1s")
+    outage_code = cluster.run_tally("send", path, "--timeout=10s", "--publication-timeout=1s").returncode
+    sender = start_tally(cluster, "send", path, "--publication-timeout=90s")
     if not IS_CONTROL:
+        time.sleep(OUTAGE_SECONDS)
         cluster.start_nodes("coordinator-0")
+    recovery_code = finish_tally(sender)
     exit_code = cluster.run_tally("send", path).returncode
     cluster.wait_for_outcomes(3, timeout=10)
-    actual = (exit_code, sum_totals(cluster))
-    return report_result("(exit_code, uplink_bytes)=(3, 5000)", actual, actual == (3, 5000))
+    actual = {"fails_in_outage": outage_code != 0, "fails_across_recovery": recovery_code != 0, "exit_code": exit_code, "uplink_bytes": sum_totals(cluster)}
+    expected = {"fails_in_outage": True, "fails_across_recovery": True, "exit_code": 3, "uplink_bytes": 5000}
+    return report_result(expected, actual, actual == expected)
 
 
 resolve_kafka_class_path()

@@ -11,3 +11,5 @@
 **Tests.** `FrameEncoderTest.marksARecordWithEscapedOrSingleQuotesAsAPossibleCopy` and `CorrectionCheckTest.findsAnIdWithEscapedOrSingleQuotes` failed without the fix.
 
 **Cost.** An undecodable message with the word `sequence` needs `--bill-anyway`. A reject that is already stored keeps its reason, but `send` now finds its ids.
+
+**A bug that this fix caused.** An independent, model-run trial found at e51fb7c7 that `"cdr-sequence": 7` before `"sequence": 0` hid the id, so the correction was billed beside the resend: `RejectedMessageIds` took the first match of the looser pattern. It now prefers the exactly quoted name, and checks every combination of up to 8 values for each field. Without quotes, a similar name can therefore cause a refusal. `CorrectionCheckTest.findsAnIdAfterASimilarFieldName` failed without the correction.

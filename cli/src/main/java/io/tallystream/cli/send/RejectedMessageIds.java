@@ -5,6 +5,7 @@ import io.tallystream.protocol.site.IdRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Finds record ids in the reason of a Kafka message's reject, which is truncated, invalid JSON. */
 final class RejectedMessageIds {
@@ -14,15 +15,24 @@ final class RejectedMessageIds {
   /** A producer may have serialized a record twice, or with single quotes or none. */
   private static final String QUOTES = "[\\\\\"']*+(?:u0022)?";
 
-  /** Each requires a character after the number, which the truncation may have shortened. */
-  private static final List<Pattern> ID_MEMBERS =
+  private static final String QUOTE = "(?:[\"']|u0022)";
+
+  /** Requires a character after the number, which the truncation may have shortened. */
+  private static final String ID_VALUE = "\\s*[:=]\\s*" + QUOTES + "(\\d{1,19})\\D";
+
+  /** Bounds the combinations of one object's values. */
+  private static final int MAX_VALUES_PER_FIELD = 8;
+
+  /** For each id field, its exactly quoted name, and then any name that may be that field. */
+  private static final List<List<Pattern>> ID_MEMBERS =
       RecordReader.ID_FIELDS.stream()
           .map(
               field ->
-                  Pattern.compile(
-                      "(?<![a-z_])%1$s%2$s\\s*[:=]\\s*%2$s(\\d{1,19})\\D"
-                          .formatted(field.name(), QUOTES),
-                      Pattern.CASE_INSENSITIVE))
+                  Stream.of(
+                          QUOTE + field.name() + "\\\\*+" + QUOTE,
+                          "(?<![a-z_])" + field.name() + QUOTES)
+                      .map(name -> Pattern.compile(name + ID_VALUE, Pattern.CASE_INSENSITIVE))
+                      .toList())
           .toList();
 
   private RejectedMessageIds() {}
@@ -33,17 +43,35 @@ final class RejectedMessageIds {
       // The error before the value may quote a prefix of it that ends inside a number.
       String valueText = reason.substring(Math.max(0, reason.indexOf(VALUE_PREFIX)));
       for (String objectText : valueText.split("\\{", -1)) {
-        long[] values =
-            ID_MEMBERS.stream()
-                .flatMap(member -> member.matcher(objectText).results().limit(1))
-                .mapToLong(match -> Long.parseUnsignedLong(match.group(1)))
-                .filter(value -> value >= 0)
-                .toArray();
-        if (values.length == ID_MEMBERS.size()) {
-          ids.add(new IdRange(values[0], values[1], values[2], 1));
+        List<long[]> values =
+            ID_MEMBERS.stream().map(patterns -> findValues(patterns, objectText)).toList();
+        for (long siteId : values.get(0)) {
+          for (long streamId : values.get(1)) {
+            for (long sequence : values.get(2)) {
+              ids.add(new IdRange(siteId, streamId, sequence, 1));
+            }
+          }
         }
       }
     }
     return ids;
+  }
+
+  /** Returns the distinct values of the first of {@code patterns} that has any. */
+  private static long[] findValues(List<Pattern> patterns, String objectText) {
+    return patterns.stream()
+        .map(
+            pattern ->
+                pattern
+                    .matcher(objectText)
+                    .results()
+                    .mapToLong(match -> Long.parseUnsignedLong(match.group(1)))
+                    .filter(value -> value >= 0)
+                    .distinct()
+                    .limit(MAX_VALUES_PER_FIELD)
+                    .toArray())
+        .filter(values -> values.length > 0)
+        .findFirst()
+        .orElse(new long[0]);
   }
 }

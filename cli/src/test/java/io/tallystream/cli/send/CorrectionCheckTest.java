@@ -71,6 +71,21 @@ class CorrectionCheckTest {
     checkMessageReject(TextFormat.CSV, 3, reason, 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"cdr-sequence\":3,\"site_id\":7,\"stream_id\":2,\"sequence\":34}",
+        "{\"origin.site_id\":1,\"note\":\"sequence=3\",\"site_id\":7,\"stream_id\":2,\"sequence\":34}",
+        "{\\u0022cdr-sequence\\u0022:3,site_id:7,stream_id:2,\\u0022sequence\\u0022:34}",
+        "{cdr-sequence=4, origin.site_id=1, site_id=7, stream_id=2, sequence=34}"
+      })
+  void findsAnIdAfterASimilarFieldName(String value) throws IOException {
+    String reason = "source_error: undecodable_message value=" + value;
+    assertThatThrownBy(() -> checkMessageReject(TextFormat.CSV, 3, reason, 34))
+        .hasMessageContaining("1 records of Kafka messages");
+    checkMessageReject(TextFormat.CSV, 3, reason, 3);
+  }
+
   private static void checkMessageReject(
       TextFormat format, int planVersion, String reason, long acceptedSequence) throws IOException {
     checkMessageReject(format, planVersion, reason, new IdRange(7, 2, acceptedSequence, 1));

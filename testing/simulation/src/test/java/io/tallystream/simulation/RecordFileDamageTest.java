@@ -7,6 +7,7 @@ import io.tallystream.api.data.Columns;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.JobParameters;
 import io.tallystream.api.job.Pipeline;
+import io.tallystream.archive.records.AbandonedExports;
 import io.tallystream.archive.records.ExportVerifier;
 import io.tallystream.archive.records.ParquetExporter;
 import io.tallystream.archive.records.RecordFinder;
@@ -16,6 +17,7 @@ import io.tallystream.engine.JobCompiler;
 import io.tallystream.protocol.archive.ArchiveLayout;
 import io.tallystream.protocol.archive.ArchiveObjects;
 import io.tallystream.protocol.archive.ArchiveReader;
+import io.tallystream.protocol.archive.ArchiveRetention;
 import io.tallystream.protocol.archive.ManifestChain;
 import io.tallystream.protocol.proto.ArchiveClaim;
 import io.tallystream.protocol.proto.ArchiveManifest;
@@ -134,12 +136,7 @@ class RecordFileDamageTest extends ScenarioTestBase {
     store.deleteObject(ArchiveLayout.getManifestKey(lostIndex));
     assertThatIOException().isThrownBy(this::exportRecords).withMessageContaining(FILE.path());
 
-    ManifestChain.createManifest(
-        store,
-        ManifestChain.startManifest(ManifestChain.getPosition(previous), previous.getClusterId(), 0)
-            .setTimeline(previous.getTimeline() + 1)
-            .setClaim(ArchiveClaim.getDefaultInstance())
-            .build());
+    createClaimAfter(previous);
     assertThatIOException().isThrownBy(this::countRecords).withMessageContaining(FILE.path());
     assertThatIOException()
         .isThrownBy(() -> ExportVerifier.verifyExport(store))
@@ -151,6 +148,74 @@ class RecordFileDamageTest extends ScenarioTestBase {
     List<ObjectKey> movedKeys = store.listObjects(new ObjectKey("abandoned-records"));
     assertThat(movedKeys).hasSize(1);
     assertThat(store.findObject(movedKeys.get(0))).hasValue(content);
+  }
+
+  @Test
+  void retainsTheBatchesOfMovedFilesWithoutACheckpoint() throws IOException {
+    run.waitForBatches(5);
+    exportRecords();
+    restoreBefore(descriptor.getEnd().getIndex());
+    assertThat(new AbandonedExports(store).moveFilesIfRestored()).hasSize(2);
+    assertThat(store.listObjects(ArchiveLayout.RECORD_CHECKPOINTS)).isEmpty();
+    // Retention reads only the index in a backup's key.
+    store.createObject(
+        ArchiveLayout.BACKUPS.resolveChild(
+            ArchiveLayout.formatNumber(descriptor.getEnd().getIndex() - 1)),
+        new byte[0]);
+    long firstIndex = new ArchiveReader(store).findFirstIndex();
+
+    new ArchiveRetention(store).deleteExpired(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    assertThat(new ArchiveReader(store).findFirstIndex()).isEqualTo(firstIndex);
+  }
+
+  @Test
+  void runningExportWritesNoBatchThatARestoreHasLost() throws IOException {
+    run.waitForBatches(5);
+    ParquetExporter exporter = new ParquetExporter(store, compileJob(), Long.MAX_VALUE);
+    exporter.exportManifests(Long.MAX_VALUE);
+    restoreBefore(descriptor.getEnd().getIndex());
+    new AbandonedExports(store).moveFilesIfRestored();
+
+    assertThatIOException().isThrownBy(exporter::flushFile).withMessageContaining("restore");
+
+    assertThat(store.listObjects(new ObjectKey("records"))).isEmpty();
+    exportRecords();
+    ExportVerifier.verifyExport(store);
+  }
+
+  @Test
+  void movesAnAbandonedFileThatFollowsAGap() throws IOException {
+    run.waitForBatches(5);
+    exportRecords();
+    restoreBefore(descriptor.getEnd().getIndex());
+    // A restore has moved the first file while an export was writing the second.
+    store.deleteObject(DESCRIPTOR);
+    store.deleteObject(FILE);
+
+    exportRecords();
+
+    ExportVerifier.verifyExport(store);
+    assertThat(store.listObjects(new ObjectKey("records"))).containsExactly(FILE);
+  }
+
+  /** Replaces the manifests from {@code lostIndex} with the claim of a restore. */
+  private void restoreBefore(long lostIndex) throws IOException {
+    ArchiveReader reader = new ArchiveReader(store);
+    for (long index = reader.findLastIndex(); index >= lostIndex; index--) {
+      store.deleteObject(ArchiveLayout.getReceiptKey(index));
+      store.deleteObject(ArchiveLayout.getManifestKey(index));
+    }
+    createClaimAfter(reader.readManifest(lostIndex - 1));
+  }
+
+  private void createClaimAfter(ArchiveManifest previous) throws IOException {
+    ManifestChain.createManifest(
+        store,
+        ManifestChain.startManifest(ManifestChain.getPosition(previous), previous.getClusterId(), 0)
+            .setTimeline(previous.getTimeline() + 1)
+            .setClaim(ArchiveClaim.getDefaultInstance())
+            .build());
   }
 
   private RecordFile readDescriptor() throws IOException {

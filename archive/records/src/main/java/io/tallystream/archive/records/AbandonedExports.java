@@ -1,6 +1,8 @@
 package io.tallystream.archive.records;
 
+import io.tallystream.protocol.archive.ArchiveLayout;
 import io.tallystream.protocol.archive.ArchiveReader;
+import io.tallystream.protocol.archive.InvalidArchiveException;
 import io.tallystream.protocol.archive.ManifestChain;
 import io.tallystream.protocol.proto.ArchiveManifest;
 import io.tallystream.protocol.proto.ArchivePosition;
@@ -31,11 +33,15 @@ public record AbandonedExports(ObjectStore store) {
     if (validCount == entries.size() || !isRestoredAfter(RecordFiles.getEnd(entries))) {
       return List.of();
     }
+    // The copies precede the deletions, because they suspend retention if no checkpoint remains.
+    List<ObjectKey> movedKeys = new ArrayList<>();
+    for (RecordFiles.Entry entry : entries.subList(validCount, entries.size())) {
+      movedKeys.add(files.copyToAbandoned(entry));
+    }
     // In this order, an interrupted call leaves consecutive files, the last of which is abandoned.
     new ReplayCheckpoints(store).deleteCheckpointsAfter(validEnd.getIndex());
-    List<ObjectKey> movedKeys = new ArrayList<>();
     for (int index = entries.size() - 1; index >= validCount; index--) {
-      movedKeys.add(0, files.moveToAbandoned(entries.get(index)));
+      files.deleteFile(entries.get(index));
     }
     return movedKeys;
   }
@@ -47,6 +53,18 @@ public record AbandonedExports(ObjectStore store) {
     return manifest.isPresent()
         ? !ManifestChain.getPosition(manifest.get()).equals(position)
         : position.getIndex() > reader.findLastIndex();
+  }
+
+  /** Throws if a running export must not store {@code position}, because it is abandoned. */
+  void checkPosition(ArchivePosition position) throws IOException {
+    // The initial position has index 0 and no hash, and is valid for every chain.
+    if (position.getIndex() > 0 && isAbandoned(position)) {
+      throw new InvalidArchiveException(
+          store,
+          ArchiveLayout.getManifestKey(position.getIndex()),
+          "is missing or was replaced after the export read its batch=%d. Put a missing manifest back; after a restore, run 'tally records export' again"
+              .formatted(position.getBatch()));
+    }
   }
 
   private boolean isRestoredAfter(ArchivePosition abandonedEnd) throws IOException {

@@ -39,6 +39,7 @@ public final class ParquetExporter {
   private static final int MAX_INTERVAL_COUNT = 500_000;
 
   private final RecordFiles files;
+  private final AbandonedExports abandonedExports;
   private final ArchiveReplay replay;
   private final String sortFieldName;
   private final StoredColumns storedColumns;
@@ -61,7 +62,8 @@ public final class ParquetExporter {
       throws IOException {
     this.maxBufferBytes = maxBufferBytes;
     files = new RecordFiles(store);
-    new AbandonedExports(store).moveFilesIfRestored();
+    abandonedExports = new AbandonedExports(store);
+    abandonedExports.moveFilesIfRestored();
     List<RecordFiles.Entry> entries = files.listCompleteFiles();
     hasLevel5 = endsAtLevel5(new ArchiveReader(store));
     if (hasLevel5) {
@@ -157,6 +159,7 @@ public final class ParquetExporter {
   }
 
   private void writeCheckpoint() throws IOException {
+    abandonedExports.checkPosition(replay.getPosition());
     replay.writeCheckpoint();
     checkpointRowCount = exportedRowCount;
   }
@@ -219,7 +222,9 @@ public final class ParquetExporter {
             .setIdRuns(bufferedIds.encodeRuns())
             .setRowCount(buffer.getRowCount())
             .build();
-    files.createFile(exportedEnd.getBatch(), descriptor, encodeFile(descriptor), hasLevel5);
+    byte[] content = encodeFile(descriptor);
+    abandonedExports.checkPosition(bufferedEnd);
+    files.createFile(exportedEnd.getBatch(), descriptor, content, hasLevel5);
     exportedEnd = bufferedEnd;
     exportedRowCount += buffer.getRowCount();
     buffer.clear();

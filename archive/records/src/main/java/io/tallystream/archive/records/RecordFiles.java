@@ -39,7 +39,6 @@ record RecordFiles(ObjectStore store) {
   private static final String CHECKSUM_PROPERTY = "tallystream.descriptor_checksum";
 
   private static final ObjectKey FILES = new ObjectKey("records");
-  private static final ObjectKey ABANDONED_FILES = new ObjectKey("abandoned-records");
   private static final ObjectKey DESCRIPTORS = new ObjectKey("record-descriptors");
 
   record Entry(ObjectKey key, RecordFile descriptor) {}
@@ -57,6 +56,14 @@ record RecordFiles(ObjectStore store) {
    */
   List<Entry> listFiles() throws IOException {
     List<Entry> entries = listStoredFiles();
+    long expectedBatch = 1;
+    for (Entry entry : entries) {
+      if (!entry.key().equals(getFileKey(expectedBatch))) {
+        throw new InvalidArchiveException(
+            store, getFileKey(expectedBatch), "is missing before " + entry.key().path());
+      }
+      expectedBatch = entry.descriptor().getEnd().getBatch() + 1;
+    }
     if (!entries.isEmpty()) {
       checkManifest(entries.get(entries.size() - 1));
     }
@@ -75,36 +82,30 @@ record RecordFiles(ObjectStore store) {
     }
   }
 
-  /** Moves a file to {@link #ABANDONED_FILES}, and deletes its descriptor. It can be repeated. */
-  ObjectKey moveToAbandoned(Entry entry) throws IOException {
+  /** Copies a file to {@link ArchiveLayout#ABANDONED_RECORDS}. It can be repeated. */
+  ObjectKey copyToAbandoned(Entry entry) throws IOException {
     ObjectKey target =
-        ABANDONED_FILES.resolveChild(
+        ArchiveLayout.ABANDONED_RECORDS.resolveChild(
             "%s-%s.parquet"
                 .formatted(
                     ArchiveLayout.formatNumber(entry.descriptor().getFirstBatch()),
                     HexFormat.of().formatHex(entry.descriptor().getEnd().getHash().toByteArray())));
     store.createObject(target, readContent(entry.key()));
-    store.deleteObject(getDescriptorKey(entry.key()));
-    store.deleteObject(entry.key());
     return target;
   }
 
-  /** Like {@link #listFiles}, without the comparison with the manifests. */
+  void deleteFile(Entry entry) throws IOException {
+    store.deleteObject(getDescriptorKey(entry.key()));
+    store.deleteObject(entry.key());
+  }
+
+  /** Like {@link #listFiles}, without the checks for gaps and against the manifests. */
   List<Entry> listStoredFiles() throws IOException {
     List<ObjectKey> keys =
         store.listObjects(FILES).stream()
             .filter(key -> ArchiveLayout.parseNumber(key).isPresent())
             .toList();
-    List<Entry> entries = ParallelReads.readAll(keys, key -> new Entry(key, readDescriptor(key)));
-    long expectedBatch = 1;
-    for (Entry entry : entries) {
-      if (!entry.key().equals(getFileKey(expectedBatch))) {
-        throw new InvalidArchiveException(
-            store, getFileKey(expectedBatch), "is missing before " + entry.key().path());
-      }
-      expectedBatch = entry.descriptor().getEnd().getBatch() + 1;
-    }
-    return entries;
+    return ParallelReads.readAll(keys, key -> new Entry(key, readDescriptor(key)));
   }
 
   /** Returns the footer's properties, from which a missing descriptor is recovered. */

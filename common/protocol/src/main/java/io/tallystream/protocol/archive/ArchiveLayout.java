@@ -16,6 +16,9 @@ public final class ArchiveLayout {
   /** The states from which the export of records continues, by manifest index. */
   public static final ObjectKey RECORD_CHECKPOINTS = new ObjectKey("record-checkpoints");
 
+  /** Exported files with batches that a restore has lost. */
+  public static final ObjectKey ABANDONED_RECORDS = new ObjectKey("abandoned-records");
+
   /** Markers that the cluster has continued in another store, by the last manifest index. */
   public static final ObjectKey MOVES = new ObjectKey("moves");
 

@@ -4,6 +4,7 @@ import io.tallystream.protocol.proto.ArchiveManifest;
 import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,10 +21,7 @@ public record ArchiveRetention(ObjectStore store) {
     ArchiveReader reader = new ArchiveReader(store);
     long firstIndex = reader.findFirstIndex();
     long nextFirstIndex = firstIndex;
-    long exportedIndex =
-        reader.listNumbers(ArchiveLayout.RECORD_CHECKPOINTS).stream()
-            .reduce(Math::max)
-            .orElse(maxIndex);
+    long exportedIndex = findExportedIndex(reader);
     for (long index : reader.listNumbers(ArchiveLayout.BACKUPS)) {
       if (index > firstIndex) {
         if (index > Math.min(maxIndex, exportedIndex)
@@ -41,6 +39,16 @@ public record ArchiveRetention(ObjectStore store) {
     for (int markerIndex = 1; markerIndex < markers.size(); markerIndex++) {
       deleteManifests(reader, markers.get(markerIndex - 1), markers.get(markerIndex));
     }
+  }
+
+  /** Returns the index from which the export continues, or the maximum if none has started. */
+  private long findExportedIndex(ArchiveReader reader) throws IOException {
+    List<Long> checkpointIndexes = reader.listNumbers(ArchiveLayout.RECORD_CHECKPOINTS);
+    if (!checkpointIndexes.isEmpty()) {
+      return Collections.max(checkpointIndexes);
+    }
+    // A restore that abandons exported files may delete every checkpoint of a started export.
+    return store.listObjects(ArchiveLayout.ABANDONED_RECORDS).isEmpty() ? Long.MAX_VALUE : 0;
   }
 
   /** A restore or an earlier release may have stamped a manifest with a clock that was behind. */
