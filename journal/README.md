@@ -147,6 +147,7 @@ Each file in [bugs/](bugs) covers one bug: who found it, how it showed, its caus
 | [The baseline](baseline.md) | The tag `baseline` marks commit `0b6a6b10d690218be0705a7c56e243b43c1bf98b`, the first that was seen to hold the whole Tuvara workload exactly with a visible p99 under 2 s. |
 | [The targets, measured against the baseline](target-measurements.md) | A first series found no CPU gain over the baseline; two more found 24% and 15%, which leaves the CPU target missed by 12%, while the latency and stall targets hold in all but a few runs. |
 | [The comparison with 0.1 on 32 cores](comparison-with-0.1.md) | The reference workload takes 0.92 times the CPU and 53% of the disk bytes; hundreds of workers and a restart got worse. |
+| [Where the time goes with 300 workers](where-the-time-goes.md) | On one machine, a batch takes 226 ms against a limit of 40, and the workers mostly wait for a core or for map output. |
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | Nothing measurable in the reference workload, 3 to 14% more CPU with 300 workers, and a second without input after a restart of all nodes. |
 | [Speed on other traffic](wide-workloads.md) | Key skew, id patterns and cluster shape change the cost little; the outliers were ledger reads, text parsing and an idle cluster, and lookups still miss their limit at full size on 8 cores and in a huge partition. |
 | [Peak throughput needs a gigabyte a second of disk](peak-throughput.md) | 21 million records/s hold on about 8 of 16 CPUs with a visible p99 under 2 s if the disk sustains 1.1 GB/s; on a disk that sustains half of that, no version holds them for long. |
