@@ -14,7 +14,7 @@ def finalize_upgrade(cluster):
     require_condition(wait_until(lambda: all(cluster.read_metric(name, "feature_level") == 5 for name in cluster.processes), 30), "a node lacks feature_level=5")
 
 
-def run_former_ledger_case(work_directory, restores_level_4):
+def run_former_ledger_case(work_directory, restores_level_4, stays_at_level_4=False):
     former = HostCluster(f"{work_directory}/former")
     former.run_tally("cluster", "init", "--hosts", HOSTS, "--coordinators", "1", "--workers", "2", "--ledger-shards", "1", "--partitions", "6",
                      "--archive", f"{work_directory}/archive", check=True, quiet=True)
@@ -43,7 +43,7 @@ def run_former_ledger_case(work_directory, restores_level_4):
     restored.start_nodes(*restored.get_names())
     restored.post_records(format_records(create_records(100, 200)), timeout=90)
     restored.require_outcomes(200)
-    if restores_level_4:
+    if restores_level_4 and not stays_at_level_4:
         finalize_upgrade(restored)
     if not IS_CONTROL:
         former.start_nodes("ledger-1")

@@ -44,3 +44,5 @@ An independent, model-run trial of the fix found seven problems. Its scripts fai
 **Cost.** One more backup at the finalization, and a field of the membership at level 5. If the archive does not answer, the first `cluster start` returns 20 s later, without a backup.
 
 **What remains.** The first logged invoice accepts any position. The finalization does not close the ids of corrections for a replaced file's rejects.
+
+A cluster that is restored at level 4 has no generation until it is finalized, so a former ledger node can again make it remove its own (`known-bugs/former_ledger_removes_restored_one_at_level_4.py`).

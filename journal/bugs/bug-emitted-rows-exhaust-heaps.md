@@ -21,3 +21,4 @@ On real processes, the cases above were then billed or rejected in full, without
 **Still open.** A measurement says nothing of a [sudden rise](bug-sudden-expansion.md), such as a large batch of rejects after large valid ones. A frame is never divided (`known-bugs/events_of_one_frame_exhaust_ledger_heap.py`).
 With ten times the input, the ledger node of 128 MiB exited once, and all was billed after its restart. Its heap dump had one commit of 24 MiB, which a publication and a compaction of the index were each copying.
 The coordinators' heaps, which hold copies of the audit trail, are not considered.
+At b11f8797, the original script's ledger node also exited in one of three runs on a busy machine. All was billed after its restart.

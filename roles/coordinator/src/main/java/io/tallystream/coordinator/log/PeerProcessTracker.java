@@ -32,8 +32,13 @@ final class PeerProcessTracker {
     this.replaced = replaced;
   }
 
-  /** Returns false if the process that sent {@code message} has been replaced. */
-  boolean admitMessage(RaftMessage message) {
+  /**
+   * Returns false if the process that sent {@code message} has been replaced.
+   *
+   * @param ownStartNonce tells responses to this process from those to its predecessors, whose
+   *     probes had the same nonces
+   */
+  boolean admitMessage(RaftMessage message, long ownStartNonce) {
     long startNonce = message.getStartNonce();
     if (replaced.containsNonce(startNonce)) {
       return false;
@@ -42,7 +47,9 @@ final class PeerProcessTracker {
     needsResponse |= admittedNonces.removeIf(replaced::containsNonce);
     ReplacedProcesses.addBounded(admittedNonces, startNonce);
     Challenge pending = challenge;
-    if (pending != null && message.getProbeResponse().getNonce() == pending.probeNonce()) {
+    if (pending != null
+        && message.getProbeResponse().getNonce() == pending.probeNonce()
+        && message.getProbeResponse().getProbeStartNonce() == ownStartNonce) {
       challenge = null;
       if (startNonce == pending.startNonce()) {
         admittedNonces.removeAll(pending.earlierNonces());

@@ -448,7 +448,8 @@ public final class RaftMetadataLog implements MetadataLog {
         throw new MalformedDataException("the sender is not another coordinator");
       }
       RaftCodec.checkMessage(message);
-      if (!Objects.requireNonNull(processesByPeer.get(sender)).admitMessage(message)) {
+      if (!Objects.requireNonNull(processesByPeer.get(sender))
+          .admitMessage(message, getGuard().getStartNonce())) {
         handleReplacedProcess(sender, message);
         return;
       }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 class PeerProcessTrackerTest {
   private static final long EARLIER_NONCE = 11;
   private static final long LATER_NONCE = 12;
+  private static final long OWN_NONCE = 21;
   private static final long GATE_PROBE_NONCE = 0x5eed_0000_0001L;
 
   private final PeerProcessTracker tracker = new PeerProcessTracker(new ReplacedProcesses());
@@ -39,13 +40,23 @@ class PeerProcessTrackerTest {
   }
 
   @Test
+  void delayedResponseToAPredecessorReplacesNothing() {
+    deliverMessage(LATER_NONCE);
+    deliverMessage(EARLIER_NONCE);
+    answerProbe(EARLIER_NONCE, tracker.findProbeNonce().orElseThrow(), OWN_NONCE - 1);
+
+    assertThat(deliverMessage(LATER_NONCE)).isTrue();
+  }
+
+  @Test
   void unknownVerifiedProcessReplacesNothing() {
     deliverMessage(LATER_NONCE);
     tracker.admitMessage(
         RaftMessage.newBuilder()
             .setStartNonce(EARLIER_NONCE)
             .setLogOrigin(RaftLogOrigin.RAFT_LOG_ORIGIN_VERIFIED)
-            .build());
+            .build(),
+        OWN_NONCE);
 
     assertThat(tracker.findProbeNonce()).isEmpty();
   }
@@ -53,7 +64,8 @@ class PeerProcessTrackerTest {
   @Test
   void unknownRunningProcessAtLevel4ReplacesNothing() {
     deliverMessage(LATER_NONCE);
-    tracker.admitMessage(RaftMessage.newBuilder().setStartNonce(EARLIER_NONCE).setPing(1).build());
+    tracker.admitMessage(
+        RaftMessage.newBuilder().setStartNonce(EARLIER_NONCE).setPing(1).build(), OWN_NONCE);
     deliverProbe(EARLIER_NONCE, /* probeNonce= */ 1);
 
     assertThat(tracker.findProbeNonce()).isEmpty();
@@ -68,14 +80,23 @@ class PeerProcessTrackerTest {
         RaftMessage.newBuilder()
             .setStartNonce(startNonce)
             .setProbe(RaftProbe.newBuilder().setNonce(probeNonce))
-            .build());
+            .build(),
+        OWN_NONCE);
   }
 
   private void answerProbe(long startNonce, long probeNonce) {
+    answerProbe(startNonce, probeNonce, OWN_NONCE);
+  }
+
+  private void answerProbe(long startNonce, long probeNonce, long probeStartNonce) {
     tracker.admitMessage(
         RaftMessage.newBuilder()
             .setStartNonce(startNonce)
-            .setProbeResponse(RaftProbeResponse.newBuilder().setNonce(probeNonce))
-            .build());
+            .setProbeResponse(
+                RaftProbeResponse.newBuilder()
+                    .setNonce(probeNonce)
+                    .setProbeStartNonce(probeStartNonce))
+            .build(),
+        OWN_NONCE);
   }
 }

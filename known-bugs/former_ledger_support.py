@@ -1,0 +1,1 @@
+../regressions/former_ledger_support.py
