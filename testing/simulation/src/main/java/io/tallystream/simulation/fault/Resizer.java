@@ -17,6 +17,7 @@ import java.util.function.Consumer;
  * An operator who adds and removes workers and ledger nodes, and moves coordinators, one at a time.
  */
 public final class Resizer {
+  private static final String NO_LEDGER_ANSWERS = "while no ledger node with a shard answers";
   private static final long POLL_INTERVAL_MILLIS = 200;
   private static final long MAX_NON_MEMBER_MILLIS = 4_000;
 
@@ -83,11 +84,26 @@ public final class Resizer {
     }
   }
 
-  /** Starts a ledger node that no other node's configuration lists, and makes it a member. */
+  /**
+   * Starts a ledger node that no other node's configuration lists, and makes it a member. If a
+   * ledger node is stopped at this call, the leader may refuse until that node answers again. The
+   * request is then repeated, as the refusal advises.
+   */
   public SimulatedNode addLedgerNode(String domain, Runnable onAdded) {
+    boolean hasStoppedNode =
+        cluster.listNodes(Role.LEDGER).stream().anyMatch(other -> !other.getHost().isRunning());
     SimulatedNode node = cluster.addNode(Role.LEDGER, domain);
     repeatRequest(
-        (coordinator, onResult) -> coordinator.getMembers().addLedgerNode(node.getSpec(), onResult),
+        (coordinator, onResult) ->
+            coordinator
+                .getMembers()
+                .addLedgerNode(
+                    node.getSpec(),
+                    result ->
+                        onResult.accept(
+                            hasStoppedNode && result.refusal().contains(NO_LEDGER_ANSWERS)
+                                ? MembershipResult.PENDING
+                                : result)),
         () -> {
           simulator.recordFault("ledger_node_added", node);
           onAdded.run();
