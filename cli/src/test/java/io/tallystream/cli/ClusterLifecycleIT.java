@@ -127,7 +127,7 @@ class ClusterLifecycleIT {
                   assertThat(cluster.getPath("coordinator-0", "/metrics").body())
                       .containsPattern("(?m)^tallystream_network_secret_failures_total [1-9]"));
     } finally {
-      foreignNode.destroyForcibly().onExit().join();
+      Tally.killProcess(foreignNode);
     }
 
     Files.writeString(

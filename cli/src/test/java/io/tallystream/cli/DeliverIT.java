@@ -57,7 +57,7 @@ class DeliverIT {
 
   @AfterEach
   void stopProcesses() {
-    deliveries.forEach(process -> process.destroyForcibly().onExit().join());
+    deliveries.forEach(Tally::killProcess);
     kafka.close();
   }
 
@@ -86,7 +86,7 @@ class DeliverIT {
     sendRecords();
     kafka.broker.startBroker();
     waitUpToTimeout().until(() -> readMessages().size() >= sentCount);
-    deliveries.forEach(process -> process.destroyForcibly().onExit().join());
+    deliveries.forEach(Tally::killProcess);
     Tally.runProcess(createCommand("--until-caught-up")).requireSuccess();
 
     List<String> messages = readMessages();

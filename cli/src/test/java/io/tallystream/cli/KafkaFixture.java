@@ -142,7 +142,7 @@ final class KafkaFixture implements AutoCloseable {
   }
 
   void stopSources() {
-    sources.forEach(source -> source.destroyForcibly().onExit().join());
+    sources.forEach(Tally::killProcess);
   }
 
   @Override

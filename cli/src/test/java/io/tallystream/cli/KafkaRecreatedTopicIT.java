@@ -126,7 +126,7 @@ class KafkaRecreatedTopicIT extends KafkaTestBase {
       Files.writeString(hosts, "127.0.0.1 localhost broker.test\n");
       kafka.assertRecordCount("903", 2);
     } finally {
-      source.destroyForcibly().onExit().join();
+      Tally.killProcess(source);
     }
   }
 }

@@ -43,6 +43,16 @@ final class Tally {
         .requireSuccess();
   }
 
+  /** {@link Process#onExit} would wait for whichever process has reused an exited one's PID. */
+  static void killProcess(Process process) {
+    try {
+      process.destroyForcibly().waitFor();
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("Interrupted while killing " + process, interruption);
+    }
+  }
+
   static Result runTally(Object... arguments) {
     return runProcess(createProcess(arguments));
   }

@@ -116,7 +116,7 @@ final class TemporaryBroker implements AutoCloseable {
   @Override
   public void close() {
     admin.close(Duration.ZERO);
-    process.destroyForcibly().onExit().join();
+    Tally.killProcess(process);
   }
 
   private Process startJava(String... arguments) throws IOException {

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -157,8 +158,13 @@ public final class FeedProcesses implements FeedOutput, AutoCloseable {
 
   @Override
   public void close() {
-    children.forEach(child -> child.process.destroyForcibly());
-    children.forEach(child -> child.process.onExit().join());
+    // For an exited process, onExit() would wait for whichever process has reused its PID.
+    children.stream()
+        .map(child -> child.process)
+        .filter(Process::isAlive)
+        .map(process -> process.destroyForcibly().onExit())
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   private long sumMessages(ToLongFunction<FeedMessage> getter) {
