@@ -4,6 +4,7 @@ import io.tallystream.coordinator.Coordinator;
 import io.tallystream.coordinator.status.MembershipResult;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.simulation.cluster.SimulatedCluster;
 import io.tallystream.simulation.cluster.SimulatedNode;
 import io.tallystream.simulation.runtime.SimulatedHost;
@@ -85,13 +86,11 @@ public final class Resizer {
   }
 
   /**
-   * Starts a ledger node that no other node's configuration lists, and makes it a member. If a
-   * ledger node is stopped at this call, the leader may refuse until that node answers again. The
-   * request is then repeated, as the refusal advises.
+   * Starts a ledger node that no other node's configuration lists, and makes it a member. The
+   * leader may refuse while every other ledger node is stopped or restarting. The request is then
+   * repeated, as the refusal advises.
    */
   public SimulatedNode addLedgerNode(String domain, Runnable onAdded) {
-    boolean hasStoppedNode =
-        cluster.listNodes(Role.LEDGER).stream().anyMatch(other -> !other.getHost().isRunning());
     SimulatedNode node = cluster.addNode(Role.LEDGER, domain);
     repeatRequest(
         (coordinator, onResult) ->
@@ -101,7 +100,8 @@ public final class Resizer {
                     node.getSpec(),
                     result ->
                         onResult.accept(
-                            hasStoppedNode && result.refusal().contains(NO_LEDGER_ANSWERS)
+                            result.refusal().contains(NO_LEDGER_ANSWERS)
+                                    && areOtherLedgerNodesRestarting(node)
                                 ? MembershipResult.PENDING
                                 : result)),
         () -> {
@@ -109,6 +109,15 @@ public final class Resizer {
           onAdded.run();
         });
     return node;
+  }
+
+  private boolean areOtherLedgerNodesRestarting(SimulatedNode added) {
+    return cluster.listNodes(Role.LEDGER).stream()
+        .filter(other -> other != added)
+        .allMatch(
+            other ->
+                !other.getHost().isRunning()
+                    || simulator.getNowMillis() - other.getStartMillis() < Timeouts.RESTART_MILLIS);
   }
 
   /** Drains {@code node}, and switches its host off once the leader has removed it. */
