@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.tallystream</groupId>
   <artifactId>tallystream-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Tallystream</name>
   <description>A micro-batch stream processor that never loses or double-counts a record.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tallystream</groupId>
     <artifactId>tallystream-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tallystream-api</artifactId>
   <description>Job API, schemas, columns and the sink interface.</description>

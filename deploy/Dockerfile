@@ -1,5 +1,5 @@
 # The context is an unpacked release archive; see docs/containers.md.
-#   docker build --file deploy/Dockerfile --tag tallystream:0.4.0 .
+#   docker build --file deploy/Dockerfile --tag tallystream:0.5.0 .
 FROM eclipse-temurin:17-jre
 
 COPY bin /opt/tallystream/bin

@@ -9,7 +9,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
-    <tallystream.version>0.4.0</tallystream.version>
+    <tallystream.version>0.5.0</tallystream.version>
   </properties>
 
   <dependencies>

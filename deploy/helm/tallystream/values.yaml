@@ -3,7 +3,7 @@
 configuration: ""
 
 # Built from deploy/Dockerfile.
-image: tallystream:0.4.0
+image: tallystream:0.5.0
 
 # One volume for each host, which its nodes share.
 storage:
