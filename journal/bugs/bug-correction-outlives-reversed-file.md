@@ -44,4 +44,11 @@ Closing whole correction streams would also reject the corrections of other reco
 - **Fix.** Runs with an accepted, unbilled id and no stored reject are closed too, if there are at most 256.
 - **Test.** `regressions/deleted_dismissed_reject_of_reversed_file_is_billed.py`, which failed without the fix.
 - **Cost.** Filtered rows look the same, so their file's reversal takes up to about 120 KB of the registry. If the deleted reject was another record's, its later correction is rejected as `file_reversed`.
-- **Open** above 256 runs (`known-bugs/deleted_rejects_in_many_runs_outlive_reversal.py`). A refusal would stop the reversal of ordinary filtered files, and a higher limit would let them fill the registry. Reversing in parts avoids it.
+
+## Above 256 runs, deleted rejects were still not closed
+
+- **Symptom.** With a deleted reject in each of 300 streams, an earlier export billed 300 bytes for 0.
+- **Cause.** A refusal would have stopped the reversal of ordinary filtered files, and a higher limit would have let them fill the registry.
+- **Fix.** The audit trail counts each site's rejects since the first batch. Only a site whose count exceeds its stored rejects can have a deleted one. The runs of such sites are closed up to 4,096, and above that the reversal is refused before it changes anything. `--ignore-deleted-rejects` overrides that.
+- **Tests.** `regressions/deleted_rejects_in_many_runs_outlive_reversal.py`, which failed without the fix, and `regressions/reversal_limits_closed_ids_of_deleted_rejects.py` for the refusal.
+- **Cost.** One read of `/v1/audit/sites`. In such sites, a file's filtered rows count too: they take up to 2 MB of the registry, and a file with more runs needs the option or a split.

@@ -52,6 +52,12 @@ final class RecordsReverseCommand implements Callable<Integer> {
       description = "The name under which --file was sent.")
   private @Nullable String sourceName;
 
+  @Option(
+      names = "--ignore-deleted-rejects",
+      description =
+          "Reverse --file even if an earlier export of its deleted rejects can still be billed afterwards.")
+  private boolean ignoresDeletedRejects;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (id.size() != (file == null ? JobSchemas.RECORD_ID_FIELDS.size() : 0)
@@ -87,7 +93,8 @@ final class RecordsReverseCommand implements Callable<Integer> {
     long lastBatch = reverser.waitForEarlierInput();
     if (file != null) {
       SourceStore registry = options.createSourceStore();
-      return new FileReversal(config, options.getTimeout(), registry, options::printNote)
+      return new FileReversal(
+              config, options.getTimeout(), registry, ignoresDeletedRejects, options::printNote)
           .reverseFile(SentFile.readFile(file, archive, sourceName, registry), reverser, lastBatch);
     }
     RecordIdSet ids = new RecordIdSet();

@@ -6,7 +6,9 @@ import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.StreamKey;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Reads the open rejects, and the corrected and dismissed ones that the ledger still stores. */
@@ -30,5 +32,16 @@ public record StoredRejects(ClusterConfig config, Duration timeout) {
         consumer.accept(page);
       }
     }
+  }
+
+  /** Returns the number of each site's rejects since the first batch, including deleted ones. */
+  public Map<Long, Long> readRejectCountsBySite() throws InterruptedException {
+    LedgerConnection.Table sites =
+        new LedgerConnection(config, timeout).readTable("/v1/audit/sites");
+    Map<Long, Long> countsBySite = new HashMap<>();
+    for (int row = 0; row < sites.rows().getRowCount(); row++) {
+      countsBySite.put(sites.getLong("site_id", row), sites.getLong("rejected", row));
+    }
+    return countsBySite;
   }
 }

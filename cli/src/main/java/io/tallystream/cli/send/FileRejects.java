@@ -10,6 +10,7 @@ import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.site.IdRange;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +25,10 @@ final class FileRejects {
   /** The closed corrections of each run take about 480 bytes of the source registry, for good. */
   private static final int MAX_CLOSED_RUN_COUNT = 4096;
 
-  /** Lower, because most files of a job with a filter have such runs. */
+  /**
+   * The limit for runs without a stored reject in all sites. It is lower, because most files of a
+   * job with a filter have such runs.
+   */
   private static final int MAX_UNMATCHED_RUN_COUNT = 256;
 
   private record BilledConflict(StreamKey stream, long sequence, IdRange correctionId) {}
@@ -41,6 +45,9 @@ final class FileRejects {
   /** The ids of the conflicts among those rows, which belong to other records. */
   private final RecordIdSet conflictIds = new RecordIdSet();
 
+  private final Map<Long, Long> storedCountsBySite = new HashMap<>();
+  private final Set<Long> sitesWithDeletedRejects = new HashSet<>();
+
   FileRejects(RecordIdSet statedIds) {
     this.statedIds = statedIds;
   }
@@ -54,6 +61,7 @@ final class FileRejects {
     boolean[] matches = file.compareRejects(page);
     for (int row = 0; row < page.getRowCount(); row++) {
       StreamKey stream = getRejectedStream(page, row);
+      storedCountsBySite.merge(stream.siteId(), 1L, Long::sum);
       long sequence = page.getLong(AddedField.SEQUENCE.getIndex(page), row);
       if (CorrectionIds.isReusedId(getReason(page, row))) {
         continue;
@@ -83,6 +91,20 @@ final class FileRejects {
         }
       }
     }
+  }
+
+  /**
+   * Finds the sites that have had more rejects than the pages of {@link #addPage} have.
+   *
+   * @param rejectCountsBySite read after the last page, so that it counts every row of the pages
+   */
+  void findSitesWithDeletedRejects(Map<Long, Long> rejectCountsBySite) {
+    rejectCountsBySite.forEach(
+        (siteId, rejectCount) -> {
+          if (rejectCount > storedCountsBySite.getOrDefault(siteId, 0L)) {
+            sitesWithDeletedRejects.add(siteId);
+          }
+        });
   }
 
   /**
@@ -154,7 +176,8 @@ final class FileRejects {
    * Returns the runs of the stated ids in {@code archivedIds} whose corrections are to be closed.
    * Above the limit, those are only the runs with an open or dismissed reject, whose export can
    * still be sent. An id of {@code unbilledIds} without a stored reject is filtered, or its reject
-   * is deleted, so its run is included too, up to a lower limit.
+   * is deleted, so its run is included too. Above a lower limit, that holds only for the sites of
+   * {@link #findSitesWithDeletedRejects}.
    */
   RecordIdSet listCorrectableRuns(RecordIdSet archivedIds, RecordIdSet unbilledIds) {
     RecordIdSet candidateIds = archivedIds.intersectIds(statedIds).subtractIds(listForeignIds());
@@ -171,7 +194,18 @@ final class FileRejects {
         FileIds.selectRuns(candidateIds, unbilledIds.subtractIds(matchingIds)).subtractIds(runs);
     if (unmatchedRuns.countIntervals() <= MAX_UNMATCHED_RUN_COUNT) {
       runs.addAll(unmatchedRuns);
+      return runs;
     }
+    List<RecordIdSet.Range> possibleRejectRuns =
+        unmatchedRuns.listRanges().stream()
+            .filter(range -> sitesWithDeletedRejects.contains(range.stream().siteId()))
+            .toList();
+    if (possibleRejectRuns.size() > MAX_CLOSED_RUN_COUNT) {
+      throw new MalformedDataException(
+          "the file has unbilled rows that may be deleted rejects in %d runs of consecutive ids, and one reversal prevents the corrections of at most %d; split the file, for example by site_id, and reverse each part, or give --ignore-deleted-rejects, after which an earlier export of those rejects can still be billed"
+              .formatted(possibleRejectRuns.size(), MAX_CLOSED_RUN_COUNT));
+    }
+    possibleRejectRuns.forEach(runs::addIds);
     return runs;
   }
 

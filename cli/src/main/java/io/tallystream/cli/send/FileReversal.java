@@ -15,15 +15,27 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Consumer;
 
-/** Reverses a file, with the corrections of its rejects, for {@code tally records reverse}. */
+/**
+ * Reverses a file, with the corrections of its rejects, for {@code tally records reverse}.
+ *
+ * @param ignoresDeletedRejects whether the corrections of many deleted rejects may stay billable
+ */
 public record FileReversal(
-    ClusterConfig config, Duration timeout, SourceStore registry, Consumer<String> notes) {
+    ClusterConfig config,
+    Duration timeout,
+    SourceStore registry,
+    boolean ignoresDeletedRejects,
+    Consumer<String> notes) {
   public RecordReverser.Result reverseFile(SentFile file, RecordReverser reverser, long batch)
       throws IOException, InterruptedException {
     IdStore acceptedIds = new ClusterIdStore(config, new AcceptedIds(config, null), timeout);
     FileRejects rejects = new FileRejects(file.getIds().subtractIds(file.getAssignedIds()));
-    new StoredRejects(config, timeout)
-        .visitPages(file.getIds(), batch, page -> rejects.addPage(page, file, acceptedIds));
+    StoredRejects storedRejects = new StoredRejects(config, timeout);
+    storedRejects.visitPages(
+        file.getIds(), batch, page -> rejects.addPage(page, file, acceptedIds));
+    if (!ignoresDeletedRejects && !rejects.getStatedIds().isEmpty() && registry.hasLevel5()) {
+      rejects.findSitesWithDeletedRejects(storedRejects.readRejectCountsBySite());
+    }
     if (countCorrections(rejects.listForeignIds(), acceptedIds) > 0) {
       throw new MalformedDataException(
           "a record with one of the file's ids was rejected with other values than the file has, and then corrected; see 'tally ledger rejects --include-closed' (nothing was reversed)");

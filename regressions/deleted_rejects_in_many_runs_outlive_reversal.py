@@ -1,4 +1,4 @@
-"""A file with ids has a rejected row in each of 300 streams, over the limit for runs without a stored reject. The rejects are exported and dismissed.
+"""A file with ids has a rejected row in each of 300 streams, more than a reversal closes for filtered rows. The rejects are exported and dismissed.
 The ledger deletes the closed rejects, and the file is then reversed. The corrected export must bill nothing.
 
 The two settings and the other site's rejects only shorten the wait for the deletion. --control leaves out those rejects."""
