@@ -26,6 +26,8 @@ The cost is a longer string that each update rewrites; its speed was not measure
 
 An independent, model-run review noticed that the earliest date followed only the current `max_future_time`. After that was lowered, an accepted session could get another key and be billed again.
 The date must now also follow the latest accepted event time (`SessionTotalsVersion1Test.firstCheckedDateFollowsASessionThatAHigherFutureLimitAccepted`).
+Only level 5 stores that time, so a session that was accepted at level 4 was still billed again (2,100 bytes for 1,100). `tally job upgrade` now also looks for later start dates in the ledger's output `sessions` (`SessionStartCheck`), which costs one scan and the reader's credential.
+`regressions/lowered_future_limit_bills_session_again.py` failed without that.
 Without the option, restarts are still missed: `reportsRestartedCounterWithoutFirstCheckedDate` is expected to fail.
 
 ## What stays open
@@ -36,4 +38,3 @@ Without the option, restarts are still missed: `reportsRestartedCounterWithoutFi
 | The update that shows a restart arrives after four later ones, outside the session's longest gap. | An update between two others is valid only if its counters are between theirs, so an exact check needs every update of the session, and no bounded state suffices. An attempt rejected each update that precedes the four stored ones with lower counters. It reported the restart, but rejected valid delayed updates in `orderOfUpdatesAndAccountChangesLeavesNoNegativeRowAndTheSameMonths`, and was not kept. |
 | State version 1: another rating group in a session with an earlier start date or none | Its rows are partitioned by rating group. An update does not say whether such a session began before the upgrade, so it can neither move to the new key nor see the other groups' rows. |
 | State version 1: the account of moved usage | No state names the account that was billed, so that is lost for running sessions. For new ones, the first stage cannot join `accounts`, which is partitioned by subscriber, and the second has no string field to keep an account in. A fix needs an upgrade that changes a stage's state layout in checkpoints, changelogs and the ledger, which was not built. Rejecting every update that moves usage would reject valid input at each month's end. |
-| `check_sessions_from` after a session that a higher `max_future_time` accepted at feature level 4 | Only level 5 stores the latest accepted event time, and the metadata keeps only the current job version. A fix needs a scan of the workers' keys, which was not built. `known-bugs/lowered_future_limit_bills_session_again.py` shows it. |

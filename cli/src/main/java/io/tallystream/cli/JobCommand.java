@@ -4,6 +4,7 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.FieldType;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.job.KeyBound;
+import io.tallystream.cli.audit.SessionStartCheck;
 import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cli.send.InputFile;
 import io.tallystream.cluster.admin.job.JobClient;
@@ -120,7 +121,7 @@ final class JobCommand {
     private List<String> droppedTableNames = new ArrayList<>();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
       if (jarFile == null
           && jobName == null
           && parameterChanges.isEmpty()
@@ -136,6 +137,8 @@ final class JobCommand {
         // A leader of release 0.4 does not report that an upgrade closes keys.
         client.waitBeforeClosingKeys(String.join(" and ", boundNames));
       }
+      new SessionStartCheck(options.getConfig(), options.getTimeout(), client)
+          .checkParameterChanges(parameterChanges);
       client.waitForUpgrade(
           client.upgradeJob(
               client.getStatus(), jobName, jarFile, parameterChanges, droppedTableNames));

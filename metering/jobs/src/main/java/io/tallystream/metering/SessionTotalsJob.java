@@ -61,6 +61,8 @@ public final class SessionTotalsJob implements Job {
    */
   public static final String CHECK_SESSIONS_FROM = "check_sessions_from";
 
+  public static final String SESSIONS_OUTPUT = "sessions";
+
   public static final Field SESSION_ID = Field.ofString("session_id");
   public static final Field SESSION_START_DATE = Field.ofDate("session_start_date").asOptional();
   public static final Schema SCHEMA =
@@ -171,7 +173,7 @@ public final class SessionTotalsJob implements Job {
                         1));
     return defineCounters(checked, parameters)
         .closeBy(SESSION_START_DATE, bound)
-        .nameOutput("sessions");
+        .nameOutput(SESSIONS_OUTPUT);
   }
 
   private static Pipeline defineCounters(RecordStream updates, JobParameters parameters) {
