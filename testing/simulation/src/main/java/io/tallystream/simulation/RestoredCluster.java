@@ -44,7 +44,11 @@ final class RestoredCluster {
     ArchiveManifest last = reader.readManifest(reader.findLastIndex());
     List<ObjectKey> parents =
         new ArrayList<>(
-            List.of(ArchiveLayout.BACKUPS, ArchiveLayout.RETENTION, BackupCatalog.FILES));
+            List.of(
+                ArchiveLayout.BACKUPS,
+                ArchiveLayout.BACKUP_INVENTORIES,
+                ArchiveLayout.RETENTION,
+                BackupCatalog.FILES));
     for (long number = 0;
         number <= Math.max(last.getIndex(), last.getBatch());
         number += ArchiveLayout.GROUP_SIZE) {

@@ -12,6 +12,7 @@ import io.tallystream.protocol.proto.ArchiveClaim;
 import io.tallystream.protocol.proto.ArchiveManifest;
 import io.tallystream.protocol.proto.ArchivedBatch;
 import io.tallystream.protocol.proto.ArchivedFile;
+import io.tallystream.protocol.proto.BackupDescriptor;
 import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
 import io.tallystream.simulation.cluster.SimulatedArchive;
@@ -107,7 +108,10 @@ class ArchiveRetentionTest {
   }
 
   private void addBackup(long firstManifestIndex) throws IOException {
-    store.createObject(ArchiveLayout.getBackupKey(firstManifestIndex, 1), new byte[0]);
+    ArchiveObjects.createMessage(
+        store,
+        ArchiveLayout.getBackupKey(firstManifestIndex, 1),
+        BackupDescriptor.getDefaultInstance());
   }
 
   private void assertFirstBatch(long expectedBatch) throws IOException {

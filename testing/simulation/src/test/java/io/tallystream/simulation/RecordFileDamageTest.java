@@ -21,6 +21,7 @@ import io.tallystream.protocol.archive.ArchiveRetention;
 import io.tallystream.protocol.archive.ManifestChain;
 import io.tallystream.protocol.proto.ArchiveClaim;
 import io.tallystream.protocol.proto.ArchiveManifest;
+import io.tallystream.protocol.proto.BackupDescriptor;
 import io.tallystream.protocol.proto.RecordFile;
 import io.tallystream.protocol.proto.ReplayCheckpoint;
 import io.tallystream.runtime.store.ObjectKey;
@@ -157,11 +158,12 @@ class RecordFileDamageTest extends ScenarioTestBase {
     restoreBefore(descriptor.getEnd().getIndex());
     assertThat(new AbandonedExports(store).moveFilesIfRestored()).hasSize(2);
     assertThat(store.listObjects(ArchiveLayout.RECORD_CHECKPOINTS)).isEmpty();
-    // Retention reads only the index in a backup's key.
-    store.createObject(
+    // Retention needs only the index in a backup's key, and a descriptor that lacks no file.
+    ArchiveObjects.createMessage(
+        store,
         ArchiveLayout.BACKUPS.resolveChild(
             ArchiveLayout.formatNumber(descriptor.getEnd().getIndex() - 1)),
-        new byte[0]);
+        BackupDescriptor.getDefaultInstance());
     long firstIndex = new ArchiveReader(store).findFirstIndex();
 
     new ArchiveRetention(store).deleteExpired(Long.MAX_VALUE, Long.MAX_VALUE);

@@ -10,6 +10,9 @@ public final class ArchiveLayout {
   /** One object for each valid backup; see {@link #getBackupKey}. */
   public static final ObjectKey BACKUPS = new ObjectKey("backups");
 
+  /** The descriptors that the latest deletion of obsolete backups has kept. */
+  public static final ObjectKey BACKUP_INVENTORIES = new ObjectKey("backup-inventories");
+
   /** Markers of the first manifest that retention has kept. The greatest one counts. */
   public static final ObjectKey RETENTION = new ObjectKey("retention");
 

@@ -14,7 +14,7 @@ import java.util.Optional;
  */
 public record ArchiveRetention(ObjectStore store) {
   /**
-   * Deletes what precedes the latest backup whose first manifest is no later than {@code
+   * Deletes what precedes the latest complete backup whose first manifest is no later than {@code
    * expiryTimeMillis} and {@code maxIndex}, nor than a started export of records. Blocks.
    */
   public void deleteExpired(long expiryTimeMillis, long maxIndex) throws IOException {
@@ -22,13 +22,17 @@ public record ArchiveRetention(ObjectStore store) {
     long firstIndex = reader.findFirstIndex();
     long nextFirstIndex = firstIndex;
     long exportedIndex = findExportedIndex(reader);
-    for (long index : reader.listNumbers(ArchiveLayout.BACKUPS)) {
+    BackupCatalog catalog = new BackupCatalog(store);
+    for (ObjectKey key : catalog.listDescriptorKeys()) {
+      long index = ArchiveLayout.parseNumber(key).orElseThrow();
       if (index > firstIndex) {
         if (index > Math.min(maxIndex, exportedIndex)
             || readTimeMillis(reader, index, firstIndex) > expiryTimeMillis) {
           break;
         }
-        nextFirstIndex = index;
+        if (catalog.isComplete(key)) {
+          nextFirstIndex = index;
+        }
       }
     }
     if (nextFirstIndex > firstIndex) {

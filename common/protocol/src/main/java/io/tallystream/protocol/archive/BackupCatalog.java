@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -75,25 +76,36 @@ public record BackupCatalog(ObjectStore store) {
   /**
    * Deletes all but the latest backups and the {@link ReplayOrigins}, and the files that no backup
    * names. Files from {@code finishedId} on stay, since a later leader may be writing them. A
-   * damaged descriptor is deleted once enough intact ones follow it.
+   * damaged descriptor, or one that lacks a file, is deleted once enough complete backups follow
+   * it.
    *
    * @param retentionMillis unless 0, some older backups stay too, because retention deletes batches
    *     only up to a backup of that age
    */
   public void deleteObsoleteBackups(BackupId finishedId, long retentionMillis) throws IOException {
-    List<ObjectKey> keys = listDescriptorKeys();
-    if (keys.stream().noneMatch(finishedId::matchesDescriptorKey)) {
-      throw new InvalidArchiveException(
-          store, ArchiveLayout.BACKUPS, "does not list the finished backup " + finishedId);
-    }
+    List<ObjectKey> storedKeys = listStoredKeys();
+    List<ObjectKey> keys = removeAbandonedKeys(storedKeys);
+    ObjectKey finishedKey =
+        keys.stream()
+            .filter(finishedId::matchesDescriptorKey)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new InvalidArchiveException(
+                        store,
+                        ArchiveLayout.BACKUPS,
+                        "does not list the finished backup " + finishedId));
+    Set<ObjectKey> fileKeys = listFileKeys();
+    int firstRecentIndex = findFirstRecentIndex(keys, fileKeys);
     long firstIndex = new ArchiveReader(store).findFirstIndex();
     long spacingMillis = retentionMillis / BACKUPS_PER_RETENTION + 1;
     Set<Long> coveredIntervals = new HashSet<>();
     Set<String> namedPaths = new HashSet<>();
-    List<ObjectKey> obsoleteKeys = new ArrayList<>();
+    List<ObjectKey> obsoleteKeys = new ArrayList<>(storedKeys);
+    obsoleteKeys.removeAll(keys);
     Map<ObjectKey, BackupDescriptor> backupsByKey = new LinkedHashMap<>();
     for (int index = 0; index < keys.size(); index++) {
-      boolean isRecent = index >= keys.size() - RETAINED_BACKUP_COUNT;
+      boolean isRecent = index >= firstRecentIndex;
       BackupDescriptor backup;
       try {
         backup = readDescriptor(keys.get(index));
@@ -108,6 +120,7 @@ public record BackupCatalog(ObjectStore store) {
       if (isRecent
           || (retentionMillis > 0
               && backup.getFirstManifest().getIndex() >= firstIndex
+              && findMissingFile(backup, fileKeys).isEmpty()
               && coveredIntervals.add(backup.getTimeMillis() / spacingMillis))) {
         listFiles(backup).forEach(file -> namedPaths.add(file.getKey()));
       } else {
@@ -117,20 +130,57 @@ public record BackupCatalog(ObjectStore store) {
     List<BackupDescriptor> origins =
         new ReplayOrigins(new ArchiveReader(store))
             .selectBackups(List.copyOf(backupsByKey.values()));
+    List<ObjectKey> retainedKeys = new ArrayList<>(keys);
     for (ObjectKey key : obsoleteKeys) {
       BackupDescriptor backup = backupsByKey.get(key);
       if (backup != null && origins.contains(backup)) {
         listFiles(backup).forEach(file -> namedPaths.add(file.getKey()));
       } else {
         store.deleteObject(key);
+        retainedKeys.remove(key);
       }
     }
-    for (ObjectKey key : store.listObjects(FILES)) {
+    new BackupInventories(store).replaceInventory(finishedKey, retainedKeys);
+    for (ObjectKey key : fileKeys) {
       if (key.path().compareTo(finishedId.getFilePrefix().path()) < 0
           && !namedPaths.contains(key.path())) {
         store.deleteObject(key);
       }
     }
+  }
+
+  /** Returns the index in {@code keys} from which enough complete backups follow, or 0. */
+  private int findFirstRecentIndex(List<ObjectKey> keys, Set<ObjectKey> fileKeys)
+      throws IOException {
+    int index = keys.size();
+    int completeCount = 0;
+    while (index > 0 && completeCount < RETAINED_BACKUP_COUNT) {
+      if (findMissingFile(readDescriptor(keys.get(--index)), fileKeys).isEmpty()) {
+        completeCount++;
+      }
+    }
+    return index;
+  }
+
+  /** Returns whether the descriptor {@code key} is intact, and the store lists all its files. */
+  boolean isComplete(ObjectKey key) throws IOException {
+    try {
+      return findMissingFile(readDescriptor(key), listFileKeys()).isEmpty();
+    } catch (InvalidArchiveException damaged) {
+      return false;
+    }
+  }
+
+  private Set<ObjectKey> listFileKeys() throws IOException {
+    return new LinkedHashSet<>(store.listObjects(FILES));
+  }
+
+  private static Optional<ObjectKey> findMissingFile(
+      BackupDescriptor backup, Set<ObjectKey> fileKeys) {
+    return listFiles(backup).stream()
+        .map(file -> new ObjectKey(file.getKey()))
+        .filter(key -> !fileKeys.contains(key))
+        .findFirst();
   }
 
   /**
@@ -198,8 +248,26 @@ public record BackupCatalog(ObjectStore store) {
     return pages;
   }
 
-  /** Returns the keys of the descriptors, oldest first. */
+  /**
+   * Returns the keys of the descriptors, oldest first. It omits those of abandoned backups, whose
+   * files were deleted as obsolete; see {@link BackupInventories}.
+   */
   public List<ObjectKey> listDescriptorKeys() throws IOException {
+    return removeAbandonedKeys(listStoredKeys());
+  }
+
+  private List<ObjectKey> removeAbandonedKeys(List<ObjectKey> storedKeys) throws IOException {
+    Set<ObjectKey> unlistedKeys = new BackupInventories(store).selectUnlistedKeys(storedKeys);
+    List<ObjectKey> keys = new ArrayList<>();
+    for (ObjectKey key : storedKeys) {
+      if (!unlistedKeys.contains(key) || isComplete(key)) {
+        keys.add(key);
+      }
+    }
+    return keys;
+  }
+
+  private List<ObjectKey> listStoredKeys() throws IOException {
     return store.listObjects(ArchiveLayout.BACKUPS).stream()
         .filter(key -> ArchiveLayout.parseNumber(key).isPresent())
         .toList();
