@@ -120,8 +120,8 @@ final class ConsumerSession implements AutoCloseable {
     Metric throttleMillis = getMetric(consumer, "fetch-throttle-time-max");
     stalls =
         new StallDetector(
-            inspector,
-            probe,
+            inspector::requestStableOffsets,
+            probe::readBatch,
             () -> ((Number) throttleMillis.metricValue()).doubleValue() > 0,
             new StallListener());
     connectionTotal = getMetric(consumer, "connection-creation-total");

@@ -34,8 +34,17 @@ final class StallDetector {
     void handleRestart();
   }
 
-  private final TopicInspector inspector;
-  private final LogProbe probe;
+  interface StableOffsetSource {
+    Map<TopicPartition, CompletableFuture<ListOffsetsResultInfo>> requestStableOffsets(
+        Set<TopicPartition> partitions, Duration timeout);
+  }
+
+  interface BatchProbe {
+    LogProbe.Extent readBatch(TopicPartition partition, long offset);
+  }
+
+  private final StableOffsetSource inspector;
+  private final BatchProbe probe;
   private final BooleanSupplier isConsumerThrottled;
   private final Listener listener;
   private final Map<TopicPartition, CompletableFuture<ListOffsetsResultInfo>> stableOffsets =
@@ -49,8 +58,8 @@ final class StallDetector {
   private long roundDueNanos = System.nanoTime();
 
   StallDetector(
-      TopicInspector inspector,
-      LogProbe probe,
+      StableOffsetSource inspector,
+      BatchProbe probe,
       BooleanSupplier isConsumerThrottled,
       Listener listener) {
     this.inspector = inspector;
@@ -87,7 +96,7 @@ final class StallDetector {
           if (stableOffset != null && stableOffset.isDone()) {
             stableOffsets.remove(partition);
             if (stableOffset.isCompletedExceptionally()) {
-              resetPartition(partition);
+              handleFailedRequest(partition);
             } else if (!isRoundDue()) {
               checkPartition(partition, offset, stableOffset.join().offset());
             }
@@ -96,6 +105,16 @@ final class StallDetector {
     Set<TopicPartition> unrequested = new HashSet<>(fetchOffsets.keySet());
     unrequested.removeAll(stableOffsets.keySet());
     stableOffsets.putAll(inspector.requestStableOffsets(unrequested, ROUND_INTERVAL));
+  }
+
+  /**
+   * An outage explains a failed probe, so that one is discarded. The rounds of a readable partition
+   * stay counted: a slow broker would otherwise postpone the restart indefinitely.
+   */
+  private void handleFailedRequest(TopicPartition partition) {
+    if (unreadablePartitions.contains(partition)) {
+      resetPartition(partition);
+    }
   }
 
   private void checkPartition(TopicPartition partition, long offset, long stableOffset) {
@@ -118,6 +137,11 @@ final class StallDetector {
       }
     } else if (roundCount == ALARM_ROUND && unreadable) {
       listener.handleStall(partition);
+    } else if (unreadable && roundCount % RESTART_ROUND == 0) {
+      // The earlier probe may have failed only because a read from tiered storage timed out.
+      if (probe.readBatch(partition, offset).endOffset() > offset) {
+        unreadablePartitions.remove(partition);
+      }
     } else if (roundCount >= RESTART_ROUND && !unreadable && !isConsumerThrottled.getAsBoolean()) {
       // The client ignores a leader whose epoch is below one that it has seen, as after a restore.
       listener.handleRestart();
