@@ -6,7 +6,7 @@ It asked the coordinators for the [omitted option](bug-add-ledger-hangs-with-sta
 `regressions/empty_node_misses_state_version.py` shows it, and got exit code 2 without the fix.
 Cost: such a node logs each attempt, and serves nothing meanwhile, not even `/health`.
 
-An emptied coordinator exited in the same way. It now waits too. So that the coordinators of a new cluster do not wait for each other, a waiting one accepts and closes connections to its HTTP port, and each stops waiting once a majority closes connections and none answers.
+An emptied coordinator exited in the same way. It now waits too. So that the coordinators of a new cluster do not wait for each other, a waiting one reserves its HTTP port, and each stops waiting once a majority has done so and none serves.
 At first, an accepted connection sufficed. An independent, model-run trial showed that the kernel accepts one for a paused peer too, so the coordinator exited beside it (`PortReservationTest`). A paused peer now costs 10 s per attempt.
-Behind a proxy that accepts and closes connections for stopped nodes, it still exits, and a second start repairs it (`known-bugs/proxy_ends_wait_of_empty_coordinator.py`).
+A closed connection did not suffice either, [because of proxies](bug-proxy-ends-wait-of-empty-coordinator.md).
 `regressions/empty_coordinator_misses_state_version.py` was an expected failure before. `regressions/session_checks_in_earlier_cluster.py` starts a new cluster in this way.

@@ -97,7 +97,7 @@ final class InheritedJobOptions {
 
   /**
    * Retries until a coordinator answers. Those of a new cluster would wait for each other, so a
-   * waiting coordinator accepts and closes connections, and stops waiting once a majority does so.
+   * waiting coordinator reserves its HTTP port, and stops waiting once a majority does so.
    */
   private static JsonNode waitForEntries(
       ClusterConfig config, NodeSpec node, @Nullable Credential credential) {
