@@ -13,9 +13,6 @@ import java.nio.ByteBuffer;
 
 /** Converts between protobuf's {@link ByteString} and {@link ByteSlice} without copying. */
 public final class ByteStrings {
-  /** More than any valid request has. */
-  private static final int MAX_REQUEST_FIELD_COUNT = 1 << 17;
-
   private ByteStrings() {}
 
   public static ByteString wrapSlice(ByteSlice slice) {
@@ -45,27 +42,7 @@ public final class ByteStrings {
     }
   }
 
-  /**
-   * Like {@link #parseMessage}, for a client's request. It counts the top-level fields first,
-   * because an element of two bytes becomes an object of twenty times that size.
-   */
-  public static <T> T parseRequest(Parser<T> parser, ByteSlice source) {
-    CodedInputStream input = wrapSlice(source).newCodedInput();
-    try {
-      for (int fieldCount = 1; !input.isAtEnd() && input.skipField(input.readTag()); fieldCount++) {
-        if (fieldCount > MAX_REQUEST_FIELD_COUNT) {
-          throw new MalformedDataException(
-              "the request must have at most %d fields and list elements"
-                  .formatted(MAX_REQUEST_FIELD_COUNT));
-        }
-      }
-    } catch (IOException exception) {
-      throw createParseError(exception);
-    }
-    return parseMessage(parser, source);
-  }
-
-  private static MalformedDataException createParseError(IOException cause) {
+  static MalformedDataException createParseError(IOException cause) {
     return new MalformedDataException("invalid protobuf message: " + cause.getMessage(), cause);
   }
 

@@ -26,6 +26,7 @@ import io.tallystream.metering.BuiltInJobs;
 import io.tallystream.metering.SessionTotalsJob;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.RequestLayout;
 import io.tallystream.protocol.TimelineMarks;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.JobVersion;
@@ -172,7 +173,7 @@ public final class JobRoutes {
     ControlCommand command;
     long baseVersionNumber;
     try {
-      command = ByteStrings.parseRequest(ControlCommand.parser(), request.body());
+      command = RequestLayout.FLAT.parseRequest(ControlCommand.parser(), request.body());
       baseVersionNumber = CommandValidator.getBaseVersionNumber(command);
     } catch (MalformedDataException invalid) {
       responder.sendResponse(createRefusal(invalid));

@@ -24,6 +24,10 @@ import java.util.stream.Stream;
  */
 public final class MembershipRoutes {
   private static final int MAX_PORT = 65_535;
+
+  /** A parsed body can take thirty times its size. */
+  private static final int MAX_BODY_BYTES = 64 << 10;
+
   private static final String INVALID_NODE_MESSAGE =
       "the body needs domain, host, and node_port, http_port and a worker's site_port between 1 and 65535";
 
@@ -94,6 +98,14 @@ public final class MembershipRoutes {
 
   private static void parseRequest(
       HttpRequest request, JsonHandler handler, Consumer<HttpResponse> onResponse) {
+    if (request.body().length() > MAX_BODY_BYTES) {
+      onResponse.accept(
+          HttpResponse.createError(
+              413,
+              "the body has %d bytes, expected at most %d"
+                  .formatted(request.body().length(), MAX_BODY_BYTES)));
+      return;
+    }
     try {
       handler.handleRequest(
           request,

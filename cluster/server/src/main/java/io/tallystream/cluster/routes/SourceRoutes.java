@@ -11,7 +11,7 @@ import io.tallystream.http.Access;
 import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
-import io.tallystream.protocol.ByteStrings;
+import io.tallystream.protocol.RequestLayout;
 import io.tallystream.protocol.proto.SourceEntry;
 import io.tallystream.protocol.proto.SourcePage;
 import io.tallystream.protocol.proto.SourceQuery;
@@ -130,7 +130,7 @@ public final class SourceRoutes {
 
   private static void handleQuery(
       SourceController sources, int featureLevel, HttpRequest request, HttpResponder responder) {
-    SourceQuery query = ByteStrings.parseRequest(SourceQuery.parser(), request.body());
+    SourceQuery query = RequestLayout.FLAT.parseRequest(SourceQuery.parser(), request.body());
     int keyCount = query.getKeysCount() + query.getFingerprintsCount();
     if (keyCount > MAX_KEY_COUNT) {
       throw new MalformedDataException(
@@ -150,7 +150,8 @@ public final class SourceRoutes {
 
   private static void handleUpdate(
       SourceController sources, HttpRequest request, HttpResponder responder) {
-    SourceUpdate update = ByteStrings.parseRequest(SourceUpdate.parser(), request.body());
+    SourceUpdate update =
+        RequestLayout.SOURCE_UPDATE.parseRequest(SourceUpdate.parser(), request.body());
     Optional<String> refusalReason = sources.findRefusalReason(update);
     if (refusalReason.isPresent()) {
       responder.sendResponse(HttpResponse.createError(422, refusalReason.get()));

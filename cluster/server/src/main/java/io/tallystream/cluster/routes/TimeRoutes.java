@@ -10,8 +10,8 @@ import io.tallystream.http.HttpHandler;
 import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
-import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.JobCommands;
+import io.tallystream.protocol.RequestLayout;
 import io.tallystream.protocol.proto.BatchHeader;
 import io.tallystream.protocol.proto.ControlCommand;
 import java.nio.charset.StandardCharsets;
@@ -143,7 +143,7 @@ public final class TimeRoutes {
     }
     ControlCommand command;
     try {
-      command = ByteStrings.parseRequest(ControlCommand.parser(), request.body());
+      command = RequestLayout.FLAT.parseRequest(ControlCommand.parser(), request.body());
       if (command.getId().isEmpty() || command.getId().length() > 100) {
         throw new MalformedDataException("id must have 1 to 100 characters");
       }
