@@ -5,6 +5,7 @@ import io.tallystream.cluster.routes.InvoiceRoutes.Invoice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -35,12 +36,15 @@ record InvoiceHistory(List<Invoice> invoices) {
     return invoices.stream().map(Invoice::period).max(Comparator.naturalOrder());
   }
 
-  /** Returns whether {@code period} may have been closed before a forced invoice. */
+  /**
+   * Returns whether {@code period} may have been closed before an invoice that followed unlogged
+   * ones.
+   */
   boolean mayHaveUnloggedInvoice(String period) {
     return invoices.stream()
-        .filter(Invoice::forced)
         .map(Invoice::closedThrough)
-        .anyMatch(closedThrough -> closedThrough == null || period.compareTo(closedThrough) <= 0);
+        .filter(Objects::nonNull)
+        .anyMatch(closedThrough -> closedThrough.isEmpty() || period.compareTo(closedThrough) <= 0);
   }
 
   /** Returns the periods with rows that precede an invoiced period, and are on no invoice. */

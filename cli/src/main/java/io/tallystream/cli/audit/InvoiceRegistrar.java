@@ -145,25 +145,27 @@ final class InvoiceRegistrar {
     }
     checkArchiveRuns(status);
     long lastBatch = waitForLastBatch(Math.max(status.jobBatch(), afterBatch));
+    boolean followsUnloggedInvoices =
+        history.invoices().isEmpty()
+            && (afterBatch != 0 || status.mayLackInvoices())
+            && !overrides.ignoresEarlierInvoices;
     return new Invoice(
         outputName.getName(),
         period.toString(),
         afterBatch,
         lastBatch,
-        listPassedPeriods(history, period, afterBatch != 0 || status.mayLackInvoices()),
+        listPassedPeriods(history, period, followsUnloggedInvoices),
         overrides.ignoresEarlierInvoices,
-        overrides.ignoresEarlierInvoices && !status.closedThrough().isEmpty()
+        overrides.ignoresEarlierInvoices || followsUnloggedInvoices
             ? status.closedThrough()
             : null);
   }
 
   /** Returns the periods with rows before {@code period} that no earlier invoice has or lists. */
   private List<String> listPassedPeriods(
-      InvoiceHistory history, LocalDate period, boolean mayLackInvoices)
+      InvoiceHistory history, LocalDate period, boolean followsUnloggedInvoices)
       throws IOException, InterruptedException {
     Optional<LocalDate> latestPeriod = history.findLatestPeriod().map(LocalDate::parse);
-    boolean followsUnloggedInvoices =
-        latestPeriod.isEmpty() && mayLackInvoices && !overrides.ignoresEarlierInvoices;
     List<String> periods =
         !overrides.ignoresEarlierInvoices && latestPeriod.map(period::isAfter).orElse(true)
             ? listPeriodsBetween(latestPeriod, period)
@@ -176,7 +178,7 @@ final class InvoiceRegistrar {
         && unknownPeriods.isEmpty()
         && !overrides.uninvoicedPeriods.isEmpty()) {
       throw new MalformedDataException(
-          "--uninvoiced-periods applies only to the first logged invoice of an upgraded cluster or with a position other than 0, or to one that passes periods which were closed before a forced invoice, and excludes --ignore-earlier-invoices (nothing was exported)");
+          "--uninvoiced-periods applies only to the first logged invoice of an upgraded cluster or with a position other than 0, or to one that passes periods which were closed before such an invoice or a forced one, and excludes --ignore-earlier-invoices (nothing was exported)");
     }
     List<String> uninvoicedPeriods = selectUninvoicedPeriods(unknownPeriods);
     return periods.stream()

@@ -60,8 +60,9 @@ public final class InvoiceRoutes {
    * @param passedPeriods the earlier periods with rows that were on no invoice, and that no earlier
    *     entry lists
    * @param forced whether the export ignored the earlier entries
-   * @param closedThrough for a forced invoice, that option of the job at the export, if it was set.
-   *     The periods through it may be on invoices that the log lacks.
+   * @param closedThrough for an invoice that may follow unlogged ones, that option of the job at
+   *     the export. The periods through it, or all if it is empty, may be on invoices that the log
+   *     lacks.
    */
   public record Invoice(
       String outputName,
@@ -236,7 +237,9 @@ public final class InvoiceRoutes {
           && invoice.passedPeriods() != null
           && isDate(invoice.period())
           && invoice.passedPeriods().stream().allMatch(InvoiceRoutes::isDate)
-          && (invoice.closedThrough() == null || isDate(invoice.closedThrough()))
+          && (invoice.closedThrough() == null
+              || invoice.closedThrough().isEmpty()
+              || isDate(invoice.closedThrough()))
           && invoice.afterBatch() >= 0
           && invoice.afterBatch() <= invoice.lastBatch()) {
         return invoice;
