@@ -9,6 +9,7 @@ import io.tallystream.protocol.proto.SourceUpdate;
 import io.tallystream.protocol.sources.FileKeys;
 import io.tallystream.protocol.sources.SourceCommands;
 import io.tallystream.protocol.sources.SourceStore;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -118,15 +119,16 @@ final class FileSummaries {
 
   /**
    * Returns whether the records with a complete id include a quarter of the sampled rows of another
-   * file, once they lose the id fields that the rows of that file lack, and at least {@code
-   * minMatchCount}.
+   * file, once they lose the id fields that the rows of that file lack. At least {@code
+   * minMatchCount} records must match the samples of such files.
    */
   boolean hasRowsWithAddedIds(int minMatchCount) throws IOException {
     int idFieldCount = RecordReader.ID_FIELDS.size();
-    LongSet absentHashes = collectSampledHashes();
-    if (absentHashes.isEmpty()) {
+    LongSet sampledHashes = collectSampledHashes();
+    if (sampledHashes.isEmpty()) {
       return false;
     }
+    Long2LongOpenHashMap recordCountsByHash = new Long2LongOpenHashMap();
     rows.visitIdentifiedCells(
         cells -> {
           long[] maskedCells = cells.clone();
@@ -136,11 +138,21 @@ final class FileSummaries {
               maskedCells[field] =
                   (absentMask & (1 << idIndex)) == 0 ? cells[field] : RecordReader.NO_ID;
             }
-            absentHashes.remove(RowSummary.hashCells(maskedCells));
+            long hash = RowSummary.hashCells(maskedCells);
+            if (sampledHashes.contains(hash)) {
+              recordCountsByHash.addTo(hash, 1);
+            }
           }
-          return !absentHashes.isEmpty();
+          return true;
         });
-    return !listMatchingSummaries(absentHashes, minMatchCount).isEmpty();
+    LongSet absentHashes = new LongOpenHashSet(sampledHashes);
+    absentHashes.removeAll(recordCountsByHash.keySet());
+    return listMatchingSummaries(absentHashes, 1).stream()
+            .flatMap(stored -> stored.summary().getLeastHashesList().stream())
+            .distinct()
+            .mapToLong(hash -> recordCountsByHash.get(hash.longValue()))
+            .sum()
+        >= minMatchCount;
   }
 
   /** Returns the part of {@link #MAX_TOTAL_FILTER_BYTES} that is left for {@link FilterShards}. */
