@@ -10,7 +10,7 @@
 
 ## Spools
 
-- **Fix.** A query for ids that the program chose includes a `LossProbe`. From feature level 5 it waits for all earlier input, and its answer has a marker of the latest restore, fork or possible loss.
+- **Fix.** A query for ids that the program chose includes a `LossProbe`. It waits for all earlier input, and from feature level 5 its answer has a marker of the latest restore, fork or possible loss.
   When the marker changes, the spool resends all such unconfirmed entries once, and then stores the marker. The lowest bit of an entry's time says who chose its ids, so the entry's layout is unchanged.
 - **Not chosen.** Resending at each start and failover, as `send` does: a start after some days would turn billed records into `unverified_duplicate` rejects.
 - **Tests.** `SpoolTest.resendsFramesWithChosenIdsOnceAfterEachLossOfTheCluster` and two more cases, and `regressions/spool_confirms_lost_record_with_reused_id.py`, which failed without the fix.
@@ -27,10 +27,10 @@ An independent, model-run trial of the fix found them.
 |---|---|---|---|
 | After a loss that preceded the spool, its second process resent its records, which reopened dismissed conflicts. | A new spool had the marker 0 until its first confirmation. | Polls carry the marker, and the spool asks its worker for it before the first frame. A worker of release 0.4 answers that empty query at once too. | `SpoolTest.resendsNothingAfterARestartForALossBeforeItsFirstConnection`, `ConfirmationRelayTest`, `regressions/earlier_loss_reopens_dismissed_conflicts.py` |
 | In such a cluster, `awaitPublication` threw after a restart for evicted records whose ids the client had assigned. | The same, and the state did not say who chose the evicted ids. | The state has a flag for that. | `SpoolTest.confirmsEvictedFramesWithAssignedIdsAfterALoss` |
-| With two workers dead, `awaitPublication` did not return for published records with chosen ids. | The probe waits for all earlier input. | At feature level 4, where it has no marker, it does not wait. | `regressions/chosen_ids_are_confirmed_with_dead_workers_at_level_4.py` |
+| With two workers dead, `awaitPublication` did not return for published records with chosen ids. | The probe waits for all earlier input. | None: omitting the wait at feature level 4 [lost records](bug-level-4-probe-confirms-unplanned-records.md). | `known-bugs/chosen_ids_wait_for_dead_workers_at_level_4.py` |
 
-The two cases of `SpoolTest` and the trial's scripts failed without these fixes. The marker that a spool learns can only be too old, which costs one needless resend. That happens if the worker has had no poll since its start, or if the loss comes later but before the spool has chosen ids.
+The two cases of `SpoolTest` and the trial's scripts failed without these fixes. A marker that is [too new](bug-second-loss-keeps-spool-marker.md) lost records. One that is too old costs one needless resend. That happens if the worker has had no poll since its start, or if the loss comes later but before the spool has chosen ids.
 
-**Open at level 5** (`known-bugs/chosen_ids_wait_for_dead_workers.py`). The leader cannot tell a published record from one that reuses its id and is held only by the dead workers, so the wait is needed after any restart or failover.
+**Open** (`known-bugs/chosen_ids_wait_for_dead_workers.py`). The leader cannot tell a published record from one that reuses its id and is held only by the dead workers, so the wait is needed after any restart or failover.
 A client that has had only one connection could wait for just that worker's blocks. That needs a second kind of probe and the planning progress of each segment, and was not tried.
 The fix stays, because the old bug was worse: it lost records without notice, whereas this one delays a confirmation and loses nothing.

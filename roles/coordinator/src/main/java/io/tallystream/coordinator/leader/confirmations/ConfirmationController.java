@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,15 +51,20 @@ public final class ConfirmationController {
   private final Metadata metadata;
   private final TaskExecutor executor;
   private final LongSupplier archivedBatch;
+  private final BooleanSupplier isRepairingLoss;
   private final Map<String, Query> queriesByWorker = new TreeMap<>();
   private boolean searching;
 
   /** {@code archivedBatch} supplies the latest batch that is published and archived. */
   public ConfirmationController(
-      Metadata metadata, TaskExecutor executor, LongSupplier archivedBatch) {
+      Metadata metadata,
+      TaskExecutor executor,
+      LongSupplier archivedBatch,
+      BooleanSupplier isRepairingLoss) {
     this.metadata = metadata;
     this.executor = executor;
     this.archivedBatch = archivedBatch;
+    this.isRepairingLoss = isRepairingLoss;
   }
 
   public void handleReport(String workerName, WorkerReport report, long nowMillis) {
@@ -101,8 +107,7 @@ public final class ConfirmationController {
             // The index gets the ids of an allocation before the metadata gets its plan.
             query.awaitedBatch =
                 metadata.getPlannedBatch() + (metadata.isPreparingAllocation() ? 1 : 0);
-            if (results.get(index).stream()
-                    .noneMatch(range -> awaitsEarlierInput(query.request, range))
+            if (results.get(index).isEmpty()
                 || nowMillis - query.arrivalMillis > planningDelayMillis) {
               query.missingRanges = results.get(index);
             }
@@ -110,32 +115,44 @@ public final class ConfirmationController {
         });
   }
 
+  /**
+   * A second loss of the same disks during their repair does not change the loss marker, so no site
+   * may learn the marker before that repair has ended.
+   */
   public void addToPoll(String workerName, WorkerPoll.Builder poll) {
     Query query = queriesByWorker.get(workerName);
+    boolean answersProbe = false;
     if (query != null) {
       ConfirmationStatus.Builder status =
           ConfirmationStatus.newBuilder().setRequestId(query.request.getId());
       if (query.missingRanges != null && query.awaitedBatch <= archivedBatch.getAsLong()) {
-        status.setComplete(true).addAllMissingRanges(query.missingRanges);
+        boolean hasProbe =
+            query.request.getRangesList().stream().anyMatch(ConfirmationController::isProbe);
+        if (!hasProbe || !isRepairingLoss.getAsBoolean()) {
+          status.setComplete(true).addAllMissingRanges(query.missingRanges);
+          answersProbe = hasProbe;
+        }
       }
       poll.setConfirmation(status);
     }
-    long lossMarker = hasLossMarker() ? computeLossMarker() : 0;
+    long lossMarker =
+        metadata.getFormatVersion() >= 5 && (answersProbe || !hasOpenDiskLoss())
+            ? computeLossMarker()
+            : 0;
     if (lossMarker != 0) {
       poll.setConfirmation(poll.getConfirmation().toBuilder().setLossMarker(lossMarker));
     }
   }
 
-  private boolean hasLossMarker() {
-    return metadata.getFormatVersion() >= 5;
+  /** Unlike an unfinished repair, this is known to a new leader before its first polls. */
+  private boolean hasOpenDiskLoss() {
+    return metadata.getWorkerDisks().hasOpenLoss()
+        && metadata.getWorkerDisks().getLatestLoss().getWorkersCount() > 0;
   }
 
-  /** Without a loss marker, a probe reports no loss, so its wait would protect no record. */
-  private boolean awaitsEarlierInput(ConfirmationRequest request, MissingRange absentRange) {
-    QueriedRange range = request.getRanges(absentRange.getRangeIndex());
-    return hasLossMarker()
-        || !LossProbe.isProbe(
-            new IdRange(range.getSiteId(), range.getStreamId(), range.getFirstSequence(), 1));
+  private static boolean isProbe(QueriedRange range) {
+    return LossProbe.isProbe(
+        new IdRange(range.getSiteId(), range.getStreamId(), range.getFirstSequence(), 1));
   }
 
   /** A restore can repeat the number of a loss that was not archived, but not its time. */

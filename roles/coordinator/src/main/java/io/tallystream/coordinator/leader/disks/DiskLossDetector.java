@@ -127,7 +127,8 @@ public final class DiskLossDetector {
     return MembershipResult.PENDING;
   }
 
-  private boolean isDamageBeyondFaultModel() {
+  /** Holds from a possible loss of workers' disks until their repair. */
+  public boolean isDamageBeyondFaultModel() {
     return WorkerRegistry.countDomains(streamDamagedWorkers().toList())
         >= state.cluster.getDurableDomainCount();
   }
