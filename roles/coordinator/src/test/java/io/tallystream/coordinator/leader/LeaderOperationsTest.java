@@ -11,6 +11,7 @@ import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.BlockCopyCommand;
 import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.ControlCommand;
 import io.tallystream.protocol.proto.Envelope;
@@ -22,17 +23,22 @@ import io.tallystream.protocol.proto.JobVersion;
 import io.tallystream.protocol.proto.MembershipRequest;
 import io.tallystream.protocol.proto.PoisonRecords;
 import io.tallystream.protocol.proto.QuarantinedRecord;
+import io.tallystream.protocol.proto.StorageInventory;
 import io.tallystream.protocol.proto.SuspectBatch;
 import io.tallystream.protocol.proto.TaskId;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.runtime.FeatureLevel;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader's handlers for membership changes, replans and forks. */
 class LeaderOperationsTest {
@@ -55,6 +61,39 @@ class LeaderOperationsTest {
     assertThat(remaining.stream().flatMap(worker -> worker.getPartitions().stream()))
         .containsExactlyInAnyOrder(0, 1, 2, 3);
     assertThat(remaining).allMatch(worker -> worker.checkpoints.size() == 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removesWorkerWhileTargetsUseUpTheirReportedRetentionCapacity(boolean hasOtherSource) {
+    BlockInterval retained = TestCluster.createBlocks(0, 2);
+    Set<String> holders = new HashSet<>(hasOtherSource ? Set.of("w0", "w3") : Set.of("w3"));
+    for (FakeWorker worker : cluster.workers) {
+      worker.reportChange =
+          report -> {
+            // Each report has capacity, but none is left when a command arrives.
+            StorageInventory.Builder storage =
+                report.getStorage().toBuilder().setHasRetentionCapacity(true);
+            if (worker.lastPoll.getStorage().getRetainedBlockCopiesList().stream()
+                .anyMatch(BlockCopyCommand::getEvictsOlderBlocks)) {
+              holders.add(worker.name);
+            }
+            if (holders.contains(worker.name)) {
+              storage.addRetainedBlocks(retained);
+            }
+            report.setStorage(storage);
+          };
+    }
+    cluster.waitUntil(
+        "a copy command",
+        () -> cluster.getWorker(1).lastPoll.getStorage().getRetainedBlockCopiesCount() > 0);
+    cluster.simulator.runFor(5_000);
+    assertThat(holders).as("the holders before the drain").hasSize(hasOtherSource ? 2 : 1);
+
+    assertThat(removeWorker("w3")).isEqualTo(MembershipResult.PENDING);
+
+    cluster.waitUntil("the removal", () -> cluster.getStatus().workers().size() == 3);
+    assertThat(holders).contains("w0", "w1", "w2");
   }
 
   @Test
