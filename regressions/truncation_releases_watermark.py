@@ -46,8 +46,10 @@ def run_case(work_directory):
     kafka.wait_for_answer("200" if IS_CONTROL else "100", "get_end_offset", "usage", 0)
     end_offset = kafka.produce_messages("usage", format_records(1, range(200, 210))) + 1
     time.sleep(30)
-    start_source(cluster, kafka)
-    require_condition(wait_until(lambda: kafka.get_committed_offset("usage") == end_offset, 60), "the new records were not committed")
+    source = start_source(cluster, kafka)
+    is_committed = wait_until(lambda: kafka.get_committed_offset("usage") == end_offset, 60)
+    source.print_log(30)
+    require_condition(is_committed, "the new records were not committed")
     expected = (210, {})
     actual = (sum(row["record_count"] for row in cluster.read_rows("/v1/totals") if row["subscriber"] == 1), cluster.count_reject_reasons())
     return report_result(expected, actual, actual == expected)

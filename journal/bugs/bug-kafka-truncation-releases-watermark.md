@@ -11,9 +11,9 @@ Found by an independent, model-run test of the connectors. After a broker's powe
 **Cost.** One more fetch of each idle partition at the start.
 
 **Open: one unexplained timeout.** In a full test run of 9ee8dea0 at load average 140, the script's last wait ended after 60 s with "the new records were not committed".
-That run kept no output of the source, so the cause is unknown. Neither the product nor the script was changed.
+That run kept no output of the source, so the cause is unknown. The product is unchanged, and the script now prints the source's exit code and log.
 
-Sixteen runs, four at a time, did not reproduce it. Each billed 210 records and rejected none. All but the first four used a copy of the script that logs each commit.
+Twenty runs did not reproduce it. Each billed 210 records and rejected none. All but the first four used an instrumented copy of the script.
 
 | Commit | Condition | Runs | Time from the source's restart to the commit |
 |---|---|---|---|
@@ -22,9 +22,11 @@ Sixteen runs, four at a time, did not reproduce it. Each billed 210 records and 
 | 4abc840e | A new leader epoch before the lost messages | 1 | 7 s |
 | 4abc840e | A 9 s pause of the broker during the group join, or of the broker or the source when the truncation is detected | 3 | 16 to 20 s |
 | 9ee8dea0 | No added fault | 4 | 8 to 9 s |
+| 98b8f0a2 | The first source runs 3 or 15 s longer, so that it can log its position | 2 | Not measured, under 40 s |
+| 98b8f0a2 | The coordinator and the ledger node are paused for the second source's first 12 s | 1 | 22 s |
+| 98b8f0a2 | The second source shares one CPU with six busy loops | 1 | 28 s |
 
 The slower runs on one CPU took twice as long as the failed run to start the cluster, so CPU contention alone is an unlikely cause. An exit of the source, a stall of the source or the cluster, and slow disk writes are not excluded.
-If it recurs, run the script with `KEEP_LOGS`, and read the second source's `cluster/kafka-*.log`.
 
 A later reading of the source, by a model, found no cause either. Nothing was run for it.
 

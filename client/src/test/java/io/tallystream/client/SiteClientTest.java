@@ -106,6 +106,23 @@ class SiteClientTest {
     assertThat(latenciesMillis).hasSize(11);
   }
 
+  /** The pause of {@code BenchIT.absorbsOverloadWithoutDiscardingWork}. */
+  @Test
+  void keepsItsReceiverWhenAllPauseBeforeTheFirstFrame() {
+    SiteClient client = createClient(0, options -> options);
+    simulator.runFor(100);
+    hosts.forEach(host -> host.setPaused(true));
+    sendEverySecond(List.of(client), 2);
+    simulator.runFor(500);
+    hosts.forEach(host -> host.setPaused(false));
+    simulator.runFor(5000);
+
+    assertThat(latenciesMillis).hasSize(2);
+    assertThat(countFrames()).containsExactly(2, 0, 0);
+    assertThat(site.getEnvironment().getMetrics().getMetric("client_timeouts_total", "").value())
+        .hasValue(0);
+  }
+
   @Test
   void stopsResendingWhenAllReceiversAreSlow() {
     receivers.forEach(receiver -> receiver.answerDelayMillis = 1500);
