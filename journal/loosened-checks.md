@@ -65,3 +65,21 @@ The bound is generous. Scenarios written for [the eviction of the newest origina
 ## A stalled disk blocked a thread that uses no disk
 
 `RepairTest.publishesWhileDiskOfRunningNodeBlocksForMinutes` failed in one seed after an unrelated change. The simulator delayed every serial executor by a disk stall, also `raft-state`, which only computes. If the stall began just before the leader prepared a plan, it appended nothing more, so its Raft loop never blocked and no election began. A data disk cannot cause that: in an independent, model-run trace of system calls, the thread read only JAR files, to load classes. It could still block if uncached JARs share the stalled disk, which was not reproduced. That executor now ignores stalls; the test's seeds and limits are unchanged.
+
+## Tests that changed from `e51fb7c7` to `98b8f0a2`
+
+A model that wrote none of them read every change of an existing test, except the simulator's `Resizer`, and three scripts that were suspected of being weak.
+
+| Test | As strict? | Change |
+|---|---|---|
+| `idle_entries_accumulate.py`, `latency_spike_selects_wrong_batch.py`, `witness_refuses_after_missed_restart.py` | No. Their fixes deleted them, and no test on real processes remained. | They are in `regressions/` with unchanged code, and pass. |
+| `session_checks_in_earlier_cluster.py` | No. Its first request had 180 s instead of 60 s, for the creation of the class archive. | It creates that archive first, and allows 60 s. |
+| `revoked_single_copy_worker_acknowledges.py` | No. It passed if the revocation stopped all billing. | Both other workers must accept input, and 300 records must be billed. |
+| `level_4_procedures.py` | Not quite. `--control` no longer checked the feature level. | It does again. |
+| `PeerProcessTrackerTest` | Not quite. Every message of the replaced process had become a probe. | A message without a probe must be refused too. |
+| `PublishedBatchesAreArchived` | No. It trusts an idle entry's count of omitted entries, so an omitted entry of another kind passes. The simulator does not observe the log's entries. | The new `ArchiveStateTest` requires that only idle entries are omitted. It failed when that condition was removed. |
+| `backup_tool_marks_directory_as_copy.py` | Stricter than before, but it still waits until the nodes have stored the new change time, unlike the script that found the bug. | None. A crash within that second is an [open bug](bugs/bug-backup-tool-marks-directory-as-copy.md) with its own script. |
+| `restore_loses_dismissals_of_archive_pause.py` | Yes. Its former checks, and one more, are in `archive_pause_defers_dismissals_and_corrections.py`. | None |
+| `ArchiveMemoryTest.archivesTheEntriesOfAnIdleCluster` | Yes. It runs at level 4, since idle entries no longer reach its bound at level 5, where a new test allows no growth. | None |
+| `RowValidatorTest` | Yes. It opens the storage again after the failed write, as the shard does, and keeps its assertions. | None |
+| All others | Yes. They gained cases or assertions, or follow a changed signature or a moved helper. | None |

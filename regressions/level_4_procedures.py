@@ -7,7 +7,7 @@ import pathlib
 import shutil
 
 from carrier_support import create_cluster, read_total, sum_uplink_bytes, write_usage_file
-from harness import Cluster, IS_CONTROL, format_job_configuration, report_result, run_isolated, write_file
+from harness import Cluster, IS_CONTROL, format_job_configuration, report_result, require_condition, run_isolated, write_file
 from level_4_support import start_at_level_4
 
 ADDITIONS = {"file/unfinished-replacement/", "file/replacing-version/", "file/closed-ids/", "invoice/0", "tallystream.descriptor_checksum", "bytes__input"}
@@ -16,6 +16,7 @@ ADDITIONS = {"file/unfinished-replacement/", "file/replacing-version/", "file/cl
 def start_cluster(cluster):
     if IS_CONTROL:
         cluster.start_cluster()
+        require_condition(cluster.read_metric("coordinator-0", "feature_level") == 5, "the cluster lacks feature_level=5")
     else:
         start_at_level_4(cluster)
 

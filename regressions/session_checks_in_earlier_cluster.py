@@ -12,12 +12,13 @@ HEADER = "site_id,stream_id,sequence,subscriber_id,event_time,uplink_bytes,downl
 
 def run_case(work_directory):
     cluster = Cluster(work_directory, worker_count=2, configuration='job = "session-totals"\nbatch_interval = 200ms')
+    # The first node of a new build would otherwise create the class archive within the timeout of the first request.
+    subprocess.run(["bin/tally", "--create-class-archive"])
     for name in cluster.get_names():
         subprocess.Popen(["bin/tally", "node", "--config", f"{cluster.directory}/cluster.conf", "--name", name])
     today = datetime.datetime.now(datetime.timezone.utc).date()
     first_date = today + datetime.timedelta(days=5)
-    # The first node of a new build creates the class archive before it starts.
-    cluster.post_records(f"{HEADER}1,1,0,1000,{today}T00:00:00Z,1000,0,7,running,{today}\n", timeout=180)
+    cluster.post_records(f"{HEADER}1,1,0,1000,{today}T00:00:00Z,1000,0,7,running,{today}\n")
     cluster.require_outcomes(1)
 
     def upgrade_job(date):

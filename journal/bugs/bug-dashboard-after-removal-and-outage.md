@@ -15,7 +15,7 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | "Unpublished for 10 min" for a published batch | The page kept the former leader's unfinished timeline. | It keeps only finished ones. | `DashboardIT`, in Chromium |
-| A click on a spike opened the batch before the stall. | While a new leader cannot know whether the last intent was published, the age is that of the batch after it, but the number was the intent's. | The sample names the batch whose age it has. | `SampleHistoryTest` |
+| A click on a spike opened the batch before the stall. | While a new leader cannot know whether the last intent was published, the age is that of the batch after it, but the number was the intent's. | The sample names the batch whose age it has. | `SampleHistoryTest`, `regressions/latency_spike_selects_wrong_batch.py` |
 | "Slowest recent batch" of 640 ms after a stall of 27 s | Only batches with a timeline were compared. | The chart's samples count too, and the page says if there is no timeline. | `DashboardIT` |
 | The alarm's commands, run for a second conflict, sent the first export again. | The file's name had only the site, and an export overwrites nothing. | The name has the batch of the latest open reject, also in the alarms of the reject budget. | `RejectReportTest` |
 | 20 alarms for 30 sites with conflicts | The list is limited. | Each alarm then gives the number of sites. | `RejectReportTest` |

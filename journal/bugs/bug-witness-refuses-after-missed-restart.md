@@ -8,7 +8,7 @@
 
 **Fix.** Pings and pongs carry the last 32 nonces that their sender knows to be replaced. The witness drops those, and probes the remaining process.
 
-**Test.** `FinalStateTest.rejoinsThroughAWitnessThatMissedThePreviousRestart`, which committed nothing after the second restart without the fix.
+**Test.** `FinalStateTest.rejoinsThroughAWitnessThatMissedThePreviousRestart`, which committed nothing after the second restart without the fix, and `regressions/witness_refuses_after_missed_restart.py`.
 
 **Cost.** Up to 260 bytes in each ping and pong, at level 5.
 

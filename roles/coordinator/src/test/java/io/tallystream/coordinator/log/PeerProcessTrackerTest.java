@@ -24,6 +24,8 @@ class PeerProcessTrackerTest {
     answerProbe(LATER_NONCE, tracker.findProbeNonce().orElseThrow());
 
     assertThat(deliverMessage(EARLIER_NONCE)).isFalse();
+    RaftMessage messageWithoutProbe = RaftMessage.newBuilder().setStartNonce(EARLIER_NONCE).build();
+    assertThat(tracker.admitMessage(messageWithoutProbe, OWN_NONCE)).isFalse();
     assertThat(deliverMessage(LATER_NONCE)).isTrue();
     assertThat(tracker.findProbeNonce()).isEmpty();
   }
