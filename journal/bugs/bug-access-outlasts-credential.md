@@ -15,6 +15,7 @@ Found by independent, model-run tests of the archive and of security.
 **Cost.** A starting node serves clients up to 2 s later if a peer is silent, and 10 s if all are. Each node keeps up to 8 more connections. Nodes reconnect at the end of a rotation, and when a replaced certificate expires.
 
 **What remains.** If every data directory is restored from an earlier copy, only the administrator's directory has the later revocations, until `revoke --upload` runs; `cluster status` there names the nodes.
+`known-bugs/restored_nodes_accept_revoked_site.py` shows it. Asking peers and [updating `hosts/`](bug-054-revocation-undone.md) do not cover it, since no running node has the later list. Nothing else was tried.
 The same holds for a node that reaches no peer with the list. A rotation that release 0.4 finished left no record. `move-coordinator` and a restore do not revoke the credentials on the former hosts.
 
 The scripts that found these faults failed before the fixes, and each new unit test failed with its fix disabled.

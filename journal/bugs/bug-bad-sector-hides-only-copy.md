@@ -13,4 +13,4 @@ Counting every restarted worker would also cover a rolled-back or corrupt second
 
 ## A rolled-back or corrupt second disk
 
-Both reproduce in the simulator, and stay open: `ReadErrorsTest.reportsIncompleteRepairBesideRolledBackOrCorruptDisk` is expected to fail. No fix was built. A rollback to a time after the last poll looks like a plain restart. Corruption is detected, but each start finds it again while its file exists, so counting it would stop a cluster for damage that was repaired long ago. Telling the two apart needs a new stored marker and a new field in the reports.
+Both reproduced in the simulator. `ReadErrorsTest.reportsIncompleteRepairBesideRolledBackOrCorruptDisk` was an expected failure until [the bad sector alone kept the status false](../untrue-status.md). Evidence of the second damage was not used. A rollback to a time after the last poll looks like a plain restart. Corruption is detected, but each start finds it again while its file exists, so counting it would stop a cluster for damage that was repaired long ago. Telling the two apart needs a new stored marker and a new field in the reports.

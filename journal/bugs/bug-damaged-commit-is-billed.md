@@ -14,7 +14,7 @@ For PostgreSQL it is verified just before the write. That costs two more CRC-32C
 A digest that is a sum over rows would move that boundary, but every batch would have to hash the earlier value of each changed row.
 
 No checksum can close this. A value is unprotected while it is computed, and between its last check and its use; a checksum that is computed afterwards covers the wrong value.
-Detecting every flip needs a second execution on another machine, for the reducer and for each read, which is what ECC memory does more cheaply. `StateDamageTest` is expected to fail.
+Detecting every flip needs a second execution on another machine, for the reducer and for each read, which is what ECC memory does more cheaply. `StateDamageTest.detectsABitThatFlipsBetweenTwoBatches` is expected to fail.
 
 `RowValidatorTest.refusesTotalsThatChangedAfterTheReducerEncodedThem` shows it. Cost: one CRC-32C of each commit on both sides, and 12 bytes. The fix [waits for feature level 5](bug-additions-at-level-4.md).
 

@@ -16,4 +16,4 @@ On those JVMs, the job's class loaders now insert a check at the start of each m
 
 A `CharSequence` that checks for a stop would end regular expressions only, and no other loop. None of these was built.
 
-`StopChecksTest` shows the checks on any JVM, and the regular expression as an expected failure. `ProcessSandboxTest.endlessCallEndsItsThread` failed on Java 25 without the fix.
+`StopChecksTest` shows the checks on any JVM, and the regular expression as an expected failure (`stopsALoopInsideTheJdk`). `ProcessSandboxTest.endlessCallEndsItsThread` failed on Java 25 without the fix.

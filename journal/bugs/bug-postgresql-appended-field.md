@@ -19,3 +19,4 @@ These still blocked `ALTER TABLE`, and with it billing. A lock timeout alone wou
 **Cost.** While a reader holds the lock, each retry delays writes by up to 200 ms.
 
 **Open.** The upgrade still waits at level 4, for more than 16 fields, and if readers have held the table ever since the finalization.
+`known-bugs/appended_fields_wait_for_sql_reader.py` shows it with 17 fields. The spare columns were the only attempt.

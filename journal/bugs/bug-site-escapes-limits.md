@@ -14,4 +14,5 @@ Refusing the tag was not possible, because exported corrections arrive like any 
 **Cost.** The last two fixes need feature level 5. A query of gaps visits the streams of each site that has corrections. After a restore, a correction's stream shows gaps until a record of its original stream is accepted again.
 
 **What remains.** A tagged stream is no sign of life, and its gaps stay hidden under site ids from 2^32, where the markers of release 0.3 are; the protocol now tells senders to draw 62 bits, but the Java client still draws 63.
+`known-bugs/large_site_id_hides_gaps.py` shows the hidden gaps. `DerivedStreams` exempts those site ids so that the markers are not listed as gaps, and no other way to recognize a marker was tried.
 While a sender invents site ids one per request, real sites compete with it for the reserve, and it can use the reserve up in days. No command removes site ids.
