@@ -28,7 +28,7 @@ The test of the core saw these in its campaign:
 
 ## Only read
 
-Nothing was run for these, so they are unconfirmed.
+That test ran nothing for these. [Later results](#the-leads-at-ffc0377a) cover most of them.
 
 | Test of | Suspicion |
 |---|---|
@@ -45,7 +45,7 @@ Nothing was run for these, so they are unconfirmed.
 
 ## The clients and connectors at f7f4d5c2
 
-An independent, model-run test followed up these leads.
+An independent, model-run test followed up these leads. The next section has later results for some that it did not run.
 
 | Lead | Result |
 |---|---|
@@ -61,3 +61,24 @@ An independent, model-run test followed up these leads.
 | The Java client draws 63-bit stream ids, so one in 2^31 has the tag of completions, which `docs/protocol.md` does not reserve | Only read |
 | `tally spool export` lacks `tallystream_strict` | Only read |
 | A correction from an earlier export is billed after its reject was dismissed | Seen once; no promise forbids it |
+
+## The leads at ffc0377a
+
+An independent, model-run test of the leads ran these on real processes, with a few hundred records. Each of the first three showed twice, and not in a run without its trigger.
+The results of the tools' leads are [listed apart](leads-of-the-tools-after-0.4.md#the-leads-at-ffc0377a).
+
+| Lead | Result |
+|---|---|
+| Restored workers acknowledge input without a leader | **Reproduced: 500 of 600 acknowledged records were billed, without an alarm.** It is `regressions/restored_side_acknowledges_input.py` with three coordinators, of which one starts late. `LeaderlessVerification` excuses one domain of workers and another of ledger nodes. Putting the directories back, as `history_forked` advises, loses the records; `resolve-fork` kept them. Nothing was lost after a restore by `cp -a`, or if one whole domain with a coordinator stayed down. |
+| `tally spool export` lacks `tallystream_strict` | **Reproduced: a charge of 100 for 150, without a reject.** The client had an appended field that the job lacked. `tally send` of the `--unsent` export, which the manual advises, dropped that field. After the upgrade, the same file counted as duplicates. |
+| A `single_copy` worker acknowledges after its credential has expired | **Reproduced, without a loss.** On an open connection it answered 200 to input and to `/ready` for the 25 s of the run. About 50 records stayed unbilled, with `input_unreported`, until the credential was renewed. Without `single_copy`, two expired workers answered 503. |
+| A Kafka source and a delivery through a restore, after a pause or from an earlier copy | Refuted by one run each. The source billed each message once, and `deliver` refused its lost cursor although the batch number was reused. |
+| A delivery whose cursor Kafka has lost | Refuted by a run: after the named reset, the topic had each of 300 events once. No batch was partly delivered. |
+| Files with `--assign-ids` follow the rescued records after a restore | Refuted by a run: both files were refused, with the right `--billed-rows`. |
+| `resolve-fork` drops a confirmed table load or close | Refuted by a run: neither command returned while the ledger node was down. |
+| A spool through a restore | Refuted by a run of `regressions/restore_after_total_loss.py` |
+| `audit gaps` omits the end of a stream; `ledger follow --cursor` continues in a truncated file | Reproduced, as documented. The site is listed only after `--silent-after`. |
+| `SharedStateAnalysis` misses three kinds of change | Refuted by reading: it lists them now. |
+| A close is [checked only at its submission](bug-close-overlaps-replacement.md); an export counts [a skipped reversal](bug-export-omits-skipped-reversal.md); a fork [drops a move](bug-fork-drops-archive-move.md); a store [fails over to a lagging replica](bug-lagging-replica-confirms-records.md) | Not run: other tests have reproduced them. |
+| A replacement by 0.4.0 beside an unfinished one; completions; senders that drop their copy; a wrong `--billed-rows` or `--latest-event-time`; batches that the change feed loses; a delayed update across a month | Not run |
+| PostgreSQL's failover, checksums and `sslmode`; tables that only grow; a corrupt Kafka batch; a delivery that blocks expiry; the open points of earlier journal entries | Not run |
