@@ -17,7 +17,6 @@ An independent, model-run test of commit f7f4d5c2 left these leads. Each of its 
 
 - Step 5 of a restore names only upgrades. If a pause lost a `job load`, the rescued records should be billed under the old table.
 - `records reverse ID` always passes `unknownCount=0`, so it should count a billed record from before a move as "not billed".
-- A cluster that is restored at level 4 and then finalized lacks the setting `restored`, on which the checks of corrections seem to depend.
 
 ## Not run
 

@@ -199,9 +199,7 @@ public final class TextIngest {
       boolean hasCorrections =
           parsed.frames().stream()
               .anyMatch(frame -> CorrectionIds.isCorrectionStream(frame.streamId()));
-      if (hasCorrections
-          && !context.inputReporter().isRestoreLossKnown()
-          && context.getSetting(ClusterSpec.RESTORED) == 1) {
+      if (hasCorrections && !context.inputReporter().isRestoreLossKnown() && mayBeRestored()) {
         deferRequest(Deferral.RESTORE_LOSS_UNKNOWN);
       } else if (hasCorrections && context.inputReporter().isRestoreLossOpen()) {
         // After a deferral, a retry would succeed unchecked once the loss is dismissed.
@@ -212,6 +210,12 @@ public final class TextIngest {
       } else {
         checkFields(parsed);
       }
+    }
+
+    /** A restore at feature level 4 does not write the setting, but raises the history number. */
+    private boolean mayBeRestored() {
+      return context.getSetting(ClusterSpec.RESTORED) == 1
+          || context.timeline().getMark().getHistoryNumber() > 0;
     }
 
     /** An unknown field is left out only once the job is known to lack it. */

@@ -169,6 +169,19 @@ class HttpIngestTest {
   }
 
   @Test
+  void defersCorrectionsUntilFirstPollAfterRestoreWithoutTheSetting() {
+    TestWorker worker = cluster.getWorker(0);
+    worker.resolveFork(1);
+    String csv = HEADER + "1,%d,0,01,0,5\n".formatted(CorrectionIds.toStreamId(1));
+
+    assertThat(getText(postRecords("text/csv", csv, Principal.LOCAL)))
+        .startsWith("503")
+        .contains("corrections");
+    worker.inputReporter.handlePoll(WorkerPoll.getDefaultInstance());
+    assertThat(postRecords("text/csv", csv, Principal.LOCAL).status()).isEqualTo(200);
+  }
+
+  @Test
   void keepsNothingOfRefusedRequest() {
     String csv = HEADER + "1,1,0,01,0,5\n2,1,1,01,0,6\n";
     assertThat(getText(postRecords("text/csv", csv + "1,1,2,01,0,lots\n", Principal.LOCAL)))
