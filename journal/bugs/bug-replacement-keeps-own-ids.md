@@ -14,3 +14,6 @@ Sending the earlier file again at level 5 logs the fact. `known-bugs/replacement
 **Test.** `regressions/replacement_checks_both_files.py`; without the fix, its first replacement exits with 0.
 
 **Cost.** One field, from feature level 5.
+
+**Why it stays open.** Release 0.4.0 stores the same state for a file with both kinds of records as for a file without ids and a separate send of the others. The first must be refused and the second replaced, so for its files no check can be exact.
+For this release's `send` at level 4, storing `has_own_ids` passes the script, and 0.4.0 kept the field when it appended to the file. That is an [addition at level 4](bug-additions-at-level-4.md), which the upgrade rules exclude.
