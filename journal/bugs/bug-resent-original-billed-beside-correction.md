@@ -15,4 +15,4 @@ An independent, model-run test of the archive rejected and corrected 100 records
 **Cost.** A restored cluster's snapshot lists its correction streams. There, a send of corrections waits for the earlier input, and reads the rejects twice.
 
 **Not covered by these checks.** A correction from before the restore that is posted over HTTP after `dismiss-loss`, or sent with a client library, is not checked. An exact check for every route would need the rejected ids in the metadata log.
-[A conflict's correction](bug-conflict-correction-billed-beside-resend.md) is not checked either. [The cluster now withholds the correction ids of unarchived rejects](bug-unarchived-reject-is-corrected-or-dismissed.md), which prevents these cases after a pause.
+[A conflict's correction](bug-conflict-correction-billed-beside-resend.md) is checked only in an export that `tally send` reads. [The cluster now withholds the correction ids of unarchived rejects](bug-unarchived-reject-is-corrected-or-dismissed.md), which prevents these cases after a pause.

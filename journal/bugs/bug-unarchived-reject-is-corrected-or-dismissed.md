@@ -20,4 +20,8 @@ An export reads the shards' progress twice. Three messages have a new field at f
 **The fix refused too much.** An independent, model-run trial could not dismiss an archived reject during a pause, because the command's filter reached the visible batch.
 It now ends at the batch of the last matching reject. The trial's script failed without that, and both regressions of dismissals now have such a reject.
 
+**`tally send` missed the corrections of lost conflicts.** Their ids are hashes of the record, so the leader cannot find their originals. After a restore from an earlier copy, it billed 3,200 bytes for 3,100.
+In a restored or forked cluster, it now sends such a row of an export only if the ledger stores its reject, which costs one scan of the stored rejects. `regressions/conflict_correction_is_billed_beside_resend_after_restore_of_copy.py` failed without that.
+A row of `export-records` does not name its reject, so it is still not checked.
+
 **Open.** A restore from an earlier copy of the archive loses archived rejects too, so their corrections can still be billed twice unless `tally send` checks them (`known-bugs/correction_is_billed_beside_resend_after_restore_of_copy.py`).

@@ -10,6 +10,7 @@ import io.tallystream.cluster.recovery.TimelineClient;
 import io.tallystream.cluster.routes.AcceptedIdsRoute;
 import io.tallystream.coordinator.metadata.ids.CorrectionStreams;
 import io.tallystream.coordinator.metadata.ids.CorrectionStreams.CorrectedRun;
+import io.tallystream.formats.RecordReader.Correction;
 import io.tallystream.formats.RecordReader.Run;
 import io.tallystream.ledger.audit.RejectExport.AddedField;
 import io.tallystream.protocol.CorrectionIds;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a correction from being billed beside its original. A restore can lose a reject whose
@@ -50,6 +52,15 @@ final class BilledOriginalCheck {
   /** The originals that were rejects before the send. The ledger may delete a closed reject. */
   private final RecordIdSet rejectedIds = new RecordIdSet();
 
+  /** The file's corrections of rejects for a reused id. */
+  private final RecordIdSet conflictCorrectionIds = new RecordIdSet();
+
+  /** Those of them that are not accepted, and have no stored reject. */
+  private RecordIdSet lostConflictIds = new RecordIdSet();
+
+  /** Null until the first such correction is read. */
+  private @Nullable Boolean checksConflicts;
+
   private boolean hasUnsentIds;
   private boolean leaderSupportsCheck = true;
 
@@ -68,6 +79,21 @@ final class BilledOriginalCheck {
     this.onWarning = onWarning;
   }
 
+  /** Receives each row of a reject export while the file is parsed. */
+  void addCorrection(Correction correction) {
+    if (correction.streamId()
+        != CorrectionIds.deriveConflictStreamId(correction.rejectedStreamId())) {
+      return;
+    }
+    if (checksConflicts == null) {
+      checksConflicts = isRestoredOrForked();
+    }
+    if (checksConflicts) {
+      conflictCorrectionIds.addIds(
+          new StreamKey(correction.siteId(), correction.streamId()), correction.sequence(), 1);
+    }
+  }
+
   /** Leaves the corrections of billed originals out of the spool. */
   void omitCorrections() throws IOException, InterruptedException {
     if (!isNeeded()) {
@@ -80,9 +106,14 @@ final class BilledOriginalCheck {
           "The leader runs release 0.4, which cannot check whether the originals of these corrections were resent and billed after the restore.");
       return;
     }
-    new ClusterIdStore(config, acceptedIds, timeout).waitForEarlierInput();
+    IdStore idStore = new ClusterIdStore(config, acceptedIds, timeout);
+    idStore.waitForEarlierInput();
     omittedIds = findCorrections();
-    spool.omitIds(omittedIds);
+    lostConflictIds = findCorrectionsOfLostConflicts(idStore);
+    RecordIdSet unsentIds = new RecordIdSet();
+    unsentIds.addAll(omittedIds);
+    unsentIds.addAll(lostConflictIds);
+    spool.omitIds(unsentIds);
     // The stored reject of an accepted correction may have expired.
     List<IdRange> ranges =
         omittedIds.listRanges().stream().map(BilledOriginalCheck::toIdRange).toList();
@@ -101,6 +132,11 @@ final class BilledOriginalCheck {
           "%d corrections were left out, because their originals are accepted and have no stored reject: %s. Such an original is either billed, after a resend that followed a restore, or its reject was dismissed and then deleted; 'tally records get' lists it only if it is billed. To bill a correction, reverse its original if that is billed, and send the usage under a new id"
               .formatted(omittedIds.countIds(), describeIds(unrejectedIds)));
     }
+    if (!lostConflictIds.isEmpty()) {
+      problems.add(
+          "%d corrections of conflicts were left out, because the cluster does not store those conflicts: %s. After a restore, such a record is billed under its own id if it is resent first. Once its site has resent, export the open conflicts again; if the record cannot be resent, or its conflict was dismissed and then deleted, send its usage under a new id"
+              .formatted(lostConflictIds.countIds(), describeIds(lostConflictIds)));
+    }
     RecordIdSet repeatedIds = published && isNeeded() ? findCorrections() : new RecordIdSet();
     if (!repeatedIds.isEmpty()) {
       problems.add(
@@ -114,10 +150,42 @@ final class BilledOriginalCheck {
   }
 
   private boolean isNeeded() {
-    return leaderSupportsCheck
-        && spool.hasCorrections()
-        && (config.spec().getSetting(ClusterSpec.RESTORED) == 1
-            || timelines.readTimeline().filter(status -> status.historyNumber() > 0).isPresent());
+    return leaderSupportsCheck && spool.hasCorrections() && isRestoredOrForked();
+  }
+
+  private boolean isRestoredOrForked() {
+    return config.spec().getSetting(ClusterSpec.RESTORED) == 1
+        || timelines.readTimeline().filter(status -> status.historyNumber() > 0).isPresent();
+  }
+
+  /** Only a stored conflict proves that another record has the id, and keeps it. */
+  private RecordIdSet findCorrectionsOfLostConflicts(IdStore idStore)
+      throws IOException, InterruptedException {
+    RecordIdSet ids = new RecordIdSet();
+    if (conflictCorrectionIds.isEmpty()) {
+      return ids;
+    }
+    ids.addAll(conflictCorrectionIds);
+    new StoredRejects(config, timeout)
+        .visitPages(
+            ids,
+            readPlannedBatch(),
+            page -> {
+              for (int row = 0; row < page.getRowCount(); row++) {
+                StreamKey stream = StreamKey.fromRow(page, row);
+                long sequence = page.getLong(RecordIdSet.SEQUENCE_FIELD, row);
+                if (ids.containsId(stream, sequence)) {
+                  ids.removeId(stream, sequence);
+                }
+              }
+            });
+    // The sequences are hashes, so each range has one id.
+    for (IdRange id :
+        idStore.listAcceptedIds(
+            ids.listRanges().stream().map(BilledOriginalCheck::toIdRange).toList())) {
+      ids.removeId(new StreamKey(id.siteId(), id.streamId()), id.firstSequence());
+    }
+    return ids;
   }
 
   /** Returns the corrections in the spool that have an accepted original without a reject. */

@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -225,7 +226,13 @@ public final class SendCommand implements Callable<Integer> {
   private CheckResult checkFileOffline(LoadedJob job, ChunkSpool spool, FileRows fileRows)
       throws IOException, InterruptedException {
     return checkFile(
-        file, job, spool, fileRows, /* prefixes= */ null, new CorrectionCheck(ids -> 0));
+        file,
+        job,
+        spool,
+        fileRows,
+        /* prefixes= */ null,
+        new CorrectionCheck(ids -> 0),
+        correction -> {});
   }
 
   /** Parses the file into {@code spool}, and adds its records without an id to {@code fileRows}. */
@@ -235,7 +242,8 @@ public final class SendCommand implements Callable<Integer> {
       ChunkSpool spool,
       FileRows fileRows,
       @Nullable RecordPrefixes prefixes,
-      CorrectionCheck corrections)
+      CorrectionCheck corrections,
+      Consumer<RecordReader.Correction> correctionListener)
       throws IOException, InterruptedException {
     Schema schema = spool.getSchema();
     try (InputFile input = new InputFile(path);
@@ -247,7 +255,7 @@ public final class SendCommand implements Callable<Integer> {
       if (assignIds) {
         reader.allowMissingIds(fileRows::addRow);
       }
-      reader.setCorrectionListener(corrections::addCorrection);
+      reader.setCorrectionListener(correctionListener.andThen(corrections::addCorrection));
       long recordCount = 0;
       for (Lines lines = reader.readLines(CHUNK_ROW_COUNT);
           lines.rows().getRowCount() > 0;
@@ -293,23 +301,6 @@ public final class SendCommand implements Callable<Integer> {
     ClientOptions options = senderOptions.createClientOptions(config);
     AcceptedIds acceptedIds = new AcceptedIds(config, options.credential());
     IdStore ids = new ClusterIdStore(config, acceptedIds, timeout);
-    CheckResult checked =
-        checkFile(
-            path,
-            job,
-            spool,
-            fileRows,
-            job.pipeline().window().isPresent() ? prefixes : null,
-            new CorrectionCheck(ids::countIds));
-    boolean hasOwnIds = fileRows.getRowCount() < spool.getRecordCount();
-    if (hasOwnIds) {
-      checkNotTruncated(checked);
-    }
-    if (checked.hasUnknownField()) {
-      fileRows.markUnknownField();
-      senderOptions.requireCurrentSchema(config, timeout);
-    }
-
     NodeHttpClient httpClient =
         new NodeHttpClient(config, Principal.Kind.GATEWAY, options.credential());
     BilledOriginalCheck originals =
@@ -320,6 +311,24 @@ public final class SendCommand implements Callable<Integer> {
             spool,
             timeout,
             command.commandLine().getErr()::println);
+    CheckResult checked =
+        checkFile(
+            path,
+            job,
+            spool,
+            fileRows,
+            job.pipeline().window().isPresent() ? prefixes : null,
+            new CorrectionCheck(ids::countIds),
+            originals::addCorrection);
+    boolean hasOwnIds = fileRows.getRowCount() < spool.getRecordCount();
+    if (hasOwnIds) {
+      checkNotTruncated(checked);
+    }
+    if (checked.hasUnknownField()) {
+      fileRows.markUnknownField();
+      senderOptions.requireCurrentSchema(config, timeout);
+    }
+
     originals.omitCorrections();
     HoldPlan.Target target =
         new HoldPlan.Target(

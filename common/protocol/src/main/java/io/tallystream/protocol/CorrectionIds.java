@@ -118,7 +118,12 @@ public final class CorrectionIds {
       }
     }
     return new CorrectionId(
-        toStreamId(hashStream(rejects.getLong(STREAM_FIELD, row), REUSED_ID_KIND)), hash[0] >>> 1);
+        deriveConflictStreamId(rejects.getLong(STREAM_FIELD, row)), hash[0] >>> 1);
+  }
+
+  /** Returns the stream of {@link #deriveConflictId} for the rejects of {@code streamId}. */
+  public static long deriveConflictStreamId(long streamId) {
+    return toStreamId(hashStream(streamId, REUSED_ID_KIND));
   }
 
   /** Returns the ids that the correction of an accepted record has under any plan version. */
@@ -158,7 +163,7 @@ public final class CorrectionIds {
   public static long[] listCorrectionStreams(long streamId) {
     return new long[] {
       toStreamId(hashStream(streamId, VERSION_1_KIND)),
-      toStreamId(hashStream(streamId, REUSED_ID_KIND)),
+      deriveConflictStreamId(streamId),
       toStreamId(hashStream(streamId, VERSION_2_KIND)),
       toStreamId(hashStream(streamId, PARTLY_COUNTED_KIND))
     };
