@@ -5,7 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.workload.TrafficProfile;
+import java.io.IOException;
 import java.util.List;
+import io.tallystream.coordinator.status.ArchiveStatus;
+import io.tallystream.protocol.archive.ArchiveLayout;
+import io.tallystream.protocol.archive.ManifestChain;
+import io.tallystream.protocol.proto.ArchiveManifest;
+import io.tallystream.protocol.proto.ArchiveClaim;
+import io.tallystream.runtime.store.ObjectStore;
+
 
 /** A cluster whose archive a restore has claimed refuses input and reads. */
 class ArchiveFenceTest extends ScenarioTestBase {
@@ -64,6 +72,46 @@ class ArchiveFenceTest extends ScenarioTestBase {
     phase.setPaused(true);
     run.waitForBatches(3);
     run.finishRun();
+  }
+
+  @SeededTest
+  void findsAClaimBeforeTheManifestsThatTheStoreHasLost(long seed) throws IOException {
+    startWithArchive(seed);
+    claimLaggingStore();
+
+    phase.waitForState(ArchiveStatus.State.FENCED);
+    assertThat(waitForAlarm("refuses input")).contains("restore");
+  }
+
+  @SeededTest
+  void findsAClaimBeforeLostManifestsWithoutALedger(long seed) throws IOException {
+    startWithArchive(seed);
+    faults.killNodes(cluster.listNodes(Role.LEDGER));
+    faults.killNodes(List.of(getLeader()));
+    getLeader();
+    claimLaggingStore();
+
+    phase.waitForState(ArchiveStatus.State.FENCED);
+    assertThat(waitForAlarm("refuses input")).contains("restore");
+  }
+
+  /** Deletes the last four manifests, and claims the first of their indexes. */
+  private void claimLaggingStore() throws IOException {
+    ObjectStore store = cluster.getArchive().getStore();
+    List<ArchiveManifest> manifests = cluster.getArchive().listManifests();
+    ArchiveManifest last = manifests.get(manifests.size() - 5);
+    for (long index = last.getIndex() + 1; index < manifests.size(); index++) {
+      store.deleteObject(ArchiveLayout.getManifestKey(index));
+      store.deleteObject(ArchiveLayout.getReceiptKey(index));
+    }
+    ManifestChain.createManifest(
+        store,
+        ManifestChain.startManifest(ManifestChain.getPosition(last), last.getClusterId(), 0)
+            .setTimeline(last.getTimeline() + 1)
+            .setClaim(ArchiveClaim.getDefaultInstance())
+            .build());
+    simulator.countOccurrence("archive_fault");
+    simulator.countOccurrence("archive_claim");
   }
 
   private void startWithArchive(long seed) {

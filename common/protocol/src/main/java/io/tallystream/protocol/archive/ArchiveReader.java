@@ -62,6 +62,25 @@ public record ArchiveReader(ObjectStore store) {
     return findLastNumber(firstIndex, ArchiveLayout::getManifestGroupKey);
   }
 
+  /** Returns the retained manifest with the greatest index up to {@code maxIndex}. */
+  public Optional<ArchiveManifest> findLastManifest(long maxIndex) throws IOException {
+    Optional<ArchiveManifest> manifest = findManifest(maxIndex);
+    if (manifest.isPresent()) {
+      return manifest;
+    }
+    long firstIndex = findFirstIndex();
+    for (long index = maxIndex; index >= firstIndex; index -= index % ArchiveLayout.GROUP_SIZE + 1) {
+      Optional<Long> lastIndex =
+          listNumbers(ArchiveLayout.getManifestGroupKey(index)).stream()
+              .filter(number -> number <= maxIndex)
+              .max(Long::compare);
+      if (lastIndex.isPresent()) {
+        return findManifest(lastIndex.get());
+      }
+    }
+    return Optional.empty();
+  }
+
   /**
    * Returns the index at which the chain must end. It exceeds {@link #findLastIndex(long)} if a
    * receipt shows that the last manifests are missing.

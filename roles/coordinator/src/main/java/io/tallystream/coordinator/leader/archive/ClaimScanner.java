@@ -12,6 +12,7 @@ import java.util.Optional;
 final class ClaimScanner {
   private final ArchiveContext context;
   private final String url;
+  private final int timeline;
   private long nextIndex;
   private long nextReadMillis;
   private String fenceReason = "";
@@ -19,6 +20,7 @@ final class ClaimScanner {
   ClaimScanner(ArchiveContext context) {
     this.context = context;
     url = context.getArchive().getUrl();
+    timeline = context.getArchive().getPosition().getTimeline();
     // Most leaders have confirmed their log by then.
     nextReadMillis = context.getMonotonicMillis() + Timeouts.SETTLE_MILLIS;
   }
@@ -27,10 +29,12 @@ final class ClaimScanner {
   Optional<String> findFenceReason() {
     if (fenceReason.isEmpty() && context.getMonotonicMillis() >= nextReadMillis) {
       nextReadMillis = Long.MAX_VALUE;
-      long index = Math.max(nextIndex, context.getArchive().getPosition().getIndex() + 1);
+      nextIndex = Math.max(nextIndex, context.getArchive().getPosition().getIndex() + 1);
+      long index = nextIndex;
+      // A store that has lost its last manifests has the claim at a lower index.
       context.submitTask(
           url,
-          store -> new ArchiveReader(store).findManifest(index),
+          store -> new ArchiveReader(store).findLastManifest(index),
           this::handleManifest,
           error -> handleManifest(Optional.empty()));
     }
@@ -38,13 +42,13 @@ final class ClaimScanner {
   }
 
   private void handleManifest(Optional<ArchiveManifest> manifest) {
-    nextReadMillis =
-        context.getMonotonicMillis() + (manifest.isPresent() ? 0 : Timeouts.SETTLE_MILLIS);
-    if (manifest.isPresent()) {
-      nextIndex = manifest.get().getIndex() + 1;
-      if (manifest.get().hasClaim()) {
-        fenceReason = ManifestWriter.describeClaim(url, manifest.get());
-      }
+    boolean hasNext = manifest.filter(found -> found.getIndex() == nextIndex).isPresent();
+    nextReadMillis = context.getMonotonicMillis() + (hasNext ? 0 : Timeouts.SETTLE_MILLIS);
+    if (hasNext) {
+      nextIndex++;
     }
+    manifest
+        .filter(found -> found.getTimeline() > timeline)
+        .ifPresent(found -> fenceReason = ManifestWriter.describeClaim(url, found));
   }
 }

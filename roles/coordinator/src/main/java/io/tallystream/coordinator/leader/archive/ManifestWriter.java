@@ -14,6 +14,8 @@ import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.TimelineLink;
 import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.runtime.AsyncObjectStores;
+import io.tallystream.protocol.archive.InvalidArchiveException;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 
@@ -94,11 +96,26 @@ final class ManifestWriter {
           }
           // Retention frees old indexes, which a cluster on old disks could otherwise take again.
           boolean expired = reader.findFirstIndex() > end.getIndex();
-          if (!expired) {
-            reader.checkPosition(end);
-          }
-          return new ChainEnd(next, expired);
+          return new ChainEnd(expired ? next : findLaterTimeline(reader, end), expired);
         });
+  }
+
+  /**
+   * Returns empty if the chain includes {@code end}. A store that has lost {@code end} can have a
+   * restore's claim at or before its index; without one, this throws.
+   */
+  private static Optional<ArchiveManifest> findLaterTimeline(
+      ArchiveReader reader, ArchivePosition end) throws IOException {
+    try {
+      reader.checkPosition(end);
+      return Optional.empty();
+    } catch (InvalidArchiveException invalid) {
+      return Optional.of(
+          reader
+              .findLastManifest(end.getIndex())
+              .filter(last -> last.getTimeline() > end.getTimeline())
+              .orElseThrow(() -> invalid));
+    }
   }
 
   private void submitTask(AsyncObjectStores.Task<ChainEnd> task) {
@@ -124,7 +141,7 @@ final class ManifestWriter {
   }
 
   private void adoptManifest(ArchiveManifest next) {
-    if (next.hasClaim()) {
+    if (next.hasClaim() || next.getTimeline() > position.getTimeline()) {
       fenceReason = describeClaim(url, next);
     } else if (next.getPreviousHash().equals(position.getHash()) && hasLoggedIntent(next)) {
       position = ManifestChain.getPosition(next);
@@ -154,13 +171,14 @@ final class ManifestWriter {
     fenceReason = describeManifest(url, position.getIndex() + 1, predicate);
   }
 
+  /** {@code claim} is a claim, or a batch of the timeline that one has started. */
   static String describeClaim(String url, ArchiveManifest claim) {
     String nextUrl = claim.getClaim().getNextUrl();
     return describeManifest(
         url,
         claim.getIndex(),
         nextUrl.isEmpty()
-            ? "is the claim of a restore, which started timeline " + claim.getTimeline()
+            ? "%s the claim of a restore, which started timeline %d".formatted(claim.hasClaim() ? "is" : "follows", claim.getTimeline())
             : "shows that a later state of this cluster has moved to the archive " + nextUrl);
   }
 
