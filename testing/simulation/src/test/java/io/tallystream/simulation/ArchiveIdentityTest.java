@@ -181,6 +181,7 @@ class ArchiveIdentityTest extends ScenarioTestBase {
     store.deleteObject(
         ArchiveLayout.getManifestKey(cluster.getArchive().listManifests().size() - 2));
     simulator.countOccurrence("archive_fault");
+    simulator.countOccurrence("archive_object_loss");
 
     run.waitUntil("a failed backup", () -> requestBackup().blockingReason().contains("is missing"));
     run.waitUntil("a valid backup", () -> requestBackup().backup().isPresent());

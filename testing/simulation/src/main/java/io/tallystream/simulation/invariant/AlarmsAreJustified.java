@@ -105,6 +105,9 @@ record AlarmsAreJustified(SimulatedCluster cluster, RecordHistory records) imple
           || hasOccurred(NODE_FAULTS)
           || cluster.hasHadFileError();
     }
+    if (alarm.startsWith("A restore would fail")) {
+      return hasOccurred(List.of("archive_object_loss"));
+    }
     if (alarm.startsWith("The archive is paused")) {
       return hasOccurred(List.of("archive_pause"));
     }

@@ -4,16 +4,32 @@ import io.tallystream.protocol.archive.BackupCatalog;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.BackupDescriptor;
 import io.tallystream.runtime.store.ObjectKey;
+import io.tallystream.protocol.archive.RestoreObjectChecker;
+import io.tallystream.protocol.proto.ArchivePosition;
+import java.time.Duration;
 import java.util.Optional;
 
-/** Knows whether one archive has a backup after its start and its latest gap. */
+/**
+ * Knows whether one archive has a backup after its start and its latest gap, and every object that
+ * a restore from it needs.
+ */
 final class BackupCoverage {
   private static final long NO_BACKUP = -1;
+  private static final long CHECK_INTERVAL_MILLIS = Duration.ofSeconds(5).toMillis();
 
   private final ArchiveContext context;
   private final String url;
   private long plannedBatch = NO_BACKUP;
   private long nextReadMillis = Long.MIN_VALUE;
+  private final RestoreObjectChecker checker = new RestoreObjectChecker();
+  private String problem = "";
+  private long nextCheckMillis = Long.MIN_VALUE;
+  private boolean checking;
+
+  /** The backups that were recorded so far, and before the check that found {@link #problem}. */
+  private int backupCount;
+
+  private int checkedBackupCount;
 
   BackupCoverage(ArchiveContext context) {
     this.context = context;
@@ -25,8 +41,45 @@ final class BackupCoverage {
     return url.equals(context.getArchive().getUrl());
   }
 
-  /** A backup is valid only once its planned batch is archived, so no gap precedes that batch. */
   boolean hasContinuousBackup() {
+    return hasBackupAfterGap() && problem.isEmpty();
+  }
+
+  /** Returns why a restore would have failed at the latest check, or an empty string. */
+  String getProblem() {
+    return problem;
+  }
+
+  /** Returns whether {@link #getProblem} was determined after the latest backup. */
+  boolean isLatestBackupChecked() {
+    return checkedBackupCount == backupCount;
+  }
+
+  /** Looks for an object that the store has lost. A failed request changes nothing. */
+  void checkObjectsIfDue() {
+    if (checking
+        || !hasBackupAfterGap()
+        || context.getMonotonicMillis() < nextCheckMillis) {
+      return;
+    }
+    checking = true;
+    nextCheckMillis = context.getMonotonicMillis() + CHECK_INTERVAL_MILLIS;
+    ArchivePosition end = context.getArchive().getPosition();
+    long minPlannedBatch = context.getArchive().getContinuousBatch() - 1;
+    int startBackupCount = backupCount;
+    context.submitTask(
+        url,
+        store -> checker.findProblem(store, end, minPlannedBatch),
+        result -> {
+          checking = false;
+          problem = result;
+          checkedBackupCount = startBackupCount;
+        },
+        error -> checking = false);
+  }
+
+  /** A backup is valid only once its planned batch is archived, so no gap precedes that batch. */
+  private boolean hasBackupAfterGap() {
     return isCurrent()
         && plannedBatch != NO_BACKUP
         && plannedBatch >= context.getArchive().getContinuousBatch() - 1;
@@ -35,6 +88,10 @@ final class BackupCoverage {
   void recordBackup(BackupDescriptor backup) {
     if (backup.getClusterId().equals(context.state().cluster.clusterId())) {
       plannedBatch = Math.max(plannedBatch, backup.getPlannedBatch());
+      backupCount++;
+      if (!problem.isEmpty()) {
+        nextCheckMillis = Long.MIN_VALUE;
+      }
     }
   }
 

@@ -1,4 +1,4 @@
-"""The archive's store loses the block file of a batch after the latest backup, and keeps its manifests. The cluster confirms later records without an alarm, and no restore has them.
+"""The archive's store loses the block file of a batch after the latest backup, and keeps its manifests. A restore must have a later record, unless the cluster raises an alarm or does not confirm it.
 
 --control keeps the file."""
 import glob
