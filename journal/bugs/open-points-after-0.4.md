@@ -8,7 +8,6 @@ Independent, model-run tests read each group of fixes and ran it on real process
 - The simulator sends no corrections, so it does not cover adjustment rows, and its `session-totals` has state version 1. Random runs have none of the faults behind the fixes of membership.
 - Many new unit tests were not run without their fix. The script that first showed each bug failed before it.
 - No test covers root's commands against another user's nodes of 0.4.0, which one script outside the project showed and then passed.
-- The export of a large partition failed in one of three runs under heavy load, for an unknown reason, and did so again at b11f8797. Its connection ended after 6 s, and no node exited.
 - `BenchIT.absorbsOverloadWithoutDiscardingWork` counted 7.6 million duplicates for its limit of 6 million once, at a load average of about 190.
   In three alternating runs of its workload on each of 0.4.0 and this code, duplicates appeared only with clients' timeouts, at most 180,000 and 48,000.
 

@@ -7,6 +7,7 @@ import io.tallystream.api.sink.KeyFilter;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.ledger.audit.RejectExport.AddedField;
 import io.tallystream.ledger.config.LedgerSettings;
+import io.tallystream.ledger.read.ReadFailure;
 import io.tallystream.ledger.read.RowQuery;
 import io.tallystream.ledger.read.RowScan;
 import io.tallystream.ledger.store.EncodedRowsCodec;
@@ -59,6 +60,57 @@ class PagedReadsTest {
       assertThat(LongStream.of(rows.getColumn(0)).limit(rows.getRowCount()).sorted())
           .isEqualTo(accounts);
     }
+  }
+
+  /** A shard is unreadable until its fence, as after a restart or a move to another node. */
+  @Property(tries = 3, shrinking = ShrinkingMode.OFF)
+  void readsEachTotalOnceAlthoughAShardIsBrieflyUnreadable(@ForAll long seed) {
+    LedgerFixture ledger =
+        new LedgerFixture(seed, 2, 128, Map.of(LedgerSettings.FILE_BYTES.name(), 32L << 20));
+    ledger.restartWithHeap(16 << 20);
+    List<Long> accounts = new ArrayList<>();
+    for (int partition = 0; partition < ledger.partitionCount; partition++) {
+      accounts.addAll(commitLongRows(ledger, partition, 20));
+    }
+    ledger.publishThrough(1);
+    accounts.sort(null);
+    RowScan<List<PackedRows>> scan = ledger.openScan(RowQuery.selectTotals()).value().orElseThrow();
+    Columns rows = new Columns(scan.getSchema(), 0);
+    LedgerFixture.Answer<Optional<List<PackedRows>>> first =
+        ledger.runRead(0, reader -> scan::readPage);
+    first.value().orElseThrow().orElseThrow().forEach(chunk -> chunk.appendTo(rows));
+
+    ledger.getHost("ledger-1").killProcess();
+    ledger.getHost("ledger-1").restartProcess();
+    List<Optional<ReadFailure>> outcomes = new ArrayList<>();
+    ledger
+        .getHost("ledger-0")
+        .getEnvironment()
+        .getEventLoop()
+        .execute(() -> readRemainingPages(scan, rows, outcomes));
+    ledger.simulator.runFor(3_000);
+    assertThat(outcomes).isEmpty();
+    ledger.fenceShards();
+    ledger.simulator.runUntil(
+        "the scan to end", LedgerFixture.TIMEOUT_MILLIS, () -> !outcomes.isEmpty());
+
+    assertThat(outcomes).containsExactly(Optional.empty());
+    assertThat(LongStream.of(rows.getColumn(0)).limit(rows.getRowCount()).sorted())
+        .isEqualTo(accounts);
+  }
+
+  private static void readRemainingPages(
+      RowScan<List<PackedRows>> scan, Columns rows, List<Optional<ReadFailure>> outcomes) {
+    scan.readPage(
+        page -> {
+          if (page.isEmpty()) {
+            outcomes.add(Optional.empty());
+            return;
+          }
+          page.get().forEach(chunk -> chunk.appendTo(rows));
+          readRemainingPages(scan, rows, outcomes);
+        },
+        failure -> outcomes.add(Optional.of(failure)));
   }
 
   /** The short retention makes the shard carry open rejects into new batches all the time. */

@@ -3,6 +3,7 @@ package io.tallystream.ledger.read;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.ledger.store.EncodedRowsCodec;
+import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.EncodedRows;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
@@ -244,12 +245,41 @@ public final class RowScan<T> {
       plan.partitionsByShard().remove(shardIndex);
     }
     queryCount++;
-    long taskBytes = queryBytes;
+    sendAttempt(shardIndex, query.build(), queryBytes, Long.MAX_VALUE);
+  }
+
+  /**
+   * Once a page is delivered, the consumer cannot get a status code and retry. A query for
+   * partitions is then repeated while its shard is unavailable, as during a move to another node.
+   *
+   * @param deadlineMillis the end of the retries, or the maximum before the first failure
+   */
+  private void sendAttempt(int shardIndex, ShardQuery query, long taskBytes, long deadlineMillis) {
+    EventLoop eventLoop = environment.getEventLoop();
     router.sendQuery(
         shardIndex,
-        query.build(),
-        result ->
-            environment.getEventLoop().execute(() -> handleResult(shardIndex, result, taskBytes)));
+        query,
+        result -> {
+          long nowMillis = eventLoop.getMonotonicMillis();
+          if (!canRepeatQuery(query, result) || nowMillis >= deadlineMillis) {
+            eventLoop.execute(() -> handleResult(shardIndex, result, taskBytes));
+            return;
+          }
+          long nextDeadlineMillis = Math.min(deadlineMillis, nowMillis + Timeouts.LOSS_MILLIS);
+          eventLoop.schedule(
+              Timeouts.RETRY_MILLIS,
+              () ->
+                  router.confirmView(
+                      view -> sendAttempt(shardIndex, query, taskBytes, nextDeadlineMillis)));
+        });
+  }
+
+  private boolean canRepeatQuery(ShardQuery query, ShardResult result) {
+    return started
+        && !closed
+        && failure == null
+        && query.getPartitionsCount() > 0
+        && result.getOutcome() == QueryExecutor.UNAVAILABLE.getOutcome();
   }
 
   private void handleResult(int shardIndex, ShardResult result, long taskBytes) {
