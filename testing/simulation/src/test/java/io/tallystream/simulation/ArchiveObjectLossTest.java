@@ -99,7 +99,9 @@ class ArchiveObjectLossTest extends ScenarioTestBase {
 
   private void checkRestoreAtNextConfirmation() throws IOException {
     waitForMessage(message -> message.envelope().getWorkerPoll().getConfirmation().getComplete());
-    assertThat(listAlarms(ALARM)).isEmpty();
     new RestoredCluster(cluster).checkRestore(run);
+    // The leader updates its alarms at its next tick.
+    simulator.runFor(1_000);
+    assertThat(listAlarms(ALARM)).isEmpty();
   }
 }
