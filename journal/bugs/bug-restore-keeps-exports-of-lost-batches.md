@@ -4,7 +4,7 @@
 - **Symptom.** `records get` listed a lost record and omitted a billed one, `records reverse` credited the lost record, and `records export` failed on the hash chain.
 - **Cause.** The restored cluster reuses the batch numbers, and nothing compared a file's end position with the manifest at that index.
 - **Fix.** Lookups and the export compare the last file's end with the chain, and `archive verify` that of every file. A restore, or else the next export, moves the files of lost batches to `abandoned-records/` and deletes their checkpoints. Nothing moves unless a restore has continued the chain, because missing manifests can be put back.
-- **What remains.** A moved file can also have restored batches. If retention has deleted their manifests, lookups name them as missing (`known-bugs/abandoned_file_hides_restored_records.py`).
+- A moved file can also have [restored batches](bug-moved-file-hides-restored-records.md).
 - **Tests.** `RecordFileDamageTest.movesAFileOfLostBatchesOnlyAfterARestore`, in which the export accepted the file without the fix, and `regressions/restore_keeps_parquet_of_lost_batches.py`, whose total was -979.
 - **Cost.** One more manifest read for each lookup. Lookups fail while the last exported batch's manifest is missing at the end of the chain.
 

@@ -27,6 +27,8 @@ import io.tallystream.protocol.proto.ReplayCheckpoint;
 import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
+import io.tallystream.protocol.RecordIdSet;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -172,6 +174,45 @@ class RecordFileDamageTest extends ScenarioTestBase {
   }
 
   @Test
+  void exportsTheRestoredRowsOfAMovedFileWhoseBatchesHaveExpired() throws IOException {
+    long lastIndex = descriptor.getEnd().getIndex() - 2;
+    ArchiveManifest last = new ArchiveReader(store).readManifest(lastIndex);
+    Columns expectedRows = findRecords(last.getBatch()).records();
+    assertThat((long) expectedRows.getRowCount()).isPositive().isLessThan(descriptor.getRowCount());
+    RecordIdSet lostIds =
+        RecordIdSet.decodeRuns(
+            new ArchiveReader(store)
+                .readManifest(lastIndex + 1)
+                .getArchivedBatch()
+                .getPlan()
+                .getManifest()
+                .getAcceptedRuns());
+    store.createObject(ArchiveLayout.getRetentionKey(lastIndex), new byte[0]);
+    for (long index = 1; index < lastIndex; index++) {
+      store.deleteObject(ArchiveLayout.getManifestKey(index));
+    }
+    restoreBefore(lastIndex + 1);
+
+    exportRecords();
+
+    ExportVerifier.verifyExport(store);
+    RecordFinder.Result result = findRecords(last.getBatch());
+    assertThat(result.missingBatches()).isEmpty();
+    assertThat(result.records().getRowCount()).isEqualTo(expectedRows.getRowCount());
+    for (int field = 0; field < expectedRows.getSchema().getFieldCount(); field++) {
+      assertThat(Arrays.copyOf(result.records().getColumn(field), expectedRows.getRowCount()))
+          .isEqualTo(Arrays.copyOf(expectedRows.getColumn(field), expectedRows.getRowCount()));
+    }
+    RecordFile restored = readDescriptor();
+    assertThat(restored.getEnd()).isEqualTo(ManifestChain.getPosition(last));
+    assertThat(restored.getRowCount()).isEqualTo(expectedRows.getRowCount());
+    assertThat(RecordIdSet.decodeRuns(restored.getIdRuns()).intersectIds(lostIds).countIds())
+        .isLessThan(lostIds.countIds());
+    exportRecords();
+    assertThat(store.listObjects(new ObjectKey("records"))).containsExactly(FILE);
+  }
+
+  @Test
   void runningExportWritesNoBatchThatARestoreHasLost() throws IOException {
     run.waitForBatches(5);
     ParquetExporter exporter = new ParquetExporter(store, compileJob(), Long.MAX_VALUE);
@@ -237,11 +278,13 @@ class RecordFileDamageTest extends ScenarioTestBase {
 
   /** Counts the records of the first export's batches. */
   private long countRecords() throws IOException {
+    return findRecords(descriptor.getEnd().getBatch()).records().getRowCount();
+  }
+
+  private RecordFinder.Result findRecords(long lastBatch) throws IOException {
     Pipeline pipeline = model.getJob().definePipeline(JobParameters.EMPTY);
     return new RecordFinder(store, compileJob(), pipeline, new BilledLayout(pipeline))
-        .findByKey(new Columns(Schema.of(), 0), descriptor.getEnd().getBatch())
-        .records()
-        .getRowCount();
+        .findByKey(new Columns(Schema.of(), 0), lastBatch);
   }
 
   private CompiledJob compileJob() {

@@ -6,6 +6,7 @@ import io.tallystream.protocol.archive.InvalidArchiveException;
 import io.tallystream.protocol.archive.ManifestChain;
 import io.tallystream.protocol.proto.ArchiveManifest;
 import io.tallystream.protocol.proto.ArchivePosition;
+import io.tallystream.protocol.proto.RecordFile;
 import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
@@ -18,6 +19,9 @@ import java.util.Optional;
  * reuses. Every method blocks.
  */
 public record AbandonedExports(ObjectStore store) {
+  /** A moved file whose batches through {@code end} were restored. */
+  record RestoredPart(RecordFiles.Entry file, ArchivePosition end) {}
+
   /**
    * Moves the abandoned files out of {@code records/}, and returns their new keys. It changes
    * nothing unless a restore has continued the chain, since missing manifests can be put back.
@@ -44,6 +48,44 @@ public record AbandonedExports(ObjectStore store) {
       files.deleteFile(entries.get(index));
     }
     return movedKeys;
+  }
+
+  /**
+   * Returns the moved file with the restored batches after {@code exportedEnd}, if retention has
+   * deleted manifests that their replay needs. Retention does not pass a restore's claim before
+   * the export does, so the retained manifests before the next claim are those of that file.
+   */
+  Optional<RestoredPart> findRestoredPart(ArchivePosition exportedEnd) throws IOException {
+    ArchiveReader reader = new ArchiveReader(store);
+    long firstIndex = reader.findFirstIndex();
+    if (firstIndex == 0
+        || store.listObjects(ArchiveLayout.RECORD_CHECKPOINTS).stream()
+            .flatMapToLong(key -> ArchiveLayout.parseNumber(key).stream())
+            .anyMatch(index -> index + 1 >= firstIndex && index <= exportedEnd.getIndex())) {
+      return Optional.empty();
+    }
+    List<RecordFiles.Entry> files = new RecordFiles(store).listAbandonedFiles(exportedEnd.getBatch());
+    if (files.isEmpty()) {
+      return Optional.empty();
+    }
+    ArchiveManifest last = reader.readManifest(Math.max(firstIndex, exportedEnd.getIndex()));
+    Optional<ArchiveManifest> next = reader.findManifest(last.getIndex() + 1);
+    while (next.filter(ArchiveManifest::hasArchivedBatch).isPresent()) {
+      last = next.orElseThrow();
+      next = reader.findManifest(last.getIndex() + 1);
+    }
+    ArchivePosition end = ManifestChain.getPosition(last);
+    List<RecordFiles.Entry> matches =
+        files.stream().filter(file -> containsPosition(file.descriptor(), end)).toList();
+    return next.isPresent() && matches.size() == 1
+        ? Optional.of(new RestoredPart(matches.get(0), end))
+        : Optional.empty();
+  }
+
+  private static boolean containsPosition(RecordFile file, ArchivePosition position) {
+    return file.getFirstBatch() <= position.getBatch()
+        && position.getIndex() < file.getEnd().getIndex()
+        && position.getTimeline() <= file.getEnd().getTimeline();
   }
 
   /** Returns whether the chain ends before {@code position}, or has another manifest there. */

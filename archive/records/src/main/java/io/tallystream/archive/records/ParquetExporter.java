@@ -73,11 +73,15 @@ public final class ParquetExporter {
     }
     exportedEnd = RecordFiles.getEnd(entries);
     bufferedEnd = exportedEnd;
-    replay = new ArchiveReplay(store, job, OptionalInt.empty(), exportedEnd);
-    replay.setCopiesFields(hasLevel5);
     Pipeline pipeline = new BatchItemizer(job).getInitialPipeline();
     storedColumns = new StoredColumns(new BilledLayout(pipeline));
     sortFieldName = pipeline.keyFields().get(0).name();
+    Optional<AbandonedExports.RestoredPart> part = abandonedExports.findRestoredPart(exportedEnd);
+    if (part.isPresent()) {
+      writeRestoredPart(part.get());
+    }
+    replay = new ArchiveReplay(store, job, OptionalInt.empty(), exportedEnd);
+    replay.setCopiesFields(hasLevel5);
   }
 
   /** Returns the last batch that is in a file. */
@@ -129,6 +133,32 @@ public final class ParquetExporter {
     if (!replay.isCheckpointed() && replay.getPosition().equals(exportedEnd)) {
       writeCheckpoint();
     }
+  }
+
+  /** Writes a file with those rows of a moved file whose batches were restored. */
+  private void writeRestoredPart(AbandonedExports.RestoredPart part) throws IOException {
+    Columns rows = files.readAllRows(part.file());
+    Schema schema = rows.getSchema();
+    int signField = schema.getFieldCount() - 1;
+    int batchField = signField - 1;
+    int[] idColumns = storedColumns.findIdColumns(rows);
+    boolean hasIds =
+        storedColumns.listRequiredCopies().stream()
+            .allMatch(name -> schema.findFieldIndex(name) >= 0);
+    buffer = new Columns(schema, 0);
+    bufferedIds = RecordIdSet.decodeRuns(part.file().descriptor().getIdRuns());
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      if (rows.getLong(batchField, row) <= part.end().getBatch()) {
+        buffer.appendRow(rows, row);
+      } else if (hasIds && rows.getLong(signField, row) > 0) {
+        bufferedIds.removeId(
+            new StreamKey(rows.getLong(idColumns[0], row), rows.getLong(idColumns[1], row)),
+            rows.getLong(idColumns[RecordIdSet.SEQUENCE_FIELD], row));
+      }
+    }
+    firstBufferedBatch = part.file().descriptor().getFirstBatch();
+    bufferedEnd = part.end();
+    writeFile();
   }
 
   private static boolean endsAtLevel5(ArchiveReader reader) throws IOException {

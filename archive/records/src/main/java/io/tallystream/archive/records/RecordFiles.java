@@ -18,6 +18,9 @@ import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import io.tallystream.engine.operator.RowBatch;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -92,6 +95,34 @@ record RecordFiles(ObjectStore store) {
                     HexFormat.of().formatHex(entry.descriptor().getEnd().getHash().toByteArray())));
     store.createObject(target, readContent(entry.key()));
     return target;
+  }
+
+  /** Returns the files in {@link ArchiveLayout#ABANDONED_RECORDS} that start after {@code batch}. */
+  List<Entry> listAbandonedFiles(long batch) throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    for (ObjectKey key : store.listObjects(ArchiveLayout.ABANDONED_RECORDS)) {
+      if (ArchiveLayout.parseNumber(key).orElse(0) > batch) {
+        entries.add(new Entry(key, readFooterDescriptor(key)));
+      }
+    }
+    return entries;
+  }
+
+  /** Reads and verifies a whole file, and returns its rows with all its columns. */
+  Columns readAllRows(Entry entry) throws IOException {
+    RangeInputFile file = wrapContent(readVerifiedContent(entry));
+    try {
+      Columns rows = new Columns(ParquetRowReader.readSchema(file), 0);
+      int[] fields = IntStream.range(0, rows.getSchema().getFieldCount()).toArray();
+      ParquetRowReader.readRows(
+          file,
+          names -> rows.getSchema(),
+          new Columns(Schema.of(), 0),
+          chunk -> RowBatch.appendProjection(chunk, fields, rows));
+      return rows;
+    } catch (IOException | RuntimeException failure) {
+      throw createReadFailure(entry.key(), failure);
+    }
   }
 
   void deleteFile(Entry entry) throws IOException {
@@ -241,6 +272,10 @@ record RecordFiles(ObjectStore store) {
       return stored.get();
     }
     // The export was interrupted between the two objects.
+    return readFooterDescriptor(key);
+  }
+
+  private RecordFile readFooterDescriptor(ObjectKey key) throws IOException {
     byte[] content = readContent(key);
     try {
       Map<String, String> properties = ParquetRowReader.readMetadata(wrapContent(content));

@@ -1,5 +1,5 @@
 """One Parquet file has several batches, and retention has deleted the first ones from the archive. The last manifest is lost, so a restore moves that file to abandoned-records/.
-`records get` then omits their records, which are billed.
+`records get` must list their records, which are billed, after the next export.
 
 --control keeps the last manifest."""
 import glob
