@@ -2,18 +2,17 @@ package io.tallystream.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallystream.coordinator.status.ArchiveStatus;
+import io.tallystream.protocol.archive.ArchiveLayout;
+import io.tallystream.protocol.archive.ManifestChain;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.ArchiveClaim;
+import io.tallystream.protocol.proto.ArchiveManifest;
+import io.tallystream.runtime.store.ObjectStore;
 import io.tallystream.simulation.fault.Faults;
 import io.tallystream.simulation.workload.TrafficProfile;
 import java.io.IOException;
 import java.util.List;
-import io.tallystream.coordinator.status.ArchiveStatus;
-import io.tallystream.protocol.archive.ArchiveLayout;
-import io.tallystream.protocol.archive.ManifestChain;
-import io.tallystream.protocol.proto.ArchiveManifest;
-import io.tallystream.protocol.proto.ArchiveClaim;
-import io.tallystream.runtime.store.ObjectStore;
-
 
 /** A cluster whose archive a restore has claimed refuses input and reads. */
 class ArchiveFenceTest extends ScenarioTestBase {

@@ -14,6 +14,7 @@ import io.tallystream.archive.records.RecordFinder;
 import io.tallystream.engine.BilledLayout;
 import io.tallystream.engine.CompiledJob;
 import io.tallystream.engine.JobCompiler;
+import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.archive.ArchiveLayout;
 import io.tallystream.protocol.archive.ArchiveObjects;
 import io.tallystream.protocol.archive.ArchiveReader;
@@ -27,7 +28,6 @@ import io.tallystream.protocol.proto.ReplayCheckpoint;
 import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
-import io.tallystream.protocol.RecordIdSet;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -193,7 +193,9 @@ class RecordFileDamageTest extends ScenarioTestBase {
     }
     restoreBefore(lastIndex + 1);
 
-    exportRecords();
+    // The constructor writes the file. A replay of later batches would need a backup.
+    assertThat(new ParquetExporter(store, compileJob(), Long.MAX_VALUE).getExportedBatch())
+        .isEqualTo(last.getBatch());
 
     ExportVerifier.verifyExport(store);
     RecordFinder.Result result = findRecords(last.getBatch());
@@ -208,7 +210,8 @@ class RecordFileDamageTest extends ScenarioTestBase {
     assertThat(restored.getRowCount()).isEqualTo(expectedRows.getRowCount());
     assertThat(RecordIdSet.decodeRuns(restored.getIdRuns()).intersectIds(lostIds).countIds())
         .isLessThan(lostIds.countIds());
-    exportRecords();
+    assertThat(new ParquetExporter(store, compileJob(), Long.MAX_VALUE).getExportedRowCount())
+        .isZero();
     assertThat(store.listObjects(new ObjectKey("records"))).containsExactly(FILE);
   }
 

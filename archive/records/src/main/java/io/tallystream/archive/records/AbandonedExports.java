@@ -52,8 +52,8 @@ public record AbandonedExports(ObjectStore store) {
 
   /**
    * Returns the moved file with the restored batches after {@code exportedEnd}, if retention has
-   * deleted manifests that their replay needs. Retention does not pass a restore's claim before
-   * the export does, so the retained manifests before the next claim are those of that file.
+   * deleted manifests that their replay needs. Retention does not pass a restore's claim before the
+   * export does, so the retained manifests before the next claim are those of that file.
    */
   Optional<RestoredPart> findRestoredPart(ArchivePosition exportedEnd) throws IOException {
     ArchiveReader reader = new ArchiveReader(store);
@@ -64,7 +64,8 @@ public record AbandonedExports(ObjectStore store) {
             .anyMatch(index -> index + 1 >= firstIndex && index <= exportedEnd.getIndex())) {
       return Optional.empty();
     }
-    List<RecordFiles.Entry> files = new RecordFiles(store).listAbandonedFiles(exportedEnd.getBatch());
+    List<RecordFiles.Entry> files =
+        new RecordFiles(store).listAbandonedFiles(exportedEnd.getBatch());
     if (files.isEmpty()) {
       return Optional.empty();
     }

@@ -7,6 +7,7 @@ import io.tallystream.archive.parquet.ParquetRowReader;
 import io.tallystream.archive.parquet.RangeInputFile;
 import io.tallystream.archive.parquet.RangeInputFile.RangeSource;
 import io.tallystream.engine.StoredColumns;
+import io.tallystream.engine.operator.RowBatch;
 import io.tallystream.protocol.archive.ArchiveLayout;
 import io.tallystream.protocol.archive.ArchiveObjects;
 import io.tallystream.protocol.archive.InvalidArchiveException;
@@ -18,8 +19,6 @@ import io.tallystream.runtime.store.ObjectKey;
 import io.tallystream.runtime.store.ObjectStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import io.tallystream.engine.operator.RowBatch;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -30,6 +29,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The Parquet files of an archive, and their descriptors. A file is named by the batch after its
@@ -97,7 +97,9 @@ record RecordFiles(ObjectStore store) {
     return target;
   }
 
-  /** Returns the files in {@link ArchiveLayout#ABANDONED_RECORDS} that start after {@code batch}. */
+  /**
+   * Returns the files in {@link ArchiveLayout#ABANDONED_RECORDS} that start after {@code batch}.
+   */
   List<Entry> listAbandonedFiles(long batch) throws IOException {
     List<Entry> entries = new ArrayList<>();
     for (ObjectKey key : store.listObjects(ArchiveLayout.ABANDONED_RECORDS)) {

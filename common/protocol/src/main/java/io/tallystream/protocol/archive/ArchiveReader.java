@@ -69,7 +69,9 @@ public record ArchiveReader(ObjectStore store) {
       return manifest;
     }
     long firstIndex = findFirstIndex();
-    for (long index = maxIndex; index >= firstIndex; index -= index % ArchiveLayout.GROUP_SIZE + 1) {
+    for (long index = maxIndex;
+        index >= firstIndex;
+        index -= index % ArchiveLayout.GROUP_SIZE + 1) {
       Optional<Long> lastIndex =
           listNumbers(ArchiveLayout.getManifestGroupKey(index)).stream()
               .filter(number -> number <= maxIndex)

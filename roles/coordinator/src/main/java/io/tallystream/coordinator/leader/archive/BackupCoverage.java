@@ -1,11 +1,11 @@
 package io.tallystream.coordinator.leader.archive;
 
 import io.tallystream.protocol.archive.BackupCatalog;
+import io.tallystream.protocol.archive.RestoreObjectChecker;
 import io.tallystream.protocol.config.Timeouts;
+import io.tallystream.protocol.proto.ArchivePosition;
 import io.tallystream.protocol.proto.BackupDescriptor;
 import io.tallystream.runtime.store.ObjectKey;
-import io.tallystream.protocol.archive.RestoreObjectChecker;
-import io.tallystream.protocol.proto.ArchivePosition;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -57,9 +57,7 @@ final class BackupCoverage {
 
   /** Looks for an object that the store has lost. A failed request changes nothing. */
   void checkObjectsIfDue() {
-    if (checking
-        || !hasBackupAfterGap()
-        || context.getMonotonicMillis() < nextCheckMillis) {
+    if (checking || !hasBackupAfterGap() || context.getMonotonicMillis() < nextCheckMillis) {
       return;
     }
     checking = true;

@@ -5,6 +5,7 @@ import io.tallystream.coordinator.metadata.TimelineView;
 import io.tallystream.protocol.ByteStrings;
 import io.tallystream.protocol.archive.ArchiveLayout;
 import io.tallystream.protocol.archive.ArchiveReader;
+import io.tallystream.protocol.archive.InvalidArchiveException;
 import io.tallystream.protocol.archive.ManifestChain;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.ArchiveManifest;
@@ -14,7 +15,6 @@ import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.TimelineLink;
 import io.tallystream.protocol.proto.TimelineMark;
 import io.tallystream.runtime.AsyncObjectStores;
-import io.tallystream.protocol.archive.InvalidArchiveException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -178,7 +178,8 @@ final class ManifestWriter {
         url,
         claim.getIndex(),
         nextUrl.isEmpty()
-            ? "%s the claim of a restore, which started timeline %d".formatted(claim.hasClaim() ? "is" : "follows", claim.getTimeline())
+            ? "%s the claim of a restore, which started timeline %d"
+                .formatted(claim.hasClaim() ? "is" : "follows", claim.getTimeline())
             : "shows that a later state of this cluster has moved to the archive " + nextUrl);
   }
 
