@@ -36,5 +36,5 @@ Without the option, restarts are still missed: `reportsRestartedCounterWithoutFi
 |---|---|
 | A restart passes the old counters between two updates, or arrives first with a future time. | The input equals that of a valid session, which must be billed, so no fix is possible. |
 | The update that shows a restart arrives after four later ones, outside the session's longest gap. | An update between two others is valid only if its counters are between theirs, so an exact check needs every update of the session, and no bounded state suffices. An attempt rejected each update that precedes the four stored ones with lower counters. It reported the restart, but rejected valid delayed updates in `orderOfUpdatesAndAccountChangesLeavesNoNegativeRowAndTheSameMonths`, and was not kept. |
-| State version 1: another rating group in a session with an earlier start date or none | Its rows are partitioned by rating group. An update does not say whether such a session began before the upgrade, so it can neither move to the new key nor see the other groups' rows. |
-| State version 1: the account of moved usage | No state names the account that was billed, so that is lost for running sessions. For new ones, the first stage cannot join `accounts`, which is partitioned by subscriber, and the second has no string field to keep an account in. A fix needs an upgrade that changes a stage's state layout in checkpoints, changelogs and the ledger, which was not built. Rejecting every update that moves usage would reject valid input at each month's end. |
+| State version 1: another rating group in a session with an earlier start date or none | Its rows are partitioned by rating group. An update does not say whether such a session began before the upgrade, so it can neither move to the new key nor see the other groups' rows. `rejectsAnotherRatingGroupInASessionWithoutStartDate` is expected to fail. |
+| State version 1: the account of moved usage | No state names the account that was billed, so that is lost for running sessions. For new ones, the first stage cannot join `accounts`, which is partitioned by subscriber, and the second has no string field to keep an account in. A fix needs an upgrade that changes a stage's state layout in checkpoints, changelogs and the ledger, which was not built. Rejecting every update that moves usage would reject valid input at each month's end. `subtractsMovedUsageFromAccountThatWasBilledForIt` is expected to fail. |
