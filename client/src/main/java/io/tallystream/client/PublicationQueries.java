@@ -68,14 +68,22 @@ final class PublicationQueries {
     transmitAction.run();
   }
 
-  void transmitPage(ReceiverConnection connection) {
+  /** {@code hasAllAcknowledgements} says that no other connection has acknowledged a frame. */
+  void transmitPage(ReceiverConnection connection, boolean hasAllAcknowledgements) {
     if (queries.isEmpty() || connection == pageConnection || !connection.supportsQueries()) {
       return;
     }
     resetTransmission();
     pageConnection = connection;
-    connection.sendFrame(
-        SiteCodec.encodeMessage(new PublicationQuery(getQueryId(), queries.element().getPage())));
+    List<IdRange> ranges =
+        queries.element().getPage().stream()
+            .map(
+                range ->
+                    !hasAllAcknowledgements && LossProbe.isConnectionProbe(range)
+                        ? LossProbe.createProbe(range.siteId())
+                        : range)
+            .toList();
+    connection.sendFrame(SiteCodec.encodeMessage(new PublicationQuery(getQueryId(), ranges)));
     repeatTimer =
         eventLoop.schedule(
             REPEAT_MILLIS,

@@ -233,7 +233,8 @@ final class ReceiverLink {
     if (connection == null || !connection.isWelcomed() || resumeTimer != null) {
       return;
     }
-    queries.transmitPage(connection);
+    queries.transmitPage(
+        connection, connectionChangeCount == 0 && connection == answeringConnection);
     if (!frames.hasUnsent()) {
       return;
     }

@@ -217,7 +217,11 @@ final class SpoolRetention {
     }
     List<IdRange> ranges = new ArrayList<>(ids.listRanges());
     if (mayReuseIds && !ranges.isEmpty()) {
-      ranges.add(LossProbe.createProbe(ranges.get(0).siteId()));
+      long siteId = ranges.get(0).siteId();
+      ranges.add(
+          hasEarlierEntries
+              ? LossProbe.createProbe(siteId)
+              : LossProbe.createConnectionProbe(siteId));
     }
     return ranges;
   }

@@ -129,6 +129,11 @@ final class Replicator implements BlockLog {
   }
 
   @Override
+  public BlockInterval getAppendedBlocks() {
+    return BlockInterval.newBuilder().setSegment(segment.toProto()).setEnd(nextIndex).build();
+  }
+
+  @Override
   public int getRingIndex() {
     return selector.getRingIndex();
   }
