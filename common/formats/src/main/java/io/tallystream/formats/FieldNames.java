@@ -90,6 +90,13 @@ final class FieldNames {
     return unknownNameCount;
   }
 
+  /** Forgets the unknown names so far, so that they affect no later input. Their count stays. */
+  void clearUnknownNames() {
+    strict = false;
+    lastUnknownName = null;
+    similarNamesByField.clear();
+  }
+
   void markUnknown(String name) {
     if (name.equals(RecordReader.STRICT_MARKER_FIELD)
         || name.equals(FormulaEscape.markColumnName(RecordReader.STRICT_MARKER_FIELD))) {

@@ -31,6 +31,7 @@ public final class JsonMessageReader {
    */
   public void readMessage(byte[] message, Columns rows) {
     int firstRow = rows.getRowCount();
+    names.clearUnknownNames();
     try {
       reader.replaceInput(message);
       reader.readRows(rows, Integer.MAX_VALUE);
