@@ -34,11 +34,10 @@ public final class InputFile implements Closeable {
 
   private final @Nullable Path regularFile;
   private final long sizeBytes;
-  private final boolean isGzip;
   private final InputStream content;
   private long readBytes;
 
-  /** The last stored byte that is neither padding nor the zero byte of a UTF-16 code unit. */
+  /** The last byte of the text that is neither padding nor the zero byte of a UTF-16 code unit. */
   private byte lastSignificantByte = '\n';
 
   /** Opens {@code file}, where {@code -} is standard input. */
@@ -56,8 +55,10 @@ public final class InputFile implements Closeable {
         new BufferedInputStream(
             new CountingStream(standardInput ? System.in : new FileInputStream(file.toFile())),
             BUFFER_BYTES);
-    isGzip = peekText(raw).startsWith(GZIP_MAGIC);
-    content = isGzip ? new BufferedInputStream(new GzipContent(raw), BUFFER_BYTES) : raw;
+    boolean isGzip = peekText(raw).startsWith(GZIP_MAGIC);
+    content =
+        new BufferedInputStream(
+            new LastByteTracker(isGzip ? new GzipContent(raw) : raw), BUFFER_BYTES);
   }
 
   /** Returns whether {@code file} can be read only once. */
@@ -79,12 +80,9 @@ public final class InputFile implements Closeable {
     return content;
   }
 
-  /**
-   * Returns whether the text ends without a line break, once all content is read. The trailer of a
-   * gzip file already proves that its writer has finished.
-   */
+  /** Returns whether the text ends without a line break, once all content is read. */
   boolean hasUnterminatedLine() {
-    return !isGzip && lastSignificantByte != '\n' && lastSignificantByte != '\r';
+    return lastSignificantByte != '\n' && lastSignificantByte != '\r';
   }
 
   /** Returns the stored size, or 0 for a pipe. */
@@ -117,16 +115,28 @@ public final class InputFile implements Closeable {
     public int read(byte[] target, int offset, int length) throws IOException {
       int count = super.read(target, offset, length);
       readBytes += Math.max(0, count);
+      if (count < 0 && regularFile != null && readBytes != sizeBytes) {
+        throw new MalformedDataException(
+            "the file went from %d to %d bytes while it was read; use it once it is complete"
+                .formatted(sizeBytes, readBytes));
+      }
+      return count;
+    }
+  }
+
+  private final class LastByteTracker extends FilterInputStream {
+    LastByteTracker(InputStream text) {
+      super(text);
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+      int count = super.read(target, offset, length);
       for (int index = offset + count - 1; index >= offset; index--) {
         if (target[index] != 0 && target[index] != ' ' && target[index] != '\t') {
           lastSignificantByte = target[index];
           break;
         }
-      }
-      if (count < 0 && regularFile != null && readBytes != sizeBytes) {
-        throw new MalformedDataException(
-            "the file went from %d to %d bytes while it was read; use it once it is complete"
-                .formatted(sizeBytes, readBytes));
       }
       return count;
     }

@@ -75,8 +75,9 @@ class InputFileTest {
   }
 
   @Test
-  void acceptsGzipTrailerAsEndOfLastLine() throws IOException {
-    assertThat(hasUnterminatedLine(compressText("a\n54"))).isFalse();
+  void findsUnterminatedLineInsideGzip() throws IOException {
+    assertThat(hasUnterminatedLine(compressText("a\n54"))).isTrue();
+    assertThat(hasUnterminatedLine(compressText("a\n54\n"))).isFalse();
   }
 
   private boolean hasUnterminatedLine(byte[] content) throws IOException {
