@@ -10,6 +10,7 @@ import io.tallystream.client.Frame;
 import io.tallystream.client.OfflineSpool;
 import io.tallystream.client.RefusedFrame;
 import io.tallystream.cluster.config.ConfigurationException;
+import io.tallystream.formats.RecordReader;
 import io.tallystream.formats.RowWriter;
 import io.tallystream.formats.TextFormat;
 import io.tallystream.runtime.security.OwnerOnlyFiles;
@@ -143,6 +144,7 @@ final class SpoolCommand {
     Frame frame = refused.frame();
     List<Field> fields = new ArrayList<>(JobSchemas.RECORD_ID_FIELDS);
     fields.addAll(schema.fields());
+    fields.add(Field.ofString(RecordReader.STRICT_MARKER_FIELD));
     Columns rows = new Columns(new Schema(fields), frame.recordCount());
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {

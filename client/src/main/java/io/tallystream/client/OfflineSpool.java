@@ -110,7 +110,7 @@ public final class OfflineSpool implements Closeable {
     store.visitRefusedFrames(visitor);
   }
 
-  /** Passes each frame that the next start would send, and some that are acknowledged already. */
+  /** Passes each frame that the next start would send. */
   public void visitUnsentFrames(Consumer<Frame> visitor) throws IOException {
     store.visitUnsentFrames(visitor);
   }

@@ -288,10 +288,11 @@ final class SpoolLog implements Closeable {
     return null;
   }
 
-  /** Passes every entry of the files that pass {@code filter} to {@code visitor}, read or not. */
-  void visitEntries(Predicate<LogFile> filter, Consumer<SpoolEntry> visitor) throws IOException {
-    for (LogFile file : filesById.values().stream().filter(filter).toList()) {
-      for (LocatedEntry next = findEntry(file, 0);
+  /** Passes each file's entries from its {@code startOffset} on to {@code visitor}, read or not. */
+  void visitEntries(ToLongFunction<LogFile> startOffset, Consumer<SpoolEntry> visitor)
+      throws IOException {
+    for (LogFile file : List.copyOf(filesById.values())) {
+      for (LocatedEntry next = findEntry(file, startOffset.applyAsLong(file));
           next != null;
           next = findEntry(file, next.location().getEndOffset())) {
         visitor.accept(next.entry());

@@ -356,14 +356,14 @@ final class SpoolStore implements Closeable {
     visitedEndFileId = 0;
     long endFileId = checkAttached() ? refusedLog.sealFiles() : 0;
     refusedLog.visitEntries(
-        file -> true,
+        file -> 0,
         entry -> visitor.accept(new RefusedFrame(entry.frames().get(0), entry.refusalReason())));
     visitedEndFileId = endFileId;
   }
 
-  /** Also passes the acknowledged frames that share a file with unacknowledged ones. */
   void visitUnsentFrames(Consumer<Frame> visitor) throws IOException {
-    mainLog.visitEntries(file -> !file.isComplete(), entry -> entry.frames().forEach(visitor));
+    mainLog.visitEntries(
+        SpoolLog.LogFile::getCompleteOffset, entry -> entry.frames().forEach(visitor));
   }
 
   /** Lets the next client accept whichever cluster answers at its configured receivers. */
