@@ -1,4 +1,5 @@
-"""A worker starts with a bad sector in its block log, while the other domains are intact. Repair must restore fully_replicated without an operator.
+"""A worker starts with a bad sector in its block log and the leader restarts, while the other domains are intact.
+Repair must restore fully_replicated without an operator.
 
 --control injects no read error."""
 import os
@@ -12,7 +13,7 @@ def run_case(work_directory):
     cluster.post_records(format_records(create_records(0, 1000)), timeout=120, names=["worker-0"])
     cluster.require_outcomes(1000, timeout=120)
     require_condition(cluster.wait_for_replication(120), "fully_replicated is false before the fault")
-    cluster.kill_nodes("worker-0")
+    cluster.kill_nodes("coordinator-0", "worker-0")
     os.environ |= {"FAULT_DATA_DIRECTORY": f"{cluster.directory}/data/worker-0", "FAULT_FLAG_DIRECTORY": work_directory}
     preload_read_faults(work_directory)
     if not IS_CONTROL:

@@ -1,4 +1,5 @@
-"""A worker starts with a bad sector in its block log. `cluster scrub` must fail and name it until its disk is replaced, and no record may be lost.
+"""A worker starts with a bad sector in its block log, and a new leader cannot rule out that it hides an only copy.
+`cluster scrub` must fail and name it until its disk is replaced, and no record may be lost.
 
 --control injects no read error."""
 import os
@@ -18,7 +19,7 @@ def run_case(work_directory):
     cluster.post_records(format_records(create_records(0, 1000)))
     cluster.require_outcomes(1000)
     require_condition(cluster.wait_for_replication(), "fully_replicated is false before the fault")
-    cluster.kill_nodes("worker-0")
+    cluster.kill_nodes("coordinator-0", "worker-0")
     os.environ |= {"FAULT_DATA_DIRECTORY": f"{cluster.directory}/data/worker-0", "FAULT_FLAG_DIRECTORY": work_directory}
     preload_read_faults(work_directory)
     if not IS_CONTROL:

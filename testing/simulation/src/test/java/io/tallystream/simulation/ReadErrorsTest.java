@@ -38,7 +38,8 @@ class ReadErrorsTest extends ScenarioTestBase {
     startCluster(seed);
     for (Role role : Role.values()) {
       SimulatedNode node = cluster.listNodes(role).get(0);
-      ActiveFault outage = faults.killNodes(List.of(node));
+      ActiveFault outage =
+          faults.killNodes(role == Role.WORKER ? List.of(node, getLeader()) : List.of(node));
       recordDamage(node);
       SimulatedDisk disk = node.getHost().getDisk();
       List<String> names = disk.listFiles();
@@ -167,15 +168,55 @@ class ReadErrorsTest extends ScenarioTestBase {
     cluster.getDamagedDomains().clear();
 
     faults.killNodes(List.of(getWorker(1), getWorker(2))).endFault();
-    restartWithBadSectors(getWorker(0));
+    startWithBadSectors(getWorker(0), faults.killNodes(List.of(getWorker(0))));
+    waitForRepairBesideBadSector();
+    cluster.getDamagedDomains().clear();
+    simulator.runFor(2_000);
 
     replaceDisksAfterRepair(List.of(getWorker(0)));
     run.finishRun();
   }
 
-  /** Returns the names of the block files, once repair is complete. */
+  @SeededTest
+  void restoresFullReplicationBesideBadSectorsWhileOtherDomainsRun(long seed) {
+    startCluster(seed);
+    for (SimulatedNode worker : List.of(getWorker(0), getWorker(1))) {
+      run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+      simulator.runFor(2_000);
+      startWithBadSectors(worker, faults.killNodes(List.of(worker)));
+
+      waitForAlarm("Reads fail on " + worker.getSpec().name());
+      run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+      cluster.getDamagedDomains().clear();
+    }
+    simulator.runFor(2_000);
+
+    faults.killNodes(List.of(getWorker(0), getWorker(2), getLeader())).endFault();
+    run.waitForBatches(5);
+
+    waitForAlarm("Repair has replaced every block");
+    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    for (SimulatedNode worker : List.of(getWorker(0), getWorker(1))) {
+      worker.getHost().getDisk().setUnreadablePages((name, pageIndex) -> false);
+      faults.killNodes(List.of(worker)).endFault();
+    }
+    run.finishRun();
+  }
+
+  /**
+   * Returns the names of the block files, once repair is complete. The leader restarts too, so the
+   * next one cannot rule out that another domain has lost a copy.
+   */
   private List<String> restartWithBadSectors(SimulatedNode worker) {
-    ActiveFault outage = faults.killNodes(List.of(worker));
+    List<String> names =
+        startWithBadSectors(worker, faults.killNodes(List.of(worker, getLeader())));
+    waitForRepairBesideBadSector();
+    cluster.getDamagedDomains().clear();
+    simulator.runFor(2_000);
+    return names;
+  }
+
+  private List<String> startWithBadSectors(SimulatedNode worker, ActiveFault outage) {
     recordDamage(worker);
     SimulatedDisk disk = worker.getHost().getDisk();
     List<String> names =
@@ -185,9 +226,6 @@ class ReadErrorsTest extends ScenarioTestBase {
     outage.endFault();
 
     run.waitForBatches(5);
-    waitForRepairBesideBadSector();
-    cluster.getDamagedDomains().clear();
-    simulator.runFor(2_000);
     return names;
   }
 

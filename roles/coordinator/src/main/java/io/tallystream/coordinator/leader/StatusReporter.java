@@ -69,7 +69,7 @@ record StatusReporter(
             && state.shards.hasFinishedScrub(state.repair.getScrubId())
             && context.getLogStatus().laggingMembers().isEmpty()
             && state.workers.getWorkers().stream().allMatch(WorkerView::isReconciled)
-            && state.workers.getWorkers().stream().noneMatch(WorkerView::hasBadSector)
+            && state.workers.getWorkers().stream().noneMatch(WorkerView::mayHideUnknownBlocks)
             && state.workers.getWorkers().stream().noneMatch(WorkerView::hasLostData)
             // The loss of a directory leaves no evidence until its first version is logged.
             && streamLiveWorkers()
@@ -94,7 +94,7 @@ record StatusReporter(
                         partitionCounts.getOrDefault(worker.name, 0),
                         worker.getReport().getStorage().getLogUsagePercent(),
                         findScrubAgeMillis(worker),
-                        worker.hasBadSector()))
+                        worker.mayHideUnknownBlocks()))
             .toList();
     return new LeaderStatus(
         context.epoch,

@@ -106,6 +106,8 @@ public final class BlobStore {
   private final boolean recoveredDamagedFile;
   private final LogEnd recoveredEnd;
   private final Set<String> missingMarkerNames;
+
+  private final Set<String> missingRedundancyMarkerNames;
   private final Metric readErrorCount;
   private final Metric damageCount;
   private final Metric syncCount;
@@ -162,7 +164,8 @@ public final class BlobStore {
     recoveredDamagedFile = recovery.hasDamagedFile();
     recoveredEnd = recovery.getEndOfLastFile(log.getActiveFileId() - 1);
     syncedEnd = recoveredEnd;
-    missingMarkerNames = recovery.listMissingMarkers();
+    missingMarkerNames = recovery.listMissingMarkers(FileIndexRecovery.REPAIRED_SUFFIX);
+    missingRedundancyMarkerNames = recovery.listMissingMarkers(FileIndexRecovery.REDUNDANT_SUFFIX);
     log.listFileIds().forEach(files::addFile);
   }
 
@@ -226,8 +229,21 @@ public final class BlobStore {
 
   /** Stores that repair is complete. The files with bad sectors stay, and each start reads them. */
   public void markScanRepaired() {
-    missingMarkerNames.forEach(markerName -> writeFile(markerName, () -> ByteSlice.EMPTY));
-    missingMarkerNames.clear();
+    writeMarkers(missingMarkerNames);
+  }
+
+  /** Returns whether the recovery met bad sectors, none of which hides a record's only copy. */
+  public boolean hasOnlyRedundantBadSectors() {
+    return scanError.isPresent() && missingRedundancyMarkerNames.isEmpty();
+  }
+
+  public void markBadSectorsRedundant() {
+    writeMarkers(missingRedundancyMarkerNames);
+  }
+
+  private void writeMarkers(Set<String> missingNames) {
+    missingNames.forEach(markerName -> writeFile(markerName, () -> ByteSlice.EMPTY));
+    missingNames.clear();
   }
 
   /** Returns the error of an unreleased record that is unreadable, or else the scan's. */

@@ -20,6 +20,12 @@ import org.slf4j.LoggerFactory;
 
 /** Fills a {@link FileIndex} from a log's summaries, and from the files that have none. */
 final class FileIndexRecovery implements RecordLog.Visitor {
+  /** Marks a file with a bad sector whose known records have been repaired. */
+  static final String REPAIRED_SUFFIX = "-repaired";
+
+  /** Marks a file with a bad sector that holds no record's only copy. */
+  static final String REDUNDANT_SUFFIX = "-redundant";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(FileIndexRecovery.class);
 
   private final Disk disk;
@@ -29,7 +35,7 @@ final class FileIndexRecovery implements RecordLog.Visitor {
   private final Metric damageCount;
   private final Metric summaryCount;
   private final Set<String> usedSummaryNames = new TreeSet<>();
-  private final Set<String> missingMarkerNames = new TreeSet<>();
+  private final Set<Long> badSectorFileIds = new TreeSet<>();
   private final Set<Long> damagedFileIds = new TreeSet<>();
   private @Nullable String scanError;
   private @Nullable RecordLocation lastScannedLocation;
@@ -85,15 +91,17 @@ final class FileIndexRecovery implements RecordLog.Visitor {
     files.pinFile(fileId);
     damagedFileIds.remove(fileId);
     scanError = failure.getMessage();
-    String markerName = FileSummary.getNamePrefix(logName) + fileId + "-repaired";
-    usedSummaryNames.add(markerName);
-    missingMarkerNames.add(markerName);
+    badSectorFileIds.add(fileId);
+    usedSummaryNames.add(getMarkerName(fileId, REPAIRED_SUFFIX));
+    usedSummaryNames.add(getMarkerName(fileId, REDUNDANT_SUFFIX));
   }
 
-  /** Returns the marker of each file with a bad sector whose repair no earlier start has seen. */
-  Set<String> listMissingMarkers() throws IOException {
-    disk.listFiles().forEach(missingMarkerNames::remove);
-    return missingMarkerNames;
+  /** Returns the markers with {@code suffix} that the files with a bad sector lack. */
+  Set<String> listMissingMarkers(String suffix) throws IOException {
+    Set<String> names = new TreeSet<>();
+    badSectorFileIds.forEach(fileId -> names.add(getMarkerName(fileId, suffix)));
+    disk.listFiles().forEach(names::remove);
+    return names;
   }
 
   /** Returns the offset 0 if the file has no intact record. */
@@ -127,6 +135,10 @@ final class FileIndexRecovery implements RecordLog.Visitor {
         disk.syncDirectory();
       }
     }
+  }
+
+  private String getMarkerName(long fileId, String suffix) {
+    return FileSummary.getNamePrefix(logName) + fileId + suffix;
   }
 
   private void addRecord(ByteSlice key, RecordLocation location) {

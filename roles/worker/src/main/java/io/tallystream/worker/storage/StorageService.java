@@ -149,6 +149,9 @@ public final class StorageService implements WorkerStorage {
   public StorageInventory applyCommands(StorageCommands commands) {
     if (commands.getRepairedStart().equals(ownSegment.toProto())) {
       blocks.getStore().markScanRepaired();
+      if (commands.getBadSectorsRedundant()) {
+        blocks.getStore().markBadSectorsRedundant();
+      }
     }
     blocks.releaseBlocks(commands.getReleasedBlocksList());
     if (commands.getReportedStart().equals(ownSegment.toProto())) {
@@ -233,6 +236,7 @@ public final class StorageService implements WorkerStorage {
                     .addAllCheckpoints(checkpoints.listUnreadableCheckpoints())
                     .setIncompleteScan(blocks.getStore().hasIncompleteScan())
                     .setBadSector(blocks.getStore().findScanError().isPresent())
+                    .setBadSectorsRedundant(blocks.getStore().hasOnlyRedundantBadSectors())
                     .setError(error)
                     .build());
   }

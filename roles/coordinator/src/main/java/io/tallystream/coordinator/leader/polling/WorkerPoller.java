@@ -46,6 +46,7 @@ public final class WorkerPoller {
   private final LeaderContext context;
   private final ClusterState state;
   private final RefusedSiteUnion refusedSites;
+  private final DiskContinuity diskContinuity;
 
   private final List<CommandSource> sources;
   private final Map<WorkerView, Long> sentAssignmentVersions = new HashMap<>();
@@ -65,6 +66,7 @@ public final class WorkerPoller {
     this.context = context;
     this.state = state;
     this.refusedSites = refusedSites;
+    diskContinuity = new DiskContinuity(state);
   }
 
   public long getLastFullRoundMillis() {
@@ -207,6 +209,7 @@ public final class WorkerPoller {
   }
 
   private void sendPolls(Collection<WorkerView> workers) {
+    diskContinuity.recordIntactDisks();
     WarmStatePlanner warmStates = new WarmStatePlanner(state, context.metadata);
     workers.forEach(worker -> sendPoll(worker, warmStates));
   }
@@ -217,10 +220,14 @@ public final class WorkerPoller {
     if (worker.isLive()) {
       addDeletions(worker, storage);
       StorageInventory inventory = worker.getReport().getStorage();
-      if (inventory.getUnreadable().getIncompleteScan()
-          && worker.isReconciled()
-          && state.repair.isComplete()) {
-        storage.setRepairedStart(inventory.getOwnSegment());
+      if (worker.isReconciled() && state.repair.isComplete()) {
+        boolean isRedundant =
+            worker.mayHideUnknownBlocks()
+                && context.environment.getFeatureLevel().getActiveLevel() >= 5
+                && diskContinuity.hasContinuousPeers(worker);
+        if (isRedundant || inventory.getUnreadable().getIncompleteScan()) {
+          storage.setRepairedStart(inventory.getOwnSegment()).setBadSectorsRedundant(isRedundant);
+        }
       }
       poll.addAllWarmStates(warmStates.planCommands(worker));
       refusedSites.updateResendLimit(

@@ -62,8 +62,11 @@ public record DiskAlarmPolicy(ClusterState state) implements Policy {
     if (mayHideOnlyCopy) {
       return " It may be the only copy of acknowledged records, so keep this disk.";
     }
-    return worker.hasBadSector() && state.repair.isComplete()
+    if (!worker.hasBadSector() || !state.repair.isComplete()) {
+      return "";
+    }
+    return worker.mayHideUnknownBlocks()
         ? " Every known block has been repaired, but fully_replicated stays false until this disk is readable or replaced."
-        : "";
+        : " Repair has replaced every block that the bad sector can hold.";
   }
 }

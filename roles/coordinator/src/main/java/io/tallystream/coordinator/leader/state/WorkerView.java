@@ -127,9 +127,14 @@ public final class WorkerView implements Comparable<WorkerView> {
     return live && report.getStorage().getUnreadable().getBlocksCount() > 0;
   }
 
-  /** Returns whether a bad sector may hide blocks that no inventory has ever listed. */
+  /** Returns whether the worker's start met a bad sector in its block log. */
   public boolean hasBadSector() {
     return report.getStorage().getUnreadable().getBadSector();
+  }
+
+  /** Returns whether a bad sector may hide blocks that no inventory has ever listed. */
+  public boolean mayHideUnknownBlocks() {
+    return hasBadSector() && !report.getStorage().getUnreadable().getBadSectorsRedundant();
   }
 
   public boolean isCopiedWithLog() {
