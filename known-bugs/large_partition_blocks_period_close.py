@@ -1,4 +1,5 @@
-"""One partition of period-totals holds last month's keys and reaches its limit, so the next input is deferred. That input belongs to this month.
+"""One partition of period-totals holds last month's keys and reaches its limit, so the next input is deferred. That input has the first
+instant of this month, and the leader knows event times only to 10 s.
 
 `period close` of last month must succeed, because it frees the state and no deferred record is in that month. --control passes --skip-pending."""
 from core_support import format_heap_options, get_epoch_millis, get_month_start, list_stopped_nodes, send_usage

@@ -31,5 +31,4 @@ An independent, model-run trial found the first two, and suspected the third.
 | With heaps of 320 MiB, a worker exited in `rebuildIndex` at 181 of 192 MiB. | The index doubles within one batch, which the latest growth does not predict, and the former index stayed in the heap meanwhile. | Each key counts its share of the next doubling towards the limit, which costs up to 6 bytes per key. The former index is released first. | `RowHashTableTest` and `LeaderReduceLimitsTest`, run only with the fix. The trial's script now passes, also with 340 MiB, where the index doubles just below the limit. |
 | At the limit, `period close --skip-pending` freed no state. | Eviction batches followed expiry time, which stands still during a backlog. | At the limit, they follow the monotonic clock. | `LeaderReduceLimitsTest.plansEvictionBatchesWhileAPartitionAtItsLimitDefersInput` got no batch before. |
 
-**Still open.** At the limit, a plain `period close` times out (`known-bugs/large_partition_blocks_period_close.py`), and by the code no key expires. Both wait for the deferred input, which could belong to the period or the key.
-Billing that input needs the heap that the limit protects. A close that waits only for deferred records of its own period was not built. Larger heaps end the wait.
+At the limit, a plain `period close` timed out. It now [ignores a backlog of later periods](bug-later-backlog-blocks-period-close.md).

@@ -13,6 +13,7 @@ import io.tallystream.metering.admin.BillingPeriods;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -69,7 +70,13 @@ final class PeriodCommand {
           checkEnded(period, PeriodTotalsJob.getTimeZone(parameters), client.getTimeStatus());
         }
         if (!skipPending) {
-          client.waitForEarlierInput();
+          // The event time of a session's record does not determine its period.
+          if (status.job().equals(PeriodTotalsJob.NAME)) {
+            client.waitForEarlierInput(
+                OptionalLong.of(computeEndMillis(period, PeriodTotalsJob.getTimeZone(parameters))));
+          } else {
+            client.waitForEarlierInput();
+          }
         }
         lastClosedDay = period.toEpochDay();
         batch = BillingPeriods.closePeriods(client, status, period);
@@ -90,6 +97,15 @@ final class PeriodCommand {
               .formatted(result.closedThrough(), result.batch()));
       return ExitCode.SUCCESS;
     }
+  }
+
+  /** Returns the event time from which no record is in {@code period} or an earlier one. */
+  static long computeEndMillis(LocalDate period, ZoneId zone) {
+    return PeriodTotalsJob.getLatestNextStart(period)
+        .atStartOfDay(zone)
+        .withLaterOffsetAtOverlap()
+        .toInstant()
+        .toEpochMilli();
   }
 
   /** Throws unless {@code period} has ended by both the cluster's time and this machine's clock. */

@@ -11,4 +11,10 @@ public record TimelineProgress(TimelineStatus status, long planningDelayMillis) 
    * The query parameter of {@code GET /v1/history} that requests the delay, and its JSON member.
    */
   public static final String DELAY_NAME = "planning_delay_millis";
+
+  /**
+   * The query parameter that lets the delay omit records with this or a later event time. Release
+   * 0.4 ignores it.
+   */
+  public static final String END_EVENT_TIME_NAME = "end_event_time_millis";
 }

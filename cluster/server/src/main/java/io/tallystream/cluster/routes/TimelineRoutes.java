@@ -94,7 +94,13 @@ public final class TimelineRoutes {
       HttpRequest request, TimelineStatus timeline, Coordinator coordinator) {
     ObjectNode body = Json.convertToTree(timeline);
     if (request.findQueryParameter(TimelineProgress.DELAY_NAME).isPresent()) {
-      body.put(TimelineProgress.DELAY_NAME, coordinator.getTime().getPlanningDelayMillis());
+      body.put(
+          TimelineProgress.DELAY_NAME,
+          request
+              .findQueryParameter(TimelineProgress.END_EVENT_TIME_NAME)
+              .filter(text -> text.matches("-?[0-9]{1,18}"))
+              .map(text -> coordinator.getTime().getPlanningDelayMillisBefore(Long.parseLong(text)))
+              .orElseGet(coordinator.getTime()::getPlanningDelayMillis));
     }
     return createResponse(body);
   }

@@ -37,6 +37,13 @@ public final class TimeService {
     return findController().map(TimePlanner::getPlanningDelayMillis).orElse(Long.MAX_VALUE);
   }
 
+  /** Like {@link #getPlanningDelayMillis}, for the records before {@code endEventTimeMillis}. */
+  public long getPlanningDelayMillisBefore(long endEventTimeMillis) {
+    return findController()
+        .map(planner -> planner.getPlanningDelayMillisBefore(endEventTimeMillis))
+        .orElse(Long.MAX_VALUE);
+  }
+
   /**
    * Has the watermark wait for a source. Returns false if this node does not lead, or has too many.
    */

@@ -147,11 +147,16 @@ public final class JobClient {
 
   /** Returns once all input that is acknowledged by now is planned. */
   public void waitForEarlierInput() {
+    waitForEarlierInput(OptionalLong.empty());
+  }
+
+  /** Like {@link #waitForEarlierInput()}, for the records before {@code endEventTimeMillis}. */
+  public void waitForEarlierInput(OptionalLong endEventTimeMillis) {
     if (getTimeStatus().billingHeld()) {
       throw new ClusterException(
           "billing is held, and the final totals would lack the held records; first run `tally cluster end-hold` (nothing was closed)");
     }
-    if (!waitUntilInputIsPlanned()) {
+    if (!waitUntilInputIsPlanned(endEventTimeMillis)) {
       throw new ClusterException(
           "acknowledged records may still be without a batch after %d s, and the final totals would lack them; see 'tally cluster status', raise --timeout, or make them adjustments with --skip-pending (nothing was closed)"
               .formatted(timeout.toSeconds()));
@@ -160,12 +165,21 @@ public final class JobClient {
 
   /** Returns whether all input that is acknowledged by now was planned within the timeout. */
   public boolean waitUntilInputIsPlanned() {
-    return EarlierInput.waitUntilPlanned(config, timeout, this::readPlanningDelayMillis);
+    return waitUntilInputIsPlanned(OptionalLong.empty());
+  }
+
+  private boolean waitUntilInputIsPlanned(OptionalLong endEventTimeMillis) {
+    return EarlierInput.waitUntilPlanned(
+        config, timeout, () -> readPlanningDelayMillis(endEventTimeMillis));
   }
 
   /** Unlike the delay of the {@link TimeStatus}, this one covers unreported input. */
-  private Optional<Long> readPlanningDelayMillis() {
-    return tryCallLeader("/v1/history?" + TimelineProgress.DELAY_NAME + "=true", null)
+  private Optional<Long> readPlanningDelayMillis(OptionalLong endEventTimeMillis) {
+    String path = "/v1/history?" + TimelineProgress.DELAY_NAME + "=true";
+    if (endEventTimeMillis.isPresent()) {
+      path += "&" + TimelineProgress.END_EVENT_TIME_NAME + "=" + endEventTimeMillis.getAsLong();
+    }
+    return tryCallLeader(path, null)
         .map(history -> history.path(TimelineProgress.DELAY_NAME).asLong(Long.MAX_VALUE));
   }
 

@@ -155,6 +155,13 @@ public final class InputProgress {
         : OptionalLong.of(nowMillis - plannedUntilMillis);
   }
 
+  /** Like {@link #findWaitMillis(long)}, for the records before {@code endEventTimeMillis}. */
+  public OptionalLong findWaitMillis(long nowMillis, long endEventTimeMillis) {
+    return backlogMinimum != null && backlogMinimum.eventTimeMillis >= endEventTimeMillis
+        ? OptionalLong.of(nowMillis - backlogMinimum.reportedUntilMillis)
+        : findWaitMillis(nowMillis);
+  }
+
   public boolean isCaughtUp(long nowMillis) {
     return nowMillis - plannedUntilMillis <= getMaxCaughtUpMillis();
   }

@@ -259,6 +259,17 @@ public final class TimePlanner {
     return progress.findWaitMillis(context.getMonotonicMillis()).orElse(Long.MAX_VALUE);
   }
 
+  /** Like {@link #getPlanningDelayMillis}, for the records before {@code endEventTimeMillis}. */
+  public long getPlanningDelayMillisBefore(long endEventTimeMillis) {
+    // A block's earliest event time omits the records before the default minimum.
+    return context.metadata.getLastHeader().getTimes().getMinEventTimeMillis()
+            < TimeOptions.DEFAULTS.minEventTimeMillis()
+        ? getPlanningDelayMillis()
+        : progress
+            .findWaitMillis(context.getMonotonicMillis(), endEventTimeMillis)
+            .orElse(Long.MAX_VALUE);
+  }
+
   /** See {@link SourceBacklogs#recordReport}. */
   public boolean recordSourceBacklog(String sourceId, OptionalLong backlogAgeMillis) {
     holds.recordReport(sourceId);

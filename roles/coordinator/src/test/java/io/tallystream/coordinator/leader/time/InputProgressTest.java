@@ -37,6 +37,23 @@ class InputProgressTest {
     assertThat(progress.findWatermarkMillis()).hasValue(500);
   }
 
+  @Test
+  void omitsOnlyABacklogOfLaterEventTimesFromTheWait() {
+    Map<SegmentId, InputProgress.Unplanned> backlog =
+        Map.of(new SegmentId(1, 1), new InputProgress.Unplanned(0, 10));
+    allocateBatch(1_000, Map.of(), 100);
+    progress.startAllocation(9_000, backlog, OptionalLong.of(8_900));
+    progress.recordBacklogMinimum(8_900, 500);
+
+    assertThat(progress.findWaitMillis(9_000, 500)).hasValue(100);
+    assertThat(progress.findWaitMillis(9_000, 501)).hasValue(8_000);
+
+    // The event times of this backlog are unknown.
+    progress.startAllocation(10_000, backlog, OptionalLong.of(9_900));
+
+    assertThat(progress.findWaitMillis(10_000, 500)).hasValue(9_000);
+  }
+
   private void allocateBatch(
       long nowMillis, Map<SegmentId, InputProgress.Unplanned> unplanned, long proposedMillis) {
     progress.startAllocation(nowMillis, unplanned, OptionalLong.of(nowMillis));
