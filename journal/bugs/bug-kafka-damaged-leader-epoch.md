@@ -63,4 +63,7 @@ The cost: a message that Kafka has truncated, and that arrives only after the ne
 | Option | Why it was not built |
 |---|---|
 | Bill the late ids beyond the new epoch's first batch | One damaged header cannot explain those, but that batch can cover every lost offset. |
-| The source compares its late records with Kafka's messages, and sends corrections for those that differ | It must keep every frame until its publication, and a source that is killed meanwhile still leaves the reject. This one is worth trying. |
+| The source compares its late records with Kafka's messages, and sends corrections for those that differ | It must keep every frame until its publication, and a source that is killed meanwhile still leaves the reject. |
+
+No complete fix is possible. If the new messages equal the lost ones, as with two equal usages without ids, the source, the broker and the cluster have the same data after a truncation as after a damaged header. The first requires two bills for each offset, and the second one.
+For different values, the second option would make the source send corrections for rejects that [may already be billed](../../docs/audit.md#records-that-may-already-be-billed), which today takes an operator's decision. It was not built.
