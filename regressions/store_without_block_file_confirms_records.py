@@ -1,4 +1,4 @@
-"""The archive's store loses the block file of a batch after the latest backup, and keeps its manifests. A restore must have a later record, unless the cluster raises an alarm or does not confirm it.
+"""The archive's store loses the block file of a batch after the latest backup, and keeps its manifests. The cluster must notice that, and take a backup from which a restore has every record.
 
 --control keeps the file."""
 import glob
@@ -24,6 +24,7 @@ def run_case(work_directory):
 
     wait_until(list_archive_alarms, 15)
     alarm_codes = list_archive_alarms()
+    wait_until(lambda: not list_archive_alarms(), 120)
     verify_code = cluster.run_tally("archive", "verify").returncode
     cluster.stop_cluster()
     restored = RestoredCluster(work_directory)
@@ -31,9 +32,9 @@ def run_case(work_directory):
     if restore_code == 0:
         restored.start_cluster(check=False)
     is_restored = restore_code == 0 and restored.wait_for_outcomes(3, timeout=30)
-    return report_result("is_restored=True, an alarm, or no confirmation",
+    return report_result("is_restored=True",
                          f"is_restored={is_restored} alarms={alarm_codes} send_code={send_code} verify_code={verify_code} restore_code={restore_code}",
-                         is_restored or bool(alarm_codes) or send_code != 0)
+                         is_restored)
 
 
 run_isolated(run_case)
