@@ -60,8 +60,11 @@ class ArchiveIT {
         .requireSuccess();
     billRecord(1);
     runCommand("backup").requireSuccess();
+    // Without the pause, the leader would replace the lost backup within seconds.
+    runCommand("archive", "pause").requireSuccess();
     Files.move(directory.resolve("archive/backups"), directory.resolve("backups"));
     assertThat(runCommand("archive", "verify").errors()).contains("lists no backup");
+    runCommand("archive", "resume").requireSuccess();
     runCommand("backup").requireSuccess();
     assertThat(runCommand("archive", "verify").requireSuccess())
         .contains("batches 1 to", "with 1 records");
