@@ -158,7 +158,8 @@ public final class ParquetExporter {
     }
     firstBufferedBatch = part.file().descriptor().getFirstBatch();
     bufferedEnd = part.end();
-    writeFile();
+    // The rows are sorted already. Digits were read as strings, which sort in another order.
+    writeRows(IntStream.range(0, buffer.getRowCount()).toArray());
   }
 
   private static boolean endsAtLevel5(ArchiveReader reader) throws IOException {
@@ -242,9 +243,13 @@ public final class ParquetExporter {
   }
 
   private void writeFile() throws IOException {
-    if (bufferedEnd.equals(exportedEnd)) {
-      return;
+    if (!bufferedEnd.equals(exportedEnd)) {
+      writeRows(RowSorter.sortRows(buffer, buffer.getSchema().getFieldIndex(sortFieldName)));
     }
+  }
+
+  /** Writes a file with the buffer's rows in {@code order}, and empties the buffer. */
+  private void writeRows(int[] order) throws IOException {
     RecordFile descriptor =
         RecordFile.newBuilder()
             .setFirstBatch(firstBufferedBatch)
@@ -252,7 +257,7 @@ public final class ParquetExporter {
             .setIdRuns(bufferedIds.encodeRuns())
             .setRowCount(buffer.getRowCount())
             .build();
-    byte[] content = encodeFile(descriptor);
+    byte[] content = encodeFile(descriptor, order);
     abandonedExports.checkPosition(bufferedEnd);
     files.createFile(exportedEnd.getBatch(), descriptor, content, hasLevel5);
     exportedEnd = bufferedEnd;
@@ -261,9 +266,8 @@ public final class ParquetExporter {
     bufferedIds = new RecordIdSet();
   }
 
-  private byte[] encodeFile(RecordFile descriptor) throws IOException {
+  private byte[] encodeFile(RecordFile descriptor, int[] order) throws IOException {
     Schema schema = buffer.getSchema();
-    int[] order = RowSorter.sortRows(buffer, schema.getFieldIndex(sortFieldName));
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     ParquetRowWriter writer =
         ParquetRowWriter.createSortedWriter(
