@@ -83,3 +83,7 @@ A model that wrote none of them read every change of an existing test, except th
 | `ArchiveMemoryTest.archivesTheEntriesOfAnIdleCluster` | Yes. It runs at level 4, since idle entries no longer reach its bound at level 5, where a new test allows no growth. | None |
 | `RowValidatorTest` | Yes. It opens the storage again after the failed write, as the shard does, and keeps its assertions. | None |
 | All others | Yes. They gained cases or assertions, or follow a changed signature or a moved helper. | None |
+
+## `clock_jump_stops_tls_cluster.py`
+
+It read the alarm only with `cluster status`, whose own timeout ends a query on a starved machine. It now requires the alarm over new TLS connections within the same 20 s, and then in that command's output. A second, model-run reader found that as strict.

@@ -10,7 +10,7 @@
 | Two for nodes and feed | 1,656 | 2,100,000 | Exact |
 | Two for the nodes, four for the feed | 2,000 | 7,080,000 | Exact |
 
-**Fix.** Above 500 timeouts, the limit is a site's 12,000 records for each timeout. The workload and the other assertions are unchanged, including those that show the read window.
+**Rejected fix.** A limit of 12,000 duplicates for each timeout would allow every record twice at 2,000 timeouts. A second, model-run reader found that weaker, so the limit stays at 6 million.
 The new `SiteClientTest.keepsItsReceiverWhenAllPauseBeforeTheFirstFrame` allows no timeout and no resend for that pause in simulated time. It failed with a first timeout of 2.1 s.
 
-**Cost.** A worker that becomes slow enough to cause these timeouts on an idle machine no longer fails this test. `benchmarks/workloads/overload.json` measures that.
+**What remains.** The test can still fail on a machine that runs several times more threads than it has CPUs.

@@ -8,8 +8,7 @@ Independent, model-run tests read each group of fixes and ran it on real process
 - The simulator sends no corrections, so it does not cover adjustment rows, and its `session-totals` has state version 1. Random runs have none of the faults behind the fixes of membership.
 - Many new unit tests were not run without their fix. The script that first showed each bug failed before it.
 - No test covers root's commands against another user's nodes of 0.4.0, which one script outside the project showed and then passed.
-- `BenchIT.absorbsOverloadWithoutDiscardingWork` counted 7.6 million duplicates for its limit of 6 million once, at a load average of about 190.
-  In three alternating runs of its workload on each of 0.4.0 and this code, duplicates appeared only with clients' timeouts, at most 180,000 and 48,000.
+- `BenchIT.absorbsOverloadWithoutDiscardingWork` [can fail on a starved machine](bug-overload-test-counts-timeouts.md).
 
 ## Formats at level 4
 

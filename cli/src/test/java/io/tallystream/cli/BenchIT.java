@@ -105,12 +105,7 @@ class BenchIT {
     assertThat(report.path("acknowledged_records").asLong()).isEqualTo(24_000_000);
     assertThat(counters.path("site_queued_reads_total").asLong()).isPositive();
     assertThat(counters.path("ingest_memory_deferrals_total").asLong()).isZero();
-    // A site must resend after a timeout, at most its 12,000 records. The count of timeouts depends
-    // on the machine's load, so SiteClientTest checks it in simulated time.
-    long timeoutCount = report.at("/feed_counters/client_timeouts_total").asLong();
-    assertThat(report.path("excluded_duplicates").asLong())
-        .as("duplicates with timeoutCount=%d", timeoutCount)
-        .isLessThan(Math.max(6_000_000, timeoutCount * 12_000));
+    assertThat(report.path("excluded_duplicates").asLong()).isLessThan(6_000_000);
   }
 
   @Test
