@@ -1,5 +1,5 @@
 """After a power loss, one worker and one of two ledger nodes stay down, in different failure domains.
-Billing and reads must wait for one of them, but input must be accepted, as it is without a leader.
+Billing and reads must wait for one of them, but input must be accepted.
 
 --control starts both ledger nodes."""
 from harness import Cluster, IS_CONTROL, create_records, format_records, report_result, require_condition, run_isolated, wait_until

@@ -271,6 +271,32 @@ class ForkTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void refusesLeaderlessInputWithoutWorkerAndLedgerNodeOfDifferentDomains(long seed) {
+    shape.setShardCount(2).setDomainCount(Integer.MAX_VALUE);
+    startCluster(seed);
+    List<SimulatedNode> absent =
+        List.of(
+            cluster.listNodes(Role.COORDINATOR).get(2),
+            cluster.listNodes(Role.LEDGER).get(1),
+            getWorker(2));
+    List<SimulatedNode> restored =
+        cluster.listNodes().stream().filter(node -> !absent.contains(node)).toList();
+    run.waitForBatches(30);
+    Map<SimulatedNode, SimulatedDisk.Image> backup = copyDisks(restored);
+    run.waitForBatches(30);
+    faults.killNodes(absent);
+    ActiveFault outage = faults.killNodes(restored);
+    simulator.runFor(1_000);
+    int acknowledgedCount = getAcknowledgedCount();
+    restoreDisks(backup, List.of());
+    outage.endFault();
+    simulator.runFor(20_000);
+
+    assertThat(cluster.findLeader()).isEmpty();
+    assertThat(getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+  }
+
+  @SeededTest
   void acceptsInputWithoutLeaderAndOneLedgerNode(long seed) {
     shape.setShardCount(2);
     startCluster(seed);

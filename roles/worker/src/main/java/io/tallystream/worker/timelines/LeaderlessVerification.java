@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  * Lets a worker accept input after a start of all nodes, while no leader polls it. Its data
  * directory counts as current while no node is ahead of it by more than a power loss explains. That
  * needs a copy of each shard, a majority of the coordinators, and the ledger nodes and the workers
- * of all failure domains but one.
+ * of all failure domains but one. Both roles must lack the same domain, because a worker and a
+ * ledger node of different domains may be the only nodes that were not restored.
  */
 final class LeaderlessVerification {
   private final WorkerContext context;
@@ -49,8 +50,8 @@ final class LeaderlessVerification {
     if (comparedShards.size() == context.cluster().getShardCount()
         && 2 * streamAwaitedNodes(Role.COORDINATOR).count()
             < context.cluster().getNodes(Role.COORDINATOR).size()
-        && countDomains(streamAwaitedNodes(Role.LEDGER)) <= 1
-        && countDomains(streamAwaitedWorkers()) <= 1) {
+        && countDomains(Stream.concat(streamAwaitedNodes(Role.LEDGER), streamAwaitedWorkers()))
+            <= 1) {
       timeline.markCurrent();
     }
     return Stream.of(
