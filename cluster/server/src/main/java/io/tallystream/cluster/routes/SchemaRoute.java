@@ -38,7 +38,11 @@ public final class SchemaRoute {
             createHandler(
                 context,
                 onResult -> onResult.accept(coordinator.findSchemaVersion()),
-                () -> coordinator.getMetadata().getWorkerDisks().mayLackFields()));
+                () ->
+                    coordinator
+                        .getMetadata()
+                        .getWorkerDisks()
+                        .mayLackFields(coordinator.getMetadata().getFormatVersion())));
     context.routes().addRoute("GET", PATH, Access.SCHEMA, handler);
   }
 

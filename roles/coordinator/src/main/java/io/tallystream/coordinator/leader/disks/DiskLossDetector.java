@@ -69,15 +69,19 @@ public final class DiskLossDetector {
     }
     updateAlarm();
     if (hasUnloggedLoss()) {
-      appendChange(WorkerDisks.newBuilder().setPossibleLoss(createLoss()));
+      // The new loss replaces the one that identifies a restore below feature level 5.
+      appendChange(
+          WorkerDisks.newBuilder()
+              .setPossibleLoss(createLoss())
+              .setRestoreLossNumber(logged.getRestoreLossNumber(metadata.getFormatVersion())));
     } else if (streamChangedWorkers().anyMatch(this::isVersionDue)) {
       appendChange(WorkerDisks.newBuilder());
     }
   }
 
   public void addToPoll(WorkerPoll.Builder poll) {
-    poll.setSchemaMayLackFields(logged.mayLackFields())
-        .setRestoreLossOpen(logged.hasOpenRestoreLoss());
+    poll.setSchemaMayLackFields(logged.mayLackFields(metadata.getFormatVersion()))
+        .setRestoreLossOpen(logged.hasOpenRestoreLoss(metadata.getFormatVersion()));
   }
 
   /** While this holds, no inventory may be reconciled, since that would erase the evidence. */
@@ -120,7 +124,7 @@ public final class DiskLossDetector {
       return MembershipResult.refuse(
           "number=%d is not the latest possible loss, which is %d".formatted(number, latestNumber));
     }
-    if (!logged.mayLackFields()) {
+    if (!logged.mayLackFields(metadata.getFormatVersion())) {
       return MembershipResult.DONE;
     }
     appendChange(WorkerDisks.newBuilder().setConfirmedSchemaLossNumber(number));

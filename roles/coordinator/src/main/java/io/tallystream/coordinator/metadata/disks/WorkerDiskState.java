@@ -7,6 +7,7 @@ import io.tallystream.protocol.proto.MetadataSnapshot;
 import io.tallystream.protocol.proto.PossibleLoss;
 import io.tallystream.protocol.proto.WorkerDisks;
 import io.tallystream.protocol.proto.WorkerMember;
+import io.tallystream.runtime.FeatureLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,14 +38,25 @@ public final class WorkerDiskState {
     return latestLoss.getNumber() > dismissedLossNumber;
   }
 
+  /**
+   * Returns the number of the latest restore's loss, or 0 if {@code formatVersion} is below 5. A
+   * restore below that level logs no such number, but only a restore's loss names no worker.
+   */
+  public int getRestoreLossNumber(int formatVersion) {
+    return formatVersion >= FeatureLevel.LEVEL_5 && latestLoss.getWorkersCount() == 0
+        ? latestLoss.getNumber()
+        : restoreLossNumber;
+  }
+
   /** Returns whether the loss of a restore is not dismissed yet. */
-  public boolean hasOpenRestoreLoss() {
-    return restoreLossNumber > dismissedLossNumber;
+  public boolean hasOpenRestoreLoss(int formatVersion) {
+    return getRestoreLossNumber(formatVersion) > dismissedLossNumber;
   }
 
   /** Returns whether a restore may have omitted an upgrade that appended an input field. */
-  public boolean mayLackFields() {
-    return hasOpenRestoreLoss() && restoreLossNumber > confirmedSchemaLossNumber;
+  public boolean mayLackFields(int formatVersion) {
+    return hasOpenRestoreLoss(formatVersion)
+        && getRestoreLossNumber(formatVersion) > confirmedSchemaLossNumber;
   }
 
   public void applyChange(WorkerDisks change, Membership membership) {
