@@ -7,6 +7,7 @@ import io.tallystream.protocol.archive.InvalidArchiveException;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Revocations;
 import io.tallystream.runtime.Checksums;
+import io.tallystream.runtime.FeatureLevel;
 import io.tallystream.runtime.NodeEnvironment;
 import io.tallystream.runtime.security.RevocationList;
 import io.tallystream.runtime.security.TlsContext;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -32,12 +34,15 @@ public final class RevocationArchiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(RevocationArchiver.class);
   private static final ObjectKey LISTS = new ObjectKey("revocations");
 
-  private record Copy(String url, List<String> keyPrefixes, String text) {}
+  /** From feature level 5, has an empty object for each issuer of a coordinator's credential. */
+  private static final ObjectKey AUTHORITIES = new ObjectKey("authorities");
+
+  private record Copy(String url, String authorityPath, List<String> keyPrefixes, String text) {}
 
   private final NodeEnvironment environment;
   private final TlsContext tls;
   private final Supplier<String> url;
-  private Copy stored = new Copy("", List.of(), "");
+  private Copy stored = new Copy("", "", List.of(), "");
 
   /** A write to a former archive may never end. */
   private final Set<String> writingUrls = new HashSet<>();
@@ -77,7 +82,7 @@ public final class RevocationArchiver {
 
   /**
    * Returns the text of each archived list of {@code authorities}. Throws {@link
-   * ConfigurationException} if the list of a later authority retires one of them.
+   * ConfigurationException} if a later authority has retired or replaced them.
    */
   public static List<String> readLists(ObjectStore store, List<X509Certificate> authorities)
       throws IOException {
@@ -97,7 +102,25 @@ public final class RevocationArchiver {
                 .formatted(key.path()));
       }
     }
+    if (!texts.isEmpty()) {
+      checkNotReplaced(store, authorities);
+    }
     return texts;
+  }
+
+  /** A restore without credentials, or a rotation below feature level 5, retires no authority. */
+  private static void checkNotReplaced(ObjectStore store, List<X509Certificate> authorities)
+      throws IOException {
+    for (ObjectKey key : store.listObjects(AUTHORITIES)) {
+      if (authorities.stream()
+          .map(RevocationArchiver::getTimePrefix)
+          .allMatch(prefix -> key.path().compareTo(prefix) > 0 && !key.path().startsWith(prefix))) {
+        throw new ConfigurationException(
+            ("the archived object %s shows that a later authority has replaced that of --credentials; use a later copy of the credentials, or omit --credentials."
+                    + " To trust the replaced authority again, without the revocations since its replacement, delete that object")
+                .formatted(key.path()));
+      }
+    }
   }
 
   /**
@@ -117,7 +140,11 @@ public final class RevocationArchiver {
                             .isBefore(issuer.getNotBefore().toInstant()))
             .map(RevocationArchiver::getKeyPrefix)
             .toList();
-    return new Copy(url.get(), keyPrefixes, tls.getRevocations().getText());
+    String authorityPath =
+        environment.getFeatureLevel().getActiveLevel() >= FeatureLevel.LEVEL_5
+            ? getTimePrefix(issuer) + formatKeyHash(issuer)
+            : "";
+    return new Copy(url.get(), authorityPath, keyPrefixes, tls.getRevocations().getText());
   }
 
   private void writeIfChanged() {
@@ -131,6 +158,9 @@ public final class RevocationArchiver {
         .submitTask(
             copy.url(),
             store -> {
+              if (!copy.authorityPath().isEmpty()) {
+                store.createObject(new ObjectKey(copy.authorityPath()), new byte[0]);
+              }
               for (String keyPrefix : copy.keyPrefixes()) {
                 ObjectKey key = new ObjectKey(keyPrefix + hash);
                 if (!ArchiveObjects.createMessage(
@@ -153,7 +183,17 @@ public final class RevocationArchiver {
   }
 
   private static String getKeyPrefix(X509Certificate authority) {
-    return LISTS.resolveChild(formatHash(authority.getPublicKey().getEncoded()) + "-").path();
+    return LISTS.resolveChild(formatKeyHash(authority) + "-").path();
+  }
+
+  /** The prefixes sort by the start of the authority's validity. */
+  private static String getTimePrefix(X509Certificate authority) {
+    long startSeconds = authority.getNotBefore().toInstant().getEpochSecond();
+    return AUTHORITIES.resolveChild(String.format(Locale.ROOT, "%012d-", startSeconds)).path();
+  }
+
+  private static String formatKeyHash(X509Certificate authority) {
+    return formatHash(authority.getPublicKey().getEncoded());
   }
 
   private static String formatHash(byte[] content) {
