@@ -61,7 +61,13 @@ final class ClusterResolveForkCommand implements Callable<Integer> {
       exportOptions.exportRecords(
           config, new RecordExporter(config, /* afterBatch= */ Optional.empty()), progress);
     }
-    TimelineStatus resolved = recovery.resolveFork(fork.historyNumber(), timeout);
+    Optional<TimelineStatus> result = recovery.resolveFork(fork.historyNumber(), timeout);
+    if (result.isEmpty()) {
+      progress.println(
+          "The fork is resolved, but the archive has fenced the cluster, so it still refuses input and reads; see 'tally cluster status'.");
+      return ExitCode.SUCCESS;
+    }
+    TimelineStatus resolved = result.get();
     progress.printf(
         "The fork is resolved: timeline %d has reached batch %d, and no published batch has changed. If workers were restored too, the senders must resend what those had not published.%n",
         resolved.historyNumber(), resolved.batch());

@@ -12,6 +12,7 @@ import io.tallystream.runtime.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The operator's ways out of a missing coordinator and of a fork. Each can be repeated. */
 public final class ClusterRecovery {
@@ -101,7 +102,12 @@ public final class ClusterRecovery {
     TimelineStatus status =
         history
             .readTimeline()
-            .orElseThrow(() -> new ClusterException("no leader answers; start the cluster"));
+            .orElseThrow(
+                () ->
+                    new ClusterException(
+                        isFencedWithoutFork()
+                            ? "the history is not forked, but the archive has fenced the cluster; see 'tally cluster status'"
+                            : "no leader answers; start the cluster"));
     if (!status.forked() && status.historyNumber() == 0) {
       throw new ClusterException("the history has not forked, so nothing was changed");
     }
@@ -111,26 +117,47 @@ public final class ClusterRecovery {
     return status;
   }
 
-  /** Returns the status of the timeline after {@code historyNumber}, or throws if it is refused. */
-  public TimelineStatus resolveFork(int historyNumber, Duration timeout) {
+  /**
+   * Returns whether the archive has fenced the cluster, and it is not forked. Its leader then
+   * fences no shard, and so may report no timeline.
+   */
+  private boolean isFencedWithoutFork() {
+    List<String> alarmCodes =
+        client.startQueries(coordinators, "/v1/status").stream()
+            .flatMap(query -> query.join().stream())
+            .flatMap(
+                status ->
+                    status.at("/leader_status/alarm_details").findValuesAsText("code").stream())
+            .toList();
+    return alarmCodes.contains("archive_fenced") && !alarmCodes.contains("history_forked");
+  }
+
+  /**
+   * Returns the status of the timeline after {@code historyNumber}, or empty if the leader reports
+   * none because the archive has fenced the cluster. Throws if the resolution is refused.
+   */
+  public Optional<TimelineStatus> resolveFork(int historyNumber, Duration timeout) {
     List<TimelineStatus> results = new ArrayList<>();
     if (!Polling.waitUntil(
         timeout,
         () -> {
           history.requestResolution(historyNumber);
-          history
-              .readTimeline()
+          Optional<TimelineStatus> timeline = history.readTimeline();
+          timeline
               .filter(
                   status ->
                       status.historyNumber() > historyNumber
                           || !status.forked()
                           || !status.obstacle().isEmpty())
               .ifPresent(results::add);
-          return !results.isEmpty();
+          return !results.isEmpty() || (timeline.isEmpty() && isFencedWithoutFork());
         })) {
       throw new ClusterException(
           "the fork is not resolved after %d s; see 'tally cluster status', and repeat the command"
               .formatted(timeout.toSeconds()));
+    }
+    if (results.isEmpty()) {
+      return Optional.empty();
     }
     TimelineStatus status = results.get(0);
     if (!status.obstacle().isEmpty()) {
@@ -140,7 +167,7 @@ public final class ClusterRecovery {
       throw new ClusterException(
           "%s; repeat the command".formatted(String.join("; ", status.disagreements())));
     }
-    return status;
+    return Optional.of(status);
   }
 
   /** Returns once billing is not held, nor event time unless {@code keepsWindowsOpen}. */

@@ -145,7 +145,9 @@ final class StartVerifier {
   }
 
   void updateAlarm(boolean forked) {
+    // The leader of a fenced cluster fences no shard, so starting nodes would not verify it.
     if (forked
+        || (context.metadata.getArchive().isFenced() && hasComparedWorkers() && !isVerified())
         || (isVerified() && !isLineageMissing())
         || context.getMonotonicMillis() - startMillis < Timeouts.LOSS_MILLIS) {
       context.alarms.clearAlarm(HISTORY_UNVERIFIED, "");
