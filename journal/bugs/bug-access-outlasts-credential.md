@@ -19,3 +19,9 @@ Found by independent, model-run tests of the archive and of security.
 The same holds for a node that reaches no peer with the list. A rotation that release 0.4 finished left no record. `move-coordinator` and a restore do not revoke the credentials on the former hosts.
 
 The scripts that found these faults failed before the fixes, and each new unit test failed with its fix disabled.
+
+## An expired worker with `single_copy`
+
+An independent, model-run test found that such a worker still acknowledges input on a connection that was open before its own credential expired. This was judged to break no promise, and is unchanged.
+The worker is in the state of one that is cut off: the records are on its disk, `input_unreported` holds the watermark and the worker's removal, and `audit reconcile` exits with 1. After the renewal, all 209 records of that test were billed.
+Unlike a revoked worker, it is expected to return. Without `single_copy`, it acknowledges nothing.

@@ -70,7 +70,11 @@ final class ExportOptions {
           summary.reversalCount(),
           summary.publishedBatch());
     }
-
+    for (String tableName : exporter.listTablesLoadedAfter(summary.publishedBatch())) {
+      progress.printf(
+          "A batch after %d loads the table %s. If the receiving cluster lacks that load, repeat its `tally job load` before you send %s.%n",
+          summary.publishedBatch(), tableName, RecordExporter.RECORDS_FILE);
+    }
     for (IntervalSet.Interval batches : summary.unlistedBatches()) {
       progress.printf(
           "The export may be incomplete: no audit trail or metadata log has the published batches %d to %d, and workers may have deleted their records. Every sender must resend %s.%n",

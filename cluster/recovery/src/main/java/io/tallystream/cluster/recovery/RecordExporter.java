@@ -20,6 +20,7 @@ import io.tallystream.ledger.audit.StoredAudit;
 import io.tallystream.ledger.logcopy.LogCopyStore;
 import io.tallystream.ledger.store.Resources;
 import io.tallystream.protocol.IntervalSet;
+import io.tallystream.protocol.JobCommands;
 import io.tallystream.protocol.RecordIdSet;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
@@ -45,6 +46,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -240,6 +242,16 @@ public final class RecordExporter {
         abandonedIds.countIds(),
         reversals.countIds(),
         abandoned.listUnlistedBatches(metadata.getIntentBatch()));
+  }
+
+  /** Returns the lookup tables that a published batch after {@code batch} loads. */
+  public List<String> listTablesLoadedAfter(long batch) {
+    return LongStream.rangeClosed(batch + 1, metadata.getIntentBatch())
+        .filter(metadata::hasPlan)
+        .mapToObj(metadata::getHeader)
+        .flatMap(header -> JobCommands.listLoadedTableNames(header.getCommandsList()).stream())
+        .distinct()
+        .toList();
   }
 
   private static void writeIds(Path path, RecordIdSet ids) throws IOException {
