@@ -6,4 +6,4 @@
 - **Fix.** At level 5, a latest loss that names no worker counts as a restore's. Only a restore logs such a loss. A later loss of disks logs that number, so it does not end the guards. No format changes.
 - **Test.** `WorkerDiskStateTest`, `regressions/finalized_restore_drops_appended_field.py` and `regressions/finalized_restore_bills_posted_corrections.py`. Both scripts failed without the fix. No test covers the later loss of disks.
 - **Cost.** `dismiss-loss --schema-only` logs nothing at level 4, so it must be repeated after the finalization. The refusal names it.
-- **What remains**, from reading and not run. A loss of disks between the restore and the finalization hides the restore. Such a cluster also lacks the setting `restored`, so a restarted worker accepts posted corrections until its first poll.
+- **What remains**, from reading and not run. A loss of disks between the restore and the finalization hides the restore.
