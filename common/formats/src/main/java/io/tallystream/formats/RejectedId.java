@@ -34,9 +34,10 @@ final class RejectedId {
     if (lowerCaseName.startsWith("rejected_stream_id")) {
       streamId = value.strip();
     } else if (lowerCaseName.startsWith("reason")) {
-      reason = value;
+      // Trailing spaces may be part of a reason's prefix, or end a number in it.
+      reason = value.stripLeading();
     } else if (lowerCaseName.startsWith("accepted_record")) {
-      acceptedRecord = value;
+      acceptedRecord = value.strip();
     } else {
       sequence = value.strip();
     }

@@ -122,6 +122,21 @@ class RecordReaderTest {
   }
 
   @Test
+  void leavesOutAnUnfilledSourceErrorWithPaddedCells() throws IOException {
+    String file =
+        """
+        site_id,stream_id,sequence,volume,reason,accepted_record,rejected_batch,rejected_stream_id,rejected_sequence
+        1, 9, 0, 0, source_error: text, , 3, 5, 0
+        1, 9, 1, 10, source_error: text, placeholders: volume=10, 3, 5, 1
+        1, 9, 2, 0, source_error: , , 3, 5, 2
+        1, 9, 3, 7, source_error: text, , 3, 5, 3
+        """;
+    RecordReader reader = openReader(file);
+    assertThat(reader.readChunk(10, 10).runs()).containsExactly(new Run(1, 9, 3, 0, 1));
+    assertThat(reader.getSkippedRejectCount()).isEqualTo(3);
+  }
+
+  @Test
   void leavesOutAnUnfilledSourceErrorOfAnEarlierSchema() throws IOException {
     Schema upgraded =
         Schema.of(
