@@ -159,6 +159,12 @@ final class ReceiverLink {
     }
   }
 
+  /** Reconnects so that a welcome follows. A fallback would take over without one. */
+  void requestWelcome() {
+    closeFallback();
+    reconnect();
+  }
+
   void close() {
     closed = true;
     closeConnections();

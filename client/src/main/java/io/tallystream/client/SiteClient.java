@@ -122,7 +122,7 @@ public final class SiteClient {
     if (terminalFailure != null) {
       sendFrames.forEach(frame -> queueFrame(frame, listener));
     } else if (checkedSends.addSend(sendFrames, listener, eventLoop.getMonotonicMillis())) {
-      link.reconnect();
+      link.requestWelcome();
     }
   }
 
