@@ -62,13 +62,17 @@ class RefusedError(Exception):
         return super().__str__() + suffix
 
 
-class NumberedBatch(NamedTuple):
-    """Records with their ids. However often it is sent, each record is billed once."""
-
+class BatchFields(NamedTuple):
     site_id: int
     stream_id: int
     first_sequence: int
     records: tuple[Mapping[str, Any], ...]
+
+
+class NumberedBatch(BatchFields):
+    """Records with their ids. However often it is sent, each record is billed once."""
+
+    may_be_stored = False  # Whether a worker was sent this batch, and has not refused it.
 
 
 class UnfinishedSendError(Exception):
@@ -419,6 +423,7 @@ class TallyClient:
         self.connection = self.idle_connection = None
         self.lock = threading.Lock()
         self.sequence_lock = threading.Lock()
+        self.send_records_lock = threading.Lock()
         self.unfinished_batches_by_thread: dict[int, NumberedBatch] = {}
         self.stream_id = secrets.randbits(62)  # Below the range of corrections.
         self.next_sequence = 0
@@ -463,13 +468,31 @@ class TallyClient:
         thread_id = threading.get_ident()
         if unfinished_batch := self.unfinished_batches_by_thread.get(thread_id):
             raise UnfinishedSendError(unfinished_batch)
-        batch = self.assign_ids(records)
+        # The lock keeps other threads from taking the sequences after those of a failed send.
+        with self.track_pending_send(len(records)), self.send_records_lock:
+            batch = self.assign_ids(records)
+            try:
+                self.send_batch(batch)
+            except BaseException as error:
+                if not excludes_storage(error):
+                    self.unfinished_batches_by_thread[thread_id] = batch
+                elif not batch.may_be_stored:
+                    self.release_sequences(batch)
+                raise
+
+    def release_sequences(self, batch: NumberedBatch) -> None:
+        """Makes the sequences of `batch` the next ones, unless later ones are assigned."""
+        with self.sequence_lock:
+            if self.next_sequence == batch.first_sequence + len(batch.records):
+                self.next_sequence = batch.first_sequence
+
+    @contextlib.contextmanager
+    def track_pending_send(self, record_count: int) -> Iterator[None]:
+        self.pending_sends.setdefault(threading.get_ident(), (record_count, time.monotonic()))
         try:
-            self.send_batch(batch)
-        except BaseException as error:
-            if not excludes_storage(error):
-                self.unfinished_batches_by_thread[thread_id] = batch
-            raise
+            yield
+        finally:
+            self.pending_sends.pop(threading.get_ident(), None)
 
     def send_batch(self, batch: NumberedBatch) -> None:
         """Returns once the records are durable, however long the cluster is unavailable.
@@ -477,9 +500,8 @@ class TallyClient:
         Repeating the call, as after an interrupt, is safe.
         """
         self.detect_fork()
-        self.pending_sends[threading.get_ident()] = (len(batch.records), time.monotonic())
         try:
-            with self.lock:
+            with self.track_pending_send(len(batch.records)), self.lock:
                 if not self.refresh_thread:
                     self.refresh_thread = threading.Thread(
                         target=run_refresh_loop, args=(weakref.ref(self),), daemon=True
@@ -492,8 +514,6 @@ class TallyClient:
             if excludes_storage(error):
                 self.mark_finished(batch)
             raise
-        finally:
-            del self.pending_sends[threading.get_ident()]
         self.mark_finished(batch)
 
     def mark_finished(self, batch: NumberedBatch) -> None:
@@ -518,10 +538,8 @@ class TallyClient:
         header = struct.pack(
             "<BQQQQI", DATA_FRAME, 1, site_id, stream_id, first_sequence, len(records)
         )
-        was_sent = False
-        is_unfinished = any(batch is other for other in self.unfinished_batches_by_thread.copy().values())
         for failure_count in itertools.count():
-            may_be_stored = was_sent or is_unfinished
+            may_be_stored = batch.may_be_stored
             # Put back only after an answer, so that no later frame reads this one's.
             connection, self.connection = self.connection, None
             receiver = (
@@ -531,13 +549,14 @@ class TallyClient:
                 connection = connection or self.open_connection(receiver, failure_count)
                 content = header + encode_body(connection.fields, records)
                 check_message_size(content)
-                was_sent = True
+                batch.may_be_stored = True
                 self.await_acknowledgement(connection, content)
                 self.connection = connection
                 self.rotation.record_success(receiver)
                 self.acknowledged_record_count += len(records)
                 return
             except RefusedError as refusal:
+                batch.may_be_stored = may_be_stored
                 # Every worker refuses an invalid frame, but a credential can change.
                 if may_be_stored and refusal.code != INVALID_FRAME_CODE:
                     refusal.unfinished_batch = batch
@@ -547,7 +566,7 @@ class TallyClient:
                 raise
             except (OSError, ValueError) as error:
                 # After an attempt without an answer, the records may be stored.
-                if not isinstance(error, OSError) and not was_sent:
+                if not isinstance(error, OSError) and not batch.may_be_stored:
                     raise
                 problem = error if isinstance(error, OSError) else ConnectionError(error)
                 if problem is error:

@@ -110,6 +110,39 @@ class PythonClientIT {
       client.send_records(records)
       """;
 
+  /** The worker answers each frame by the next element of {@code answers}; None interrupts. */
+  private static final String SCRIPTED_WORKER_PROGRAM =
+      """
+      import signal, socket, struct, sys, threading
+      sys.path.insert(0, "../examples/python")
+      import tally_client as tally
+      ACKNOWLEDGEMENT = struct.pack("<BQ", tally.ACKNOWLEDGEMENT, 1)
+      CREDENTIAL_REFUSAL = struct.pack("<BQBI", tally.REFUSAL, 1, 4, 0)
+      WELCOME = struct.pack("<B6Ic", tally.WELCOME, 3, 9, 99, 0, 1, 1, b"v") + struct.pack(
+          "<B?qqIc", tally.INTEGER, False, 0, 9, 1, b"c")
+      server = socket.create_server(("127.0.0.1", 0))
+      sequences, answers = [], []
+      def serve_connection(peer):
+          while prefix := peer.recv(4, socket.MSG_WAITALL):
+              request = peer.recv(struct.unpack("<I", prefix)[0], socket.MSG_WAITALL)
+              answer = WELCOME
+              if request[0] == tally.DATA_FRAME:
+                  sequences.append(struct.unpack_from("<Q", request, 25)[0])
+                  answer = answers.pop(0)
+              if answer:
+                  peer.sendall(struct.pack("<I", len(answer) + 4) + answer + tally.compute_crc32c(answer))
+              else:
+                  signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+      def serve_connections():
+          while peer := server.accept()[0]:
+              threading.Thread(target=serve_connection, args=(peer,), daemon=True).start()
+      threading.Thread(target=serve_connections, daemon=True).start()
+      signal.signal(signal.SIGUSR1, signal.default_int_handler)
+      signal.alarm(60)
+      tally.MIN_TIMEOUT_SECONDS = tally.INITIAL_TIMEOUT_SECONDS = 30
+      client = tally.TallyClient([f"127.0.0.1:{server.getsockname()[1]}"], 7)
+      """;
+
   @TempDir Path directory;
 
   @BeforeEach
@@ -177,6 +210,48 @@ class PythonClientIT {
             """;
     assertThat(Tally.runProcess(new ProcessBuilder("python3", "-B", "-c", program)).output())
         .isEqualTo("[0, 1, 1, 2]\n");
+  }
+
+  @Test
+  void reportsABatchAsUnfinishedIfItIsRefusedAfterAnInterruptedCall() throws Exception {
+    String program =
+        SCRIPTED_WORKER_PROGRAM
+            + """
+            answers.extend([CREDENTIAL_REFUSAL, CREDENTIAL_REFUSAL, None, CREDENTIAL_REFUSAL])
+            batch = client.assign_ids([{"v": 1}])
+            while answers:
+                try:
+                    client.send_batch(batch)
+                except KeyboardInterrupt:
+                    pass
+                except tally.RefusedError as refusal:
+                    print(refusal.unfinished_batch is batch)
+            """;
+    assertThat(Tally.runProcess(new ProcessBuilder("python3", "-B", "-c", program)).output())
+        .isEqualTo("False\nFalse\nTrue\n");
+  }
+
+  @Test
+  void leavesNoSequenceGapAfterSendsThatStoredNothing() throws Exception {
+    String program =
+        SCRIPTED_WORKER_PROGRAM
+            + """
+            answers.extend([CREDENTIAL_REFUSAL] + [ACKNOWLEDGEMENT] * 40)
+            def send_values():
+                for value in [1, "text"] * 10:
+                    try:
+                        client.send_records([{"v": value}])
+                    except (tally.RefusedError, ValueError):
+                        pass
+            threads = [threading.Thread(target=send_values) for _ in range(4)]
+            for thread in threads:
+                thread.start()
+            for thread in threads:
+                thread.join()
+            print(sequences == [0, *range(39)], client.get_status().pending_record_count)
+            """;
+    assertThat(Tally.runProcess(new ProcessBuilder("python3", "-B", "-c", program)).output())
+        .isEqualTo("True 0\n");
   }
 
   @Test
