@@ -106,12 +106,17 @@ final class GapRateLimiter {
   }
 
   private static final int MAX_TRACKED_ENTRIES = 65_536;
+
+  /** An interval takes 70 to 200 bytes, so the two maps take at most a tenth of the heap. */
+  private static final int HEAP_BYTES_PER_LOWER_INTERVAL = 4_096;
+
   private static final double MILLIS_PER_HOUR = 3_600_000;
 
   /** What every site keeps while the cluster is at its limit, so that it can open a stream. */
   private static final long MIN_NEW_INTERVALS_PER_HOUR = 60;
 
   private final long maxNewIntervalsPerHour;
+  private final long maxLowerAdditionCount;
   private final AdmissionState admission;
   private final BooleanSupplier refusesNewSites;
   private final UnaryOperator<List<Long>> selectUnknownSites;
@@ -119,7 +124,10 @@ final class GapRateLimiter {
 
   // The maps forget entries when full. A forgotten interval costs its site one opening.
   private final Map<StreamKey, HighestInterval> highestIntervals = new LinkedHashMap<>();
-  private final Map<StreamKey, IntervalSet> lowerIntervals = new HashMap<>();
+  private Map<StreamKey, IntervalSet> lowerIntervals = new HashMap<>();
+
+  /** The former {@link #lowerIntervals}, so that a full map forgets none of the latest ones. */
+  private Map<StreamKey, IntervalSet> previousLowerIntervals = new HashMap<>();
 
   /**
    * Holds the highest intervals that were extended, which a flood of new streams does not evict.
@@ -137,17 +145,20 @@ final class GapRateLimiter {
   private final Map<Long, Boolean> continuingSites = new LinkedHashMap<>();
 
   private double reserveRefillMillis = Double.NEGATIVE_INFINITY;
-  private int lowerAdditionCount;
+  private long lowerAdditionCount;
   private long continuationCount;
 
   GapRateLimiter(
       long maxNewIntervalsPerHour,
+      long heapBytes,
       AdmissionState admission,
       BooleanSupplier refusesNewSites,
       UnaryOperator<List<Long>> selectUnknownSites,
       NewSiteLimit newSiteLimit) {
     this.newSiteLimit = newSiteLimit;
     this.maxNewIntervalsPerHour = maxNewIntervalsPerHour;
+    maxLowerAdditionCount =
+        Math.max(MAX_TRACKED_ENTRIES / 2, heapBytes / HEAP_BYTES_PER_LOWER_INTERVAL);
     this.admission = admission;
     this.refusesNewSites = refusesNewSites;
     this.selectUnknownSites = selectUnknownSites;
@@ -363,9 +374,13 @@ final class GapRateLimiter {
 
   private boolean touchesKnownInterval(StreamKey key, Interval interval) {
     HighestInterval highest = findHighestInterval(key);
-    IntervalSet lower = lowerIntervals.get(key);
     return (highest != null && highest.touchesInterval(interval.start(), interval.end()))
-        || (lower != null && lower.touchesInterval(interval.start(), interval.end()));
+        || touchesInterval(lowerIntervals.get(key), interval.start(), interval.end())
+        || touchesInterval(previousLowerIntervals.get(key), interval.start(), interval.end());
+  }
+
+  private static boolean touchesInterval(@Nullable IntervalSet intervals, long start, long end) {
+    return intervals != null && intervals.touchesInterval(start, end);
   }
 
   private void addInterval(StreamKey key, Interval interval) {
@@ -389,10 +404,15 @@ final class GapRateLimiter {
   }
 
   private void addLowerInterval(StreamKey key, long start, long end) {
-    IntervalSet lower = lowerIntervals.get(key);
-    if ((lower == null || !lower.touchesInterval(start, end))
-        && ++lowerAdditionCount > MAX_TRACKED_ENTRIES) {
-      lowerIntervals.clear();
+    IntervalSet previous = previousLowerIntervals.get(key);
+    // Adding a resent interval again would evict those that are resent after it.
+    if (previous != null && previous.containsInterval(start, end)) {
+      return;
+    }
+    if (!touchesInterval(lowerIntervals.get(key), start, end)
+        && ++lowerAdditionCount > maxLowerAdditionCount) {
+      previousLowerIntervals = lowerIntervals;
+      lowerIntervals = new HashMap<>();
       lowerAdditionCount = 1;
     }
     lowerIntervals.computeIfAbsent(key, absent -> new IntervalSet()).addInterval(start, end);

@@ -55,6 +55,7 @@ public final class Receiver {
     gapLimiter =
         new GapRateLimiter(
             context.getSetting(IngestSettings.MAX_OPENINGS_PER_HOUR),
+            context.environment().getMaxHeapBytes(),
             context.admission(),
             context.refusedSites()::refusesNewSites,
             knownSites::lookUpSites,

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class GapRateLimiterTest {
   private static final long HOUR_MILLIS = 3_600_000;
+  private static final long HEAP_BYTES = 400 << 20;
   private static final long KNOWN_SITE_ID = 9;
   private static final GapRateLimiter.NewSiteLimit NO_SITE_LIMIT =
       new GapRateLimiter.NewSiteLimit() {
@@ -33,6 +34,7 @@ class GapRateLimiterTest {
   private final GapRateLimiter limiter =
       new GapRateLimiter(
           1_000,
+          HEAP_BYTES,
           admission,
           () -> false,
           siteIds -> siteIds.stream().filter(id -> id != KNOWN_SITE_ID).toList(),
@@ -56,6 +58,27 @@ class GapRateLimiterTest {
     assertThat(countAdmitted(7, LongStream.of(9_000), 3 * HOUR_MILLIS)).isZero();
     assertThat(countAdmitted(7, LongStream.range(0, 6_000), 3 * HOUR_MILLIS)).isEqualTo(6_000);
     assertThat(countAdmitted(7, LongStream.of(9_000), 4 * HOUR_MILLIS)).isOne();
+  }
+
+  @Test
+  void remembersTheLatestGapsUpToAShareOfTheHeap() {
+    List<List<ValidFrame>> files =
+        LongStream.range(0, 3)
+            .mapToObj(
+                streamId ->
+                    LongStream.range(0, 100_000)
+                        .mapToObj(index -> createFrame(7, streamId, 5 * index))
+                        .toList())
+            .toList();
+    long nowMillis = 0;
+    for (List<ValidFrame> file : files) {
+      nowMillis += 101 * HOUR_MILLIS;
+      assertThat(limiter.admitFrames(file, nowMillis)).isNull();
+      // The bucket is in debt, so a single forgotten interval would be deferred.
+      assertThat(limiter.admitFrames(file, nowMillis)).isNull();
+      assertThat(limiter.admitFrames(file, nowMillis)).isNull();
+    }
+    assertThat(limiter.admitFrames(files.get(0).subList(0, 1), nowMillis)).isNotNull();
   }
 
   @Test
@@ -152,7 +175,8 @@ class GapRateLimiterTest {
   @Test
   void admitsFewSingleSitesFromTheReserveOfAFullLedger() {
     GapRateLimiter full =
-        new GapRateLimiter(1_000, admission, () -> true, siteIds -> siteIds, NO_SITE_LIMIT);
+        new GapRateLimiter(
+            1_000, HEAP_BYTES, admission, () -> true, siteIds -> siteIds, NO_SITE_LIMIT);
     LongPredicate admitsSite = id -> full.admitFrames(List.of(createFrame(id, 0)), 0) == null;
     assertThat(admitsSite.test(1)).isFalse();
 
