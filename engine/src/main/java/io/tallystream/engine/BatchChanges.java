@@ -64,6 +64,7 @@ final class BatchChanges {
   /** The touched rows that are not in {@link #touchedRows}. */
   private int copiedRowCount;
 
+  private long touchedBytes;
   private boolean keepsFinalOutput;
   private PlanRules rules = PlanRules.VERSION_3;
   private int[] resetRows = new int[0];
@@ -97,6 +98,11 @@ final class BatchChanges {
 
   RowSet getTouchedRows() {
     return touchedRows;
+  }
+
+  /** Returns the size of the cells of the rows that the latest finished batch touched. */
+  long getTouchedBytes() {
+    return touchedBytes;
   }
 
   Columns getChangedOutput() {
@@ -224,6 +230,10 @@ final class BatchChanges {
 
     finalOutput.clear();
     changedFinalOutput.clear();
+    touchedBytes =
+        ((long) touchedRows.getSize() + copiedRowCount)
+            * layout.tableSchema.getFieldCount()
+            * Long.BYTES;
 
     collectResetRows(rows);
     // A new row is untouched if every record for it was rejected.

@@ -204,6 +204,7 @@ final class KeyedPartition implements PartitionState {
         output.summary(),
         output.reducerRejects(),
         output.rankSchema(),
-        output.forwardedBlocks());
+        output.forwardedBlocks(),
+        output.touchedBytes());
   }
 }

@@ -20,7 +20,8 @@ record PendingOutput(
     BatchSummary summary,
     ReducerRejects reducerRejects,
     SchemaVersion rankSchema,
-    List<ByteSlice> forwardedBlocks)
+    List<ByteSlice> forwardedBlocks,
+    long touchedBytes)
     implements ReduceResult {
   /** A decoded row in a buffer that grows by doubling. Equal values take no encoded bytes. */
   private static final int HEAP_BYTES_PER_ROW = 48;
@@ -52,6 +53,11 @@ record PendingOutput(
       }
     }
     return byteCount;
+  }
+
+  @Override
+  public long getTouchedBytes() {
+    return touchedBytes;
   }
 
   private static long estimateRowBytes(long rowCount, long encodedBytes) {

@@ -36,6 +36,9 @@ public interface ReduceResult {
   /** Returns roughly the peak heap of the events, the forwarded rows and the reducer's rejects. */
   long estimateEmittedBytes();
 
+  /** Returns the size of the cells of the state rows that the batch added or updated. */
+  long getTouchedBytes();
+
   /** Returns one opaque block for each partition of the next stage; none in the last stage. */
   List<ByteSlice> getForwardedBlocks();
 }

@@ -188,7 +188,8 @@ final class ReduceTask {
         reduction.rejects.isEmpty()
             ? SchemaVersion.getDefaultInstance()
             : program.describeRankSchema(reduction.getPlanRules()),
-        updater.encodeForwardedBlocks(reduction.summary));
+        updater.encodeForwardedBlocks(reduction.summary),
+        changes.getTouchedBytes());
   }
 
   /** Ranking reads one word per 64 rows of the table, which a smaller batch does not amortize. */

@@ -27,6 +27,44 @@ class LeaderReduceLimitsTest {
     assertThat(planBlocks(20, 1_024)).isEqualTo(4_096);
   }
 
+  /** Each worker has one partition, so its other tasks have no buffers. */
+  @ParameterizedTest
+  @CsvSource({"4096, 4096", "48, 20480"})
+  void boundsTheTouchedBytesOfABatchByTheHeap(long bytesPerRecord, long expectedRecordCount) {
+    reportSizes(
+        ReduceSizes.newBuilder()
+            .setBatch(1)
+            .setTouchedBytes(10 * bytesPerRecord)
+            .setMaxTaskCount(32));
+
+    assertThat(planBlocks(20, 1_024)).isEqualTo(expectedRecordCount);
+  }
+
+  @Test
+  void countsTheTouchedBytesOfOnlyConcurrentTasksAmongManyPartitions() {
+    FakeCluster largeCluster = new FakeCluster(3, 1, 300, Map.of());
+    largeCluster.publishBatches(1);
+    ReduceSizes sizes =
+        ReduceSizes.newBuilder().setBatch(1).setTouchedBytes(10 * 400).setMaxTaskCount(4).build();
+    for (FakeWorker worker : largeCluster.workers) {
+      worker.reportChange =
+          report -> {
+            for (int index = 0; index < report.getAttemptsCount(); index++) {
+              report.setAttempts(
+                  index, report.getAttempts(index).toBuilder().setReduceSizes(sizes));
+            }
+          };
+    }
+    for (int count = 0; count < 40; count++) {
+      largeCluster.writeBlock(1_000);
+    }
+
+    largeCluster.waitUntil("a plan", () -> largeCluster.getMetadata().hasPlan(2));
+
+    assertThat(largeCluster.getMetadata().getPlan(2).getManifest().getRecordCount())
+        .isEqualTo(11_000);
+  }
+
   @ParameterizedTest
   @CsvSource({"true, 4096", "false, 20480"})
   void awaitsTheMeasurementOfEmittedRows(boolean emitsRows, long expectedRecordCount) {

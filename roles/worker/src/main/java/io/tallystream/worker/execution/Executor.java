@@ -313,7 +313,9 @@ public final class Executor {
       AttemptProgress.Builder progress = attempt.getProgress(awaitingInput).toBuilder();
       if (context.environment().getFeatureLevel().getActiveLevel() >= REDUCE_SIZES_LEVEL) {
         progress.setReduceSizes(
-            attempt.getLatestSizes().toBuilder().setEmitsRows(context.job().emitsRows()));
+            attempt.getLatestSizes().toBuilder()
+                .setMaxTaskCount(context.environment().getComputeExecutor().getParallelism())
+                .setEmitsRows(context.job().emitsRows()));
       }
       report.addAttempts(progress);
       if (awaitingInput) {

@@ -43,6 +43,7 @@ final class UncommittedOutput {
             .setEmittedBytes(result.estimateEmittedBytes())
             .setStateGrowthBytes(Math.max(0, stateGrowthBytes))
             .setIndexReserveBytes(indexReserveBytes)
+            .setTouchedBytes(result.getTouchedBytes())
             .build();
     missingRecords = new TreeMap<>(result.getRejectedRecordIndexes());
     if (missingRecords.isEmpty()) {

@@ -86,6 +86,8 @@ class ExecutorCommitTest {
 
     assertThat(newKeys.getBatch()).isEqualTo(1);
     assertThat(newKeys.getEmittedBytes()).isZero();
+    assertThat(newKeys.getTouchedBytes()).isPositive();
+    assertThat(newKeys.getMaxTaskCount()).isPositive();
     assertThat(overflows.getBatch()).isEqualTo(2);
     assertThat(overflows.getEmittedBytes()).isPositive();
   }

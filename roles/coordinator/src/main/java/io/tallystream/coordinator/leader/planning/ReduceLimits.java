@@ -21,6 +21,13 @@ record ReduceLimits(ClusterState state, Metadata metadata) {
   /** Those of all unpublished batches may take one part in this many of a ledger node's heap. */
   private static final int LEDGER_HEAP_DIVISOR = 2;
 
+  /**
+   * The state rows that concurrent tasks touch may take one part in this many of a heap. The tasks'
+   * buffers take up to 6 times as much: they hold several copies, and grow by doubling. They stay
+   * allocated, so they must fit beside a state that later reaches its limit.
+   */
+  private static final int TOUCHED_HEAP_DIVISOR = 64;
+
   /** With this much heap per record, one reducer can reject a whole batch. */
   private static final long HEAP_BYTES_PER_UNMEASURED_RECORD = 2_048;
 
@@ -133,8 +140,28 @@ record ReduceLimits(ClusterState state, Metadata metadata) {
                     heapBytes / HEAP_BYTES_PER_UNMEASURED_RECORD,
                     MAX_GROWTH_FACTOR * countMeasuredRecords(progress)))
         .reduce(
-            divideBytes(heapBytes / EMITTED_HEAP_DIVISOR, sumEmittedBytesPerRecord(report)),
+            Math.min(
+                divideBytes(heapBytes / EMITTED_HEAP_DIVISOR, sumEmittedBytesPerRecord(report)),
+                divideBytes(
+                    heapBytes / TOUCHED_HEAP_DIVISOR, computeTouchedBytesPerRecord(report))),
             Math::min);
+  }
+
+  /** Tasks reuse their buffers, so each may keep those of the worker's largest partition. */
+  private double computeTouchedBytesPerRecord(WorkerReport report) {
+    double totalBytes = 0;
+    double concurrentBytes = 0;
+    for (AttemptProgress progress : report.getAttemptsList()) {
+      long measuredCount = countMeasuredRecords(progress);
+      if (measuredCount > 0) {
+        double bytes =
+            (double) progress.getReduceSizes().getTouchedBytes() / (double) measuredCount;
+        totalBytes += bytes;
+        concurrentBytes =
+            Math.max(concurrentBytes, bytes * progress.getReduceSizes().getMaxTaskCount());
+      }
+    }
+    return Math.min(totalBytes, concurrentBytes);
   }
 
   /** Returns how many more records may be planned until a growing state reaches its limit. */
