@@ -1,5 +1,6 @@
 package io.tallystream.archive.restore;
 
+import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.coordinator.log.StoredMetadata;
 import io.tallystream.coordinator.logcopy.ReplicatedMetadata;
@@ -21,6 +22,7 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Members;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
+import io.tallystream.protocol.proto.ArchiveChange;
 import io.tallystream.protocol.proto.ArchiveClaim;
 import io.tallystream.protocol.proto.ArchiveManifest;
 import io.tallystream.protocol.proto.ArchiveMove;
@@ -30,6 +32,7 @@ import io.tallystream.protocol.proto.AuditPage;
 import io.tallystream.protocol.proto.BackupDescriptor;
 import io.tallystream.protocol.proto.CheckpointPage;
 import io.tallystream.protocol.proto.LogPage;
+import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.WorkerMember;
 import io.tallystream.runtime.Disk;
 import io.tallystream.runtime.Metrics;
@@ -77,10 +80,15 @@ public final class ArchiveRestorer {
   private final MetadataReplay replay;
   private final int ledgerNodeCount;
   private final int featureLevel;
-  private final String loggedUrl;
   private final Map<Integer, Long> lastBatchesByTimeline = new HashMap<>();
   private ArchiveManifest lastManifest;
   private int maxTimeline;
+  private String loggedUrl;
+
+  /** The index of the latest manifest at which the cluster is known to have used loggedUrl. */
+  private long loggedUrlIndex;
+
+  private long lastRestoreClaimIndex;
 
   /** An estimate of the restored metadata's size, which includes every recorded manifest. */
   private long snapshotBytes;
@@ -127,6 +135,7 @@ public final class ArchiveRestorer {
     List<LogPage> pages = catalog.readLogPages(backup);
     replay = new MetadataReplay(store, url, ReplicatedMetadata.replayPages(pages).getMetadata());
     loggedUrl = replay.getMetadata().getArchive().getUrl();
+    loggedUrlIndex = replay.getMetadata().getArchive().getPosition().getIndex();
     maxTimeline = replay.getMetadata().getTimeline().getResolution().getHistoryNumber();
     reader.readChain(
         getFirstIndex(), reader.findRequiredIndex(getFirstIndex()), this::recordManifest);
@@ -194,10 +203,19 @@ public final class ArchiveRestorer {
   }
 
   /**
-   * Returns the URL to which the cluster wrote the backup. A copy of the archive has another one.
+   * Returns the latest URL that the backup or a later batch has logged. A copy of the archive has
+   * another one.
    */
   public String getLoggedUrl() {
     return loggedUrl;
+  }
+
+  /**
+   * Returns whether a restore's claim follows {@link #getLoggedUrl}. The URL of that restore is
+   * unknown until its cluster archives a batch or a backup.
+   */
+  public boolean hasClaimAfterLoggedUrl() {
+    return lastRestoreClaimIndex > loggedUrlIndex;
   }
 
   /** Returns whether this restore has fenced the former cluster. */
@@ -327,7 +345,9 @@ public final class ArchiveRestorer {
       throw new InvalidArchiveException(
           store,
           backupKey,
-          "was replaced by later backups during the restore, so its cluster is still running. Stop that cluster, or fence it before the copy with --fence-first");
+          rehearsal
+              ? "was replaced by later backups during the rehearsal, which has changed nothing. Repeat it. If the copy always outlasts two backups, rehearse from a snapshot of the store, or raise the cluster's backup_interval_millis"
+              : "was replaced by later backups during the restore, so its cluster is still running. Stop that cluster, or fence it before the copy with --fence-first");
     }
   }
 
@@ -383,14 +403,20 @@ public final class ArchiveRestorer {
     lastManifest = manifest;
     snapshotBytes += manifest.getSerializedSize();
     lastBatchesByTimeline.put(manifest.getTimeline(), manifest.getBatch());
-    maxTimeline =
-        manifest.getArchivedBatch().getEntriesList().stream()
-            .mapToInt(
-                entry ->
-                    MetadataReplay.parseEntry(ByteStrings.toSlice(entry))
-                        .getForkResolution()
-                        .getHistoryNumber())
-            .reduce(Math.max(maxTimeline, manifest.getTimeline()), Math::max);
+    maxTimeline = Math.max(maxTimeline, manifest.getTimeline());
+    if (manifest.hasClaim() && manifest.getClaim().getNextUrl().isEmpty()) {
+      lastRestoreClaimIndex = manifest.getIndex();
+    }
+    for (ByteString encoded : manifest.getArchivedBatch().getEntriesList()) {
+      MetadataEntry entry = MetadataReplay.parseEntry(ByteStrings.toSlice(encoded));
+      maxTimeline = Math.max(maxTimeline, entry.getForkResolution().getHistoryNumber());
+      // The first batch after a restore has the entry with that restore's URL.
+      ArchiveChange.Start start = entry.getArchiveChange().getStart();
+      if (entry.getArchiveChange().hasStart() && start.getPosition().getIndex() >= loggedUrlIndex) {
+        loggedUrl = start.getUrl();
+        loggedUrlIndex = start.getPosition().getIndex();
+      }
+    }
   }
 
   private void copyAuditTrail(AuditBackup trail, List<AuditStore> replicas) throws IOException {

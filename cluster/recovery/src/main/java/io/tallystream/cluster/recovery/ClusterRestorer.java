@@ -84,12 +84,16 @@ public final class ClusterRestorer {
    */
   public void checkOriginalStore() throws IOException {
     String loggedUrl = restorer.getLoggedUrl();
-    if (!loggedUrl.equals(url) && !isSameDirectory(Path.of(loggedUrl), Path.of(url))) {
-      throw new ConfigurationException(
-          ("--archive=%s may be a copy, because its cluster wrote to %s. A restore of a copy does not fence that cluster, and keeps its id, so each would take the other's input."
-                  + " To try a restore, add --rehearse. To replace the cluster, restore from %2$s, or stop the cluster for good and add --from-copy")
-              .formatted(url, loggedUrl));
+    if (loggedUrl.equals(url) || isSameDirectory(Path.of(loggedUrl), Path.of(url))) {
+      return;
     }
+    String advice =
+        restorer.hasClaimAfterLoggedUrl()
+            ? "A later restore has claimed this archive, and its cluster has logged no URL yet. To replace that cluster, restore from the URL that 'archive' names in its cluster.conf, with --from-copy unless that is %s"
+            : "To replace the cluster, restore from %s, or stop the cluster for good and add --from-copy";
+    throw new ConfigurationException(
+        "--archive=%s may be a copy, because its cluster wrote to %s. A restore of a copy does not fence that cluster, and keeps its id, so each would take the other's input. To try a restore, add --rehearse. %s"
+            .formatted(url, loggedUrl, advice.formatted(loggedUrl)));
   }
 
   private static boolean isSameDirectory(Path first, Path second) throws IOException {
