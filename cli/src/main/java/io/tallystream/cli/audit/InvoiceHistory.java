@@ -47,6 +47,23 @@ record InvoiceHistory(List<Invoice> invoices) {
         .anyMatch(closedThrough -> closedThrough.isEmpty() || period.compareTo(closedThrough) <= 0);
   }
 
+  /**
+   * Returns whether {@code --uninvoiced-periods} has left out {@code period}, provided that it has
+   * rows. The first invoice of a later period then passed it, and does not list it.
+   */
+  boolean isDeclaredInvoiced(String period) {
+    for (int index = 0; index < invoices.size(); index++) {
+      Invoice invoice = invoices.get(index);
+      if (invoice.period().compareTo(period) >= 0) {
+        return !invoice.period().equals(period)
+            && !invoice.forced()
+            && !invoice.passedPeriods().contains(period)
+            && new InvoiceHistory(invoices.subList(0, index + 1)).mayHaveUnloggedInvoice(period);
+      }
+    }
+    return false;
+  }
+
   /** Returns the periods with rows that precede an invoiced period, and are on no invoice. */
   SortedSet<String> listOmittedPeriods() {
     SortedSet<String> periods = new TreeSet<>();

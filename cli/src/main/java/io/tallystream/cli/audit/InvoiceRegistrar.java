@@ -142,6 +142,7 @@ final class InvoiceRegistrar {
     InvoiceHistory history = selectHistory(status);
     if (!overrides.ignoresEarlierInvoices) {
       history.checkNext(period.toString(), afterBatch);
+      checkNotDeclaredInvoiced(history, period);
     }
     checkArchiveRuns(status);
     long lastBatch = waitForLastBatch(Math.max(status.jobBatch(), afterBatch));
@@ -159,6 +160,16 @@ final class InvoiceRegistrar {
         overrides.ignoresEarlierInvoices || followsUnloggedInvoices
             ? status.closedThrough()
             : null);
+  }
+
+  private void checkNotDeclaredInvoiced(InvoiceHistory history, LocalDate period)
+      throws IOException, InterruptedException {
+    if (history.isDeclaredInvoiced(period.toString())
+        && !listPeriodsBetween(Optional.of(period.minusDays(1)), period.plusDays(1)).isEmpty()) {
+      throw new MalformedDataException(
+          "the period from %s is on an invoice that the log lacks, because --uninvoiced-periods did not list it. If it is on no invoice, add --ignore-earlier-invoices (nothing was exported; see docs/invoicing.md)"
+              .formatted(period));
+    }
   }
 
   /** Returns the periods with rows before {@code period} that no earlier invoice has or lists. */

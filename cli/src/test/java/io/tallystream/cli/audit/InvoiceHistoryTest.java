@@ -87,6 +87,27 @@ class InvoiceHistoryTest {
     assertThat(createHistory(FEBRUARY).mayHaveUnloggedInvoice("2026-03-01")).isFalse();
   }
 
+  @Test
+  void derivesTheDeclaredPeriodsFromTheInvoiceThatPassedThem() {
+    InvoiceHistory history =
+        createHistory(
+            new Invoice("", "2026-03-01", 5, 9, List.of("2026-01-01"), false, "2026-04-01"),
+            createInvoice("2026-06-01", 9, 12));
+
+    assertThat(history.isDeclaredInvoiced("2026-02-01")).isTrue();
+    assertThat(history.isDeclaredInvoiced("2026-04-01")).isTrue();
+    assertThat(List.of("2026-01-01", "2026-03-01", "2026-05-01", "2026-07-01"))
+        .noneMatch(history::isDeclaredInvoiced);
+  }
+
+  @Test
+  void derivesNoDeclaredPeriodFromAForcedInvoice() {
+    InvoiceHistory history =
+        createHistory(JANUARY, new Invoice("", "2026-03-01", 5, 9, List.of(), true, "2026-03-01"));
+
+    assertThat(history.isDeclaredInvoiced("2026-02-01")).isFalse();
+  }
+
   private static InvoiceHistory createHistory(Invoice... invoices) {
     return new InvoiceHistory(List.of(invoices));
   }
