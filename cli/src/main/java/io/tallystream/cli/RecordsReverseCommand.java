@@ -5,6 +5,7 @@ import io.tallystream.cli.common.ExitCode;
 import io.tallystream.cli.records.ArchivedJob;
 import io.tallystream.cli.records.BilledIds;
 import io.tallystream.cli.records.RecordReverser;
+import io.tallystream.cli.send.AcceptedIds;
 import io.tallystream.cli.send.FileReversal;
 import io.tallystream.cli.send.SentFile;
 import io.tallystream.cluster.config.ClusterConfig;
@@ -101,10 +102,17 @@ final class RecordsReverseCommand implements Callable<Integer> {
     ids.addIds(new StreamKey(id.get(0), id.get(1)), id.get(2), 1);
     BilledIds before = reverser.findRecords(() -> ids, lastBatch);
     ArchivedJob.describeMissingBatches(before.getMissingBatches()).ifPresent(options::printNote);
+    long unknownCount = countUnknownIds(config, before, ids);
     return RecordReverser.Result.compareLookups(
-        before,
-        reverser.reverseRecords(() -> ids, before),
-        /* recordCount= */ 1,
-        /* unknownCount= */ 0);
+        before, reverser.reverseRecords(() -> ids, before), /* recordCount= */ 1, unknownCount);
+  }
+
+  /** Returns 1 if the cluster has accepted the id, and a missing batch may have billed it. */
+  private long countUnknownIds(ClusterConfig config, BilledIds found, RecordIdSet ids) {
+    if (found.selectUnknownIds(ids).subtractIds(found.getReversedIds()).isEmpty()) {
+      return 0;
+    }
+    // Without a leader's answer, the id may be accepted.
+    return new AcceptedIds(config, null).countRange(id.get(0), id.get(1), id.get(2), 1).orElse(1);
   }
 }

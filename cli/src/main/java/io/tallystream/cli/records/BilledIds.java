@@ -82,6 +82,11 @@ public final class BilledIds {
     return getAcceptedIds().subtractIds(originalIds).subtractIds(reversedIds);
   }
 
+  /** Returns those of {@code ids} that a missing batch may contain. */
+  public RecordIdSet selectUnknownIds(RecordIdSet ids) {
+    return getMissingBatches().isEmpty() ? new RecordIdSet() : ids.subtractIds(getAcceptedIds());
+  }
+
   /** Returns the unreversed ids whose keys {@code closeBy} has closed. */
   public RecordIdSet listClosedKeyIds() {
     return closedKeyIds.subtractIds(reversedIds);

@@ -114,7 +114,7 @@ class FileIds implements RecordReverser.Selection {
   long countUnknownIds(BilledIds found) {
     return found.getMissingBatches().isEmpty()
         ? 0
-        : acceptedIds.countIds(listIds().subtractIds(found.getAcceptedIds()));
+        : acceptedIds.countIds(found.selectUnknownIds(listIds()));
   }
 
   /** Returns the runs of {@code ids} that contain one of {@code memberIds}. */
