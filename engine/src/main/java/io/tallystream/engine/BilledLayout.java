@@ -114,6 +114,31 @@ public final class BilledLayout {
     return false;
   }
 
+  /**
+   * Converts {@code records} from the layout of a version with other appended fields. A field that
+   * they lack is 0 or empty.
+   */
+  public Columns convertRecords(Columns records) {
+    if (records.getSchema().equals(schema)) {
+      return records;
+    }
+    // An appended field can take the name of the batch or the sign, so only their index counts.
+    int offset = records.getSchema().getFieldCount() - schema.getFieldCount();
+    Columns converted = new Columns(schema, records.getRowCount());
+    converted.addRows(records.getRowCount());
+    for (int field = 0; field < schema.getFieldCount(); field++) {
+      boolean isTrailing = field >= getBatchFieldIndex();
+      int sourceField =
+          isTrailing
+              ? field + offset
+              : records.getSchema().findFieldIndex(schema.getField(field).name());
+      if (isTrailing || (sourceField >= 0 && sourceField < getBatchFieldIndex() + offset)) {
+        RowBatch.copyColumn(records, sourceField, converted, field, 0, records.getRowCount());
+      }
+    }
+    return converted;
+  }
+
   /** Returns {@code records} without the separate outputs, unless one differs from the id. */
   public Columns dropEqualOutputs(Columns records) {
     if (separateNames.isEmpty() || hasDifferingOutputs(records)) {

@@ -107,7 +107,12 @@ public record ArchivedJob(ObjectStore store, CompiledJob job, Pipeline pipeline,
   }
 
   public BilledLayout createLayout() {
-    return StoredColumns.selectReaderLayout(new BilledLayout(pipeline, inputSchema));
+    return createLayout(inputSchema);
+  }
+
+  /** Returns the layout of the job version that has {@code versionInputSchema}. */
+  BilledLayout createLayout(Schema versionInputSchema) {
+    return StoredColumns.selectReaderLayout(new BilledLayout(pipeline, versionInputSchema));
   }
 
   public RecordFinder createFinder() {

@@ -13,6 +13,7 @@ import io.tallystream.cluster.job.JobLoader;
 import io.tallystream.cluster.job.LoadedJob;
 import io.tallystream.cluster.job.command.JobStatus;
 import io.tallystream.coordinator.status.ArchiveStatus;
+import io.tallystream.engine.BilledLayout;
 import io.tallystream.engine.JobVersions;
 import io.tallystream.engine.ReversalRules;
 import io.tallystream.protocol.JobCommands;
@@ -21,6 +22,7 @@ import io.tallystream.protocol.ReversalCommands;
 import io.tallystream.protocol.sources.SourceStore;
 import io.tallystream.runtime.FeatureLevel;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -96,6 +98,9 @@ public final class RecordReverser {
   private final long loadedVersionNumber;
   private long versionNumber;
 
+  /** Has the input fields of the version {@link #versionNumber}. */
+  private BilledLayout commandLayout;
+
   /** Throws {@link MalformedDataException} unless the job's current version allows reversals. */
   public RecordReverser(
       ArchivedJob archive, ClusterConfig config, Duration timeout, SourceStore registry)
@@ -108,15 +113,8 @@ public final class RecordReverser {
     JobStatus status = client.getStatus();
     loadedVersionNumber = status.version();
     versionNumber = loadedVersionNumber;
-    currentJob =
-        new JobLoader(config.job())
-            .loadVersion(
-                JobVersions.createVersion(
-                    versionNumber,
-                    status.job(),
-                    status.jarHash(),
-                    new JobParameters(status.parameters())),
-                readJar(status));
+    currentJob = loadJob(status);
+    commandLayout = createLayout(currentJob);
     ReversalRules.checkReversible(currentJob.pipeline());
   }
 
@@ -199,6 +197,21 @@ public final class RecordReverser {
     }
   }
 
+  private LoadedJob loadJob(JobStatus status) throws IOException {
+    return new JobLoader(config.job())
+        .loadVersion(
+            JobVersions.createVersion(
+                status.version(),
+                status.job(),
+                status.jarHash(),
+                new JobParameters(status.parameters())),
+            readJar(status));
+  }
+
+  private BilledLayout createLayout(LoadedJob job) {
+    return archive.createLayout(job.pipeline().source().getInputSchema());
+  }
+
   /** Below feature level 5, the leader may be of release 0.4, which serves no JAR. */
   private ByteSlice readJar(JobStatus status) throws IOException {
     if (status.jarHash().isEmpty()) {
@@ -265,17 +278,22 @@ public final class RecordReverser {
         client.submitCommand(
             ReversalCommands.createCommand(
                 UUID.randomUUID().toString(),
-                archive.createLayout().dropEqualOutputs(chunk),
+                commandLayout.dropEqualOutputs(commandLayout.convertRecords(chunk)),
                 versionNumber,
                 unreversedBatch));
         chunk.clear();
       } catch (ClusterException failure) {
         // The leader refuses a command for an earlier version, as after a concurrent period close.
-        long currentNumber = client.getStatus().version();
-        if (currentNumber == versionNumber) {
+        JobStatus status = client.getStatus();
+        if (status.version() == versionNumber) {
           throw failure;
         }
-        versionNumber = currentNumber;
+        try {
+          commandLayout = createLayout(loadJob(status));
+        } catch (IOException loadFailure) {
+          throw new UncheckedIOException(loadFailure);
+        }
+        versionNumber = status.version();
       }
     }
   }

@@ -1,0 +1,1 @@
+../regressions/reversal_support.py
