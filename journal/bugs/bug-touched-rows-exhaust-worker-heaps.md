@@ -13,6 +13,7 @@ Updated rows count like new ones, since they are copied too.
 **Failed attempt.** With 1/24 of the heap, a worker exited at 1.2 million sessions. The buffers of the map and reduce tasks did not fit beside a state near its limit.
 
 **Tests.** `regressions/new_sessions_exhaust_worker_heap.py` failed before. Two cases of `LeaderReduceLimitsTest` and one of `ExecutorCommitTest` were run only with the fix.
+With the fix, one run updated 1.2 million sessions without an exit, and one of 2 million new sessions ended at `partition_too_large`. `known-bugs/windows_exhaust_worker_heaps.py` still fails.
 
 **Cost.** Two fields in a worker's report, from feature level 5. Batches are smaller with few partitions, wide rows and small heaps. By the formula, 1,000 partitions, 8 threads, 2 GiB and rows of 48 bytes allow over 80 million records per batch.
 
