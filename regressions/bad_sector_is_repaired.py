@@ -1,9 +1,10 @@
 """A worker starts with a bad sector in its block log, while the other domains are intact. Repair must restore fully_replicated without an operator.
+`cluster scrub` must then succeed, and disk_unreadable must stay.
 
 --control injects no read error."""
 import os
 
-from harness import Cluster, IS_CONTROL, create_records, format_records, preload_read_faults, report_result, require_condition, run_isolated, write_file
+from harness import Cluster, IS_CONTROL, create_records, format_records, preload_read_faults, report_result, require_condition, run_isolated, wait_until, write_file
 
 
 def run_case(work_directory):
@@ -22,7 +23,11 @@ def run_case(work_directory):
     cluster.post_records(format_records(create_records(1000, 1010)), timeout=120, names=["worker-0"])
     cluster.require_outcomes(1010, timeout=120)
     is_replicated = cluster.wait_for_replication(25)
-    return report_result("fully_replicated=True", f"fully_replicated={is_replicated} alarms={cluster.list_alarm_codes()}", is_replicated)
+    scrub_code = cluster.run_tally("cluster", "scrub").returncode
+    has_alarm = wait_until(lambda: "disk_unreadable" in cluster.list_alarm_codes(), 5 if IS_CONTROL else 60)
+    actual = {"fully_replicated": is_replicated, "scrub_code": scrub_code, "disk_unreadable": has_alarm}
+    expected = {"fully_replicated": True, "scrub_code": 0, "disk_unreadable": not IS_CONTROL}
+    return report_result(expected, actual, actual == expected)
 
 
 run_isolated(run_case)

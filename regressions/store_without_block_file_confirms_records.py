@@ -20,11 +20,13 @@ def run_case(work_directory):
     send_code = cluster.run_tally("send", create_file(work_directory, "usage.csv", [100]), "--assign-ids", "--timeout", "15s").returncode
 
     def list_archive_alarms():
-        return [code for code in cluster.list_alarm_codes() if code.startswith(("archive", "backup"))]
+        """Returns None if the leader does not answer."""
+        status = cluster.get_leader_status()
+        return [alarm["code"] for alarm in status.get("alarm_details", []) if alarm["code"].startswith(("archive", "backup"))] if status else None
 
     wait_until(list_archive_alarms, 15)
     alarm_codes = list_archive_alarms()
-    wait_until(lambda: not list_archive_alarms(), 120)
+    wait_until(lambda: list_archive_alarms() == [], 120)
     verify_code = cluster.run_tally("archive", "verify").returncode
     cluster.stop_cluster()
     restored = RestoredCluster(work_directory)

@@ -58,6 +58,38 @@ class ReadErrorsTest extends ScenarioTestBase {
   }
 
   @SeededTest
+  void repairsWorkerWithBadSectorInEveryFileUnderOneLeaderAndKeepsItsBlockFile(long seed) {
+    startCluster(seed);
+    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    simulator.runFor(2_000);
+    SimulatedNode worker = getWorker(0);
+    ActiveFault outage = faults.killNodes(List.of(worker));
+    recordDamage(worker);
+    SimulatedDisk disk = worker.getHost().getDisk();
+    List<String> names = disk.listFiles();
+    disk.setUnreadablePages((name, pageIndex) -> names.contains(name) && pageIndex == 0);
+    simulator.runFor(1_000);
+    outage.endFault();
+
+    waitForAlarm("Repair has replaced every block");
+    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    cluster.getDamagedDomains().clear();
+    long plannedBatch = run.getHistory().getPlannedBatch();
+    run.waitUntil("a release", () -> run.getHistory().getReleasedBatch() >= plannedBatch);
+    faults.killNodes(List.of(worker)).endFault();
+    simulator.runFor(40_000);
+
+    assertThat(disk.listFiles())
+        .contains(
+            Collections.max(names.stream().filter(name -> name.startsWith("block-")).toList()));
+    waitForAlarm("Reads fail on worker-0");
+    run.waitUntil("fully_replicated", cluster::isFullyReplicated);
+    disk.setUnreadablePages((name, pageIndex) -> false);
+    wipeNodes(List.of(worker));
+    run.finishRun();
+  }
+
+  @SeededTest
   void keepsFileWithBadSectorAfterRepair(long seed) {
     startCluster(seed);
     List<String> names = restartWithBadSectors(getWorker(0));
