@@ -26,7 +26,7 @@ def run_case(work_directory: str) -> bool:
     while record_count < MAX_RECORD_COUNT and not is_at_limit():
         record_count += send_keys(2 if record_count < MAX_RECORD_COUNT // 2 else 1)
         wait_until(lambda: cluster.wait_for_outcomes(record_count, 0) or is_at_limit(), 30)
-    require_condition(is_at_limit() and record_count > MAX_RECORD_COUNT // 2, f"the limit was not reached in the second month: record_count={record_count}")
+    require_condition(wait_until(is_at_limit, 10) and record_count > MAX_RECORD_COUNT // 2, f"the limit was not reached in the second month: record_count={record_count}")
     record_count += send_keys(1)
     refused = cluster.run_tally("period", "close", str(get_month_start(1)), "--timeout", "5s")
     closed = cluster.run_tally("period", "close", str(get_month_start(2)), "--timeout", "120s", *(["--skip-pending"] if IS_CONTROL else []))

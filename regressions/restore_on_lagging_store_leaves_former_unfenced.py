@@ -25,7 +25,9 @@ def run_case(work_directory):
     wait_until(lambda: "archive_fenced" in former.list_alarm_codes(), 15)
     time.sleep(2)
     former.run_tally("archive", "status")
-    alarm_codes = former.list_alarm_codes()
+    # The list is also empty if the leader takes over a second to answer.
+    alarm_codes = []
+    wait_until(lambda: alarm_codes.extend(former.list_alarm_codes()) or alarm_codes, 10)
     status = former.send_request("worker-0", "/v1/records", f"{USAGE_HEADER}1,1,3,1,{JANUARY_TIME},1000,0\n")[0]
     # The alarm archive_unavailable advises this command.
     former.run_tally("archive", "pause")
