@@ -87,3 +87,21 @@ A model that wrote none of them read every change of an existing test, except th
 ## `clock_jump_stops_tls_cluster.py`
 
 It read the alarm only with `cluster status`, whose own timeout ends a query on a starved machine. It now requires the alarm over new TLS connections within the same 20 s, and then in that command's output. A second, model-run reader found that as strict.
+
+## Tests that changed after `98b8f0a2`
+
+A model that wrote none of them read every change of an existing test.
+
+| Test | As strict? | Change |
+|---|---|---|
+| Three cases of `ReadErrorsTest`, `scrub_refuses_bad_sector.py` | No. They keep their assertions, but now restart the leader too. Under one leader, nothing tested a bad sector in every file, the retention of its block file, or `cluster scrub`. | A new case of `ReadErrorsTest` and `bad_sector_is_repaired.py` check those. |
+| `chosen_ids_wait_for_dead_workers_at_level_4.py` | No. It is unchanged, but moved from `regressions/` to `known-bugs/`, because its fix [lost records](bugs/bug-level-4-probe-confirms-unplanned-records.md) and was undone. | None. The README lists the bug. |
+| `chosen_ids_wait_for_dead_workers.py`, `bad_sector_blocks_full_replication.py` | Yes. They show the cases that stay open, and their former code is in `regressions/`. | None |
+| `Resizer` | Yes, apart from [one intended refusal](bugs/bug-simulator-expects-addition-without-ledger.md). | None |
+| `AlarmsAreJustified`, `ArchiveIdentityTest` | Yes. `archive_incomplete` is allowed only after a test has deleted an object, so it fails every random seed. | None |
+| `SendersForgetOnlyPublishedRecords` | Yes. It skips one more reserved id, which no site sends. As before, it does not check what a probe waits for. | None |
+| `ArchiveIT` | Yes. It pauses the archive while `backups/` is moved away, since the leader would replace the backup. No assertion changed. | None |
+| `InputFileTest` | Yes. The former case required the bug; the new one checks both outcomes. | None |
+| `ArchiveRetentionTest`, `RecordFileDamageTest` | Yes. Retention now skips a damaged descriptor, so they store a valid one. | None |
+| `store_without_block_file_confirms_records.py` | Stricter: it requires the restore. | It took a leader that did not answer within a second for the end of the alarm, and now waits for an answer. |
+| All others | Yes. They gained cases or assertions, or moved to `regressions/` with unchanged code. | None |

@@ -217,7 +217,7 @@ These tests were not run as part of the two rounds.
 
 ## The repeat for release 0.4
 
-No record was lost or counted twice. The check's author for this round wrote none of the code under test. The new `domains` check adds these promises:
+No record was lost or counted twice. The check's author wrote none of the code under test. The new `domains` check adds these promises:
 
 | Promise | Stated in | How the record is checked |
 |---|---|---|
@@ -259,46 +259,45 @@ These runs do not cover power loss, S3, Kafka, PostgreSQL, the Java spool, stage
 
 A model that wrote neither compared the two, and listed the promises that had become weaker and the bugs that the manual described as behaviour. Another model gave these verdicts.
 A **cost** is the price of a fix, and belongs in the changelog. An **open** bug has an expected-to-fail test and a line in the known issues; none of them was fixed. Only the open bugs were run; the other verdicts come from reading.
-The ids are those of the comparison.
 
-| Id | Change or behaviour | Verdict |
-|---|---|---|
-| 26 | A dismissal without `--to-batch` closes unexported rejects | [Open](bugs/bug-dismissal-without-batch.md) |
-| J18 | An edited value of an appended field is ignored | [Open](bugs/bug-edited-appended-field-is-ignored.md) |
-| 29 | An appended field under another name is billed as 0 | [Open](bugs/bug-appended-field-with-other-name.md) |
-| 33 | `adopt` accepts a wrong offset among equal messages | [Open](bugs/bug-mirror-offset-among-equal-messages.md) |
-| 7 | The correction of a deleted reject outlasts its file's reversal | [Open](bugs/bug-correction-of-deleted-reject.md) |
-| 31 | `findMissingIds` omits a lost record with a reused id | [Open](bugs/bug-missing-ids-omit-reused-id.md) |
-| 31 | A spool deletes acknowledged records for space | No bug. The cluster has them, 0.4.0 had that bound too, and a later loss is now reported. |
-| 79 | `send` exits with 0 before the publication | No bug. The records are saved, `send` says what is unconfirmed, and `files.md` of 0.4.0 said so. The tutorial was wrong. |
-| 79 | The later of two different rows with one id is a reject; HTTP skips rejects under their own ids | No bug. The first is as 0.4.0 documented. Skipped rejects stay open, and the answer counts them. |
-| 34 | A conflict after Kafka's restore lacks its text | [Open](bugs/bug-kafka-conflict-lacks-text.md) |
-| X7 | Revoked workers that reach no coordinator acknowledge records | [Open](bugs/bug-revoked-workers-without-coordinator.md) |
-| 48 | A restore omits an unarchived revocation | [Open](bugs/bug-restore-omits-unarchived-revocation.md) |
-| 75 | A join of `changes` and deleted batches | [Open](bugs/bug-joined-changes-fail.md), as a wrong refusal. The tested join omitted nothing; the manual's sentence was ambiguous. |
-| 75 | A machine that resumes from a memory snapshot shows old totals | [Open](bugs/bug-postgresql-stale-reads.md), as a case of the listed clock that is within its last lease. It has no test of its own. |
-| 36, 35, 72 | No correction for a slide of 1 ms, a stage after the 16th, or missed windows that are not the earliest | [Open](bugs/bug-rejects-without-correction.md) |
-| 35, 72 | A backfill by stream, or a record dated to the present, makes records `late` | No bug. The rejects name the cause, their corrections are billed, and [no watermark can avoid them](bugs/bug-backfill-by-stream.md). |
-| 77 | `audit record` omits some reversals | [Open](bugs/bug-audit-omits-reversal-of-level-4.md) |
-| 77 | `audit reconcile` counts a reversed record as `billed` | No bug. The column counts applied records, so that the row sums to `received`. The manual now says so. |
-| G5 | A repair of PostgreSQL waits for a reader | [Open](bugs/bug-postgresql-repair-waits-for-reader.md) |
-| C8, E5 | A stopped delivery pauses billing | Cost. It precedes a full disk, has an alarm and loses nothing. |
-| C22, C23 | Billing pauses at `partition_too_large` | Cost. It has an alarm, and replaces the exit of workers. |
-| README | "is built to count each record exactly once" | No change of the four promises. The sentence agrees with the known issues. |
-| R5 | A restore fences after its checks | Cost; `--fence-first` keeps the former order. |
-| G7 | A dump from before `finalize-upgrade` needs a dropped schema | Cost |
-| C2, C3 | `cluster resume` is refused beside an empty log; reads wait after a start on copies | Cost. The stops that need an operator are known issues. |
-| U9, U12 | Unarchived rejects wait; corrections need a leader | Cost |
-| U13 | Records under the ids of corrections are limited | Cost. Without it, any sender could evade the limits with such ids. |
-| P6 | Continuing a stream "opens no gap" | No change: the limit counts gaps. The deferral in a ledger outage is a known issue. |
-| I1 | The export of an invoice writes to the cluster, with a reader's credential | Cost of the log of invoices |
-| I7, I8 | The reject `counter_exceeds_later_update` | Cost. It concerns only counters that decrease, which the promise excludes. |
-| D9 | A repeated `--replace` can be refused; an unfinished one blocks closes | Cost. The repetition would have dropped rows or undone a credit. |
-| S1, S5 | A last line without a line break needs `--complete` | Cost |
-| N1 | `sendRecords(siteId, batch)` is removed | Cost |
-| K2 | The default of `--missing-ids` is `reject` | Cost |
-| T2 | Input waits until a majority of the clocks has agreed | Cost. It replaces a wrong reject or acceptance, and has an alarm. |
-| T7 | `time accept` keeps an open window open | The fix itself |
-| New | `send` leaves out the correction of a dismissed and deleted reject after a restore | Cost. It exits with 1, and names the original and a way to bill it. |
-| New | A store that a fenced cluster has marked needs `--ignore-move` | Cost. It is a refusal with an override, and loses nothing. |
-| New | A starved `cluster status` reports no leader | [Open](bugs/bug-starved-status-reports-no-leader.md) |
+| Change or behaviour | Verdict |
+|---|---|
+| A dismissal without `--to-batch` closes unexported rejects | [Open](bugs/bug-dismissal-without-batch.md) |
+| An edited value of an appended field is ignored | [Open](bugs/bug-edited-appended-field-is-ignored.md) |
+| An appended field under another name is billed as 0 | [Open](bugs/bug-appended-field-with-other-name.md) |
+| `adopt` accepts a wrong offset among equal messages | [Open](bugs/bug-mirror-offset-among-equal-messages.md) |
+| The correction of a deleted reject outlasts its file's reversal | [Open](bugs/bug-correction-of-deleted-reject.md) |
+| `findMissingIds` omits a lost record with a reused id | [Open](bugs/bug-missing-ids-omit-reused-id.md) |
+| A spool deletes acknowledged records for space | No bug. The cluster has them, 0.4.0 had that bound too, and a later loss is now reported. |
+| `send` exits with 0 before the publication | No bug. The records are saved, `send` says what is unconfirmed, and `files.md` of 0.4.0 said so. The tutorial was wrong. |
+| The later of two different rows with one id is a reject; HTTP skips rejects under their own ids | No bug. The first is as 0.4.0 documented. Skipped rejects stay open, and the answer counts them. |
+| A conflict after Kafka's restore lacks its text | [Open](bugs/bug-kafka-conflict-lacks-text.md) |
+| Revoked workers that reach no coordinator acknowledge records | [Open](bugs/bug-revoked-workers-without-coordinator.md) |
+| A restore omits an unarchived revocation | [Open](bugs/bug-restore-omits-unarchived-revocation.md) |
+| A join of `changes` and deleted batches | [Open](bugs/bug-joined-changes-fail.md), as a wrong refusal. The tested join omitted nothing; the manual's sentence was ambiguous. |
+| A machine that resumes from a memory snapshot shows old totals | [Open](bugs/bug-postgresql-stale-reads.md), as a case of the listed clock that is within its last lease. It has no test of its own. |
+| No correction for a slide of 1 ms, a stage after the 16th, or missed windows that are not the earliest | [Open](bugs/bug-rejects-without-correction.md) |
+| A backfill by stream, or a record dated to the present, makes records `late` | No bug. The rejects name the cause, their corrections are billed, and [no watermark can avoid them](bugs/bug-backfill-by-stream.md). |
+| `audit record` omits some reversals | [Open](bugs/bug-audit-omits-reversal-of-level-4.md) |
+| `audit reconcile` counts a reversed record as `billed` | No bug. The column counts applied records, so that the row sums to `received`. The manual now says so. |
+| A repair of PostgreSQL waits for a reader | [Open](bugs/bug-postgresql-repair-waits-for-reader.md) |
+| A stopped delivery pauses billing | Cost. It precedes a full disk, has an alarm and loses nothing. |
+| Billing pauses at `partition_too_large` | Cost. It has an alarm, and replaces the exit of workers. |
+| The README's "is built to count each record exactly once" | No change of the four promises. The sentence agrees with the known issues. |
+| A restore fences after its checks | Cost; `--fence-first` keeps the former order. |
+| A dump from before `finalize-upgrade` needs a dropped schema | Cost |
+| `cluster resume` is refused beside an empty log; reads wait after a start on copies | Cost. The stops that need an operator are known issues. |
+| Unarchived rejects wait; corrections need a leader | Cost |
+| Records under the ids of corrections are limited | Cost. Without it, any sender could evade the limits with such ids. |
+| Continuing a stream "opens no gap" | No change: the limit counts gaps. The deferral in a ledger outage is a known issue. |
+| The export of an invoice writes to the cluster, with a reader's credential | Cost of the log of invoices |
+| The reject `counter_exceeds_later_update` | Cost. It concerns only counters that decrease, which the promise excludes. |
+| A repeated `--replace` can be refused; an unfinished one blocks closes | Cost. The repetition would have dropped rows or undone a credit. |
+| A last line without a line break needs `--complete` | Cost |
+| `sendRecords(siteId, batch)` is removed | Cost |
+| The default of `--missing-ids` is `reject` | Cost |
+| Input waits until a majority of the clocks has agreed | Cost. It replaces a wrong reject or acceptance, and has an alarm. |
+| `time accept` keeps an open window open | The fix itself |
+| `send` leaves out the correction of a dismissed and deleted reject after a restore | Cost. It exits with 1, and names the original and a way to bill it. |
+| A store that a fenced cluster has marked needs `--ignore-move` | Cost. It is a refusal with an override, and loses nothing. |
+| A starved `cluster status` reports no leader | [Open](bugs/bug-starved-status-reports-no-leader.md) |

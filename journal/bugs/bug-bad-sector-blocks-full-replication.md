@@ -10,6 +10,7 @@ The file and the alarm `disk_unreadable` stay. With `single_copy`, nothing chang
 
 **Tests.** `regressions/bad_sector_is_repaired.py` was an expected failure before. `ReadErrorsTest.restoresFullReplicationBesideBadSectorsWhileOtherDomainsRun` also restarts the leader afterwards.
 Three cases of `ReadErrorsTest` and `regressions/scrub_refuses_bad_sector.py` required the former behaviour. They now restart the leader with the worker, and keep their assertions.
+`ReadErrorsTest.repairsWorkerWithBadSectorInEveryFileUnderOneLeaderAndKeepsItsBlockFile` and `regressions/bad_sector_is_repaired.py` run their former faults.
 
 **Cost.** Two optional fields and one empty file for each affected log file.
 

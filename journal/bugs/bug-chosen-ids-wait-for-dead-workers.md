@@ -13,3 +13,4 @@ and the leader answers once all of them are planned. On any other connection, th
 
 **Still open** (`known-bugs/chosen_ids_wait_for_dead_workers.py`): a spool that has changed its connection, or was opened with unconfirmed records. It does not know which worker acknowledged them.
 If that was a dead one, no fix is possible: the live nodes have the same data whether the record was published or reused a published id.
+At feature level 4, every spool waits (`known-bugs/chosen_ids_wait_for_dead_workers_at_level_4.py`), since [omitting the wait lost records](bug-level-4-probe-confirms-unplanned-records.md).

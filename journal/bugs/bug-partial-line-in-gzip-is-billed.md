@@ -1,6 +1,6 @@
 # A growing file's partial last line was billed if the file was compressed
 
-**Found by** an independent, model-run test of the clients and connectors, at 98b8f0a2. It is a remainder of bug 9.
+**Found by** an independent, model-run test of the clients and connectors, at 98b8f0a2. It is a remainder of [the same bug in plain files](bug-unterminated-last-line.md).
 
 **How it showed.** A CSV file was compressed while its writer was inside the last value. That row billed 54 bytes for 5,400,000, and the complete file was then refused.
 

@@ -12,4 +12,4 @@ Independent, model-run tests read each group of fixes and ran it on real process
 
 ## Formats at level 4
 
-The fields and objects that several fixes wrote before `finalize-upgrade` [now wait for level 5](bug-additions-at-level-4.md). [Four exceptions](../../docs/formats.md#exceptions-at-level-4) remain.
+The fields and objects that several fixes wrote before `finalize-upgrade` [now wait for level 5](bug-additions-at-level-4.md). [A few exceptions](../../docs/formats.md#exceptions-at-level-4) remain.
