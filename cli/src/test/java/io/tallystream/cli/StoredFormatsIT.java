@@ -51,7 +51,7 @@ class StoredFormatsIT {
   }
 
   static List<String> listReleases() {
-    return Stream.concat(listEarlierReleases().stream(), Stream.of("0.4.0")).toList();
+    return Stream.concat(listEarlierReleases().stream(), Stream.of("0.4.0", "0.5.0")).toList();
   }
 
   @BeforeAll
@@ -107,7 +107,7 @@ class StoredFormatsIT {
             .filteredOn(name -> name.startsWith("identity,"))
             .singleElement()
             .asString()
-            .startsWith("identity,format=4,");
+            .startsWith("identity,format=%d,".formatted(release.equals("0.5.0") ? 5 : 4));
         String metrics = cluster.getPath(node.name(), "/metrics").body();
         assertThat(metrics.lines().filter(REPAIR_METRIC.asMatchPredicate()))
             .as(node.name())

@@ -59,7 +59,7 @@ class StoredSpoolTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "cb435ba5", "0.3.0", "0.4.0"})
+  @ValueSource(strings = {"0.1.0", "cb435ba5", "0.3.0", "0.4.0", "0.5.0"})
   void sendsEveryRecordUnderItsIdAndContinues(String release, @TempDir Path directory)
       throws Exception {
     for (Path file : listFiles(SPOOLS.resolve(release))) {

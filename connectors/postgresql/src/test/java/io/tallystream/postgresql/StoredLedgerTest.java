@@ -83,7 +83,7 @@ class StoredLedgerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "cb435ba5", "0.3.0", "0.4.0"})
+  @ValueSource(strings = {"0.1.0", "cb435ba5", "0.3.0", "0.4.0", "0.5.0"})
   void readsEveryRowAndContinues(String release) throws Exception {
     Database database = loadDump(release);
     try (Sink sink = openSink(database)) {

@@ -30,7 +30,7 @@ import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Loads the revocation files that each release wrote; see docs/formats.md. */
 class StoredRevocationsTest {
@@ -56,8 +56,10 @@ class StoredRevocationsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
-  void enforcesAndExtendsStoredList(String release, @TempDir Path directory) throws Exception {
+  @CsvSource({"0.1.0, 2, 3", "0.5.0, 1799596080847, 1799596084740"})
+  void enforcesAndExtendsStoredList(
+      String release, long siteVersion, long readerVersion, @TempDir Path directory)
+      throws Exception {
     Path storedFiles = RELEASES.resolve(release);
     CertificateAuthority newAuthority = CertificateAuthority.createAuthority("test");
     Credential signer = newAuthority.credential();
@@ -79,17 +81,20 @@ class StoredRevocationsTest {
     }
 
     RevocationList nodeList = tls.getRevocations();
-    checkList(nodeList, 3);
-    checkList(new CredentialStore(storedFiles).readRevocations(tls.getCredential()), 3);
-    checkList(newAuthority.revokePrincipals(nodeList, List.of(new Principal(Kind.SITE, "18"))), 4);
-  }
-
-  private static void checkList(RevocationList list, long expectedVersion) {
-    assertThat(list.getVersion()).isEqualTo(expectedVersion);
-    assertThat(list.isRevoked(new Identity(SITE, 1))).isTrue();
-    assertThat(list.isRevoked(new Identity(SITE, 2))).isFalse();
-    assertThat(list.isRevoked(new Identity(READER, 2))).isTrue();
-    assertThat(list.isRevoked(new Identity(READER, 3))).isFalse();
+    List<RevocationList> lists =
+        List.of(
+            nodeList,
+            new CredentialStore(storedFiles).readRevocations(tls.getCredential()),
+            newAuthority.revokePrincipals(nodeList, List.of(new Principal(Kind.SITE, "18"))));
+    assertThat(lists)
+        .map(RevocationList::getVersion)
+        .containsExactly(readerVersion, readerVersion, readerVersion + 1);
+    for (RevocationList list : lists) {
+      assertThat(list.isRevoked(new Identity(SITE, siteVersion - 1))).isTrue();
+      assertThat(list.isRevoked(new Identity(SITE, siteVersion))).isFalse();
+      assertThat(list.isRevoked(new Identity(READER, readerVersion - 1))).isTrue();
+      assertThat(list.isRevoked(new Identity(READER, readerVersion))).isFalse();
+    }
   }
 
   /** Returns a certificate like that of {@code signer}, for the key in {@code publicKeyFile}. */
