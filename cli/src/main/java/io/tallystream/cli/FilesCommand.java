@@ -53,7 +53,7 @@ final class FilesCommand {
     public void run() {
       List<RegisteredFile> files =
           options.createSourceStore().listValues(FileKeys.ENTRY_PREFIX).values().stream()
-              .map(FileKeys::parseEntry)
+              .flatMap(value -> FileKeys.findValidEntry(value).stream())
               .map(RegisteredFile::describeEntry)
               .toList();
       TextTable table = new TextTable(List.of("source_name", "site_id", "stream_id", "row_count"));

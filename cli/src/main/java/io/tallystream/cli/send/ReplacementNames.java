@@ -60,7 +60,7 @@ public record ReplacementNames(SourceStore registry) {
   public void closeReplacedIds() {
     Map<String, FileEntry> entriesByName = new TreeMap<>();
     registry.listValues(FileKeys.ENTRY_PREFIX).values().stream()
-        .map(FileKeys::parseEntry)
+        .flatMap(value -> FileKeys.findValidEntry(value).stream())
         .filter(entry -> !entry.getSourceName().isEmpty())
         .forEach(entry -> entriesByName.put(entry.getSourceName(), entry));
     RecordIdSet ids = new RecordIdSet();

@@ -1,6 +1,5 @@
 package io.tallystream.cluster.routes;
 
-import com.google.protobuf.ByteString;
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.api.data.MalformedDataException;
 import io.tallystream.cluster.context.NodeContext;
@@ -12,6 +11,7 @@ import io.tallystream.http.HttpRequest;
 import io.tallystream.http.HttpResponder;
 import io.tallystream.http.HttpResponse;
 import io.tallystream.protocol.RequestLayout;
+import io.tallystream.protocol.proto.FileEntry;
 import io.tallystream.protocol.proto.SourceEntry;
 import io.tallystream.protocol.proto.SourcePage;
 import io.tallystream.protocol.proto.SourceQuery;
@@ -89,21 +89,13 @@ public final class SourceRoutes {
         page.getEntriesList().stream()
             .map(SourceEntry::getValue)
             .filter(value -> !value.isEmpty())
-            .flatMap(value -> findSiteId(value).stream())
+            .flatMap(value -> FileKeys.findValidEntry(value).stream())
+            .map(FileEntry::getSiteId)
             .toList();
     String nextAfterKey =
         page.getTruncated() ? page.getEntries(page.getEntriesCount() - 1).getKey() : "";
     return HttpResponse.createJson(
         200, Json.formatJson(Map.of("site_ids", siteIds, "next_after_key", nextAfterKey)));
-  }
-
-  /** Release 0.4.0 also stored malformed entries, which name no site. */
-  private static Optional<Long> findSiteId(ByteString fileEntry) {
-    try {
-      return Optional.of(FileKeys.parseEntry(fileEntry).getSiteId());
-    } catch (MalformedDataException malformed) {
-      return Optional.empty();
-    }
   }
 
   private static void addRoute(

@@ -14,6 +14,7 @@ import io.tallystream.protocol.proto.UnfinishedReplacement;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.HexFormat;
+import java.util.Optional;
 
 /** The keys of the source registry for files without record ids. */
 public final class FileKeys {
@@ -161,6 +162,15 @@ public final class FileKeys {
 
   public static FileEntry parseEntry(ByteString value) {
     return ByteStrings.parseMessage(FileEntry.parser(), ByteStrings.toSlice(value));
+  }
+
+  /** Returns empty for a malformed entry, which release 0.4.0 also stored. It names no file. */
+  public static Optional<FileEntry> findValidEntry(ByteString value) {
+    try {
+      return Optional.of(parseEntry(value));
+    } catch (MalformedDataException malformed) {
+      return Optional.empty();
+    }
   }
 
   /** Returns the row count of the entry's latest version, or 0. */
