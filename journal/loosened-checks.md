@@ -96,7 +96,7 @@ A model that wrote none of them read every change of an existing test.
 |---|---|---|
 | Three cases of `ReadErrorsTest`, `scrub_refuses_bad_sector.py` | No. They keep their assertions, but now restart the leader too. Under one leader, nothing tested a bad sector in every file, the retention of its block file, or `cluster scrub`. | A new case of `ReadErrorsTest` and `bad_sector_is_repaired.py` check those. |
 | `chosen_ids_wait_for_dead_workers_at_level_4.py` | No. It is unchanged, but moved from `regressions/` to `known-bugs/`, because its fix [lost records](bugs/bug-level-4-probe-confirms-unplanned-records.md) and was undone. | None. The README lists the bug. |
-| `chosen_ids_wait_for_dead_workers.py`, `bad_sector_blocks_full_replication.py` | Yes. They show the cases that stay open, and their former code is in `regressions/`. | None |
+| `bad_sector_blocks_full_replication.py` | Yes. It shows the case that stays open, and its former code is in `regressions/`. | None |
 | `Resizer` | Yes, apart from [one intended refusal](bugs/bug-simulator-expects-addition-without-ledger.md). | None |
 | `AlarmsAreJustified`, `ArchiveIdentityTest` | Yes. `archive_incomplete` is allowed only after a test has deleted an object, so it fails every random seed. | None |
 | `SendersForgetOnlyPublishedRecords` | Yes. It skips one more reserved id, which no site sends. As before, it does not check what a probe waits for. | None |

@@ -1,5 +1,4 @@
-"""Two of five workers are dead. A spool then sends 100 records with ids that the program chose, and they are published.
-The spool is opened again before it has confirmed them. `awaitPublication` must return.
+"""Two of five workers are dead. A spool then sends 100 records with ids that the program chose, and they are published. `awaitPublication` must return.
 
 --control lets the client assign the ids."""
 from clients_support import JavaClient, list_site_addresses
@@ -17,8 +16,6 @@ def run_case(work_directory):
     client.connect_client(list_site_addresses(cluster, "worker-0"), spool_directory=f"{work_directory}/spool")
     client.require_success("send_numbered" if IS_CONTROL else "send_with_ids", record_count=100)
     cluster.require_outcomes(101)
-    client.require_success("close")
-    client.connect_client(list_site_addresses(cluster, "worker-0"), spool_directory=f"{work_directory}/spool")
     result = client.run_command("await_publication", timeout_millis=45000)
     log_step(f"feature_level={cluster.read_metric('coordinator-0', 'feature_level')} alarms={cluster.list_alarm_codes()}")
     return report_result("awaitPublication=ok", result, result == "ok")

@@ -68,22 +68,14 @@ final class PublicationQueries {
     transmitAction.run();
   }
 
-  /** {@code hasAllAcknowledgements} says that no other connection has acknowledged a frame. */
-  void transmitPage(ReceiverConnection connection, boolean hasAllAcknowledgements) {
+  void transmitPage(ReceiverConnection connection) {
     if (queries.isEmpty() || connection == pageConnection || !connection.supportsQueries()) {
       return;
     }
     resetTransmission();
     pageConnection = connection;
-    List<IdRange> ranges =
-        queries.element().getPage().stream()
-            .map(
-                range ->
-                    !hasAllAcknowledgements && LossProbe.isConnectionProbe(range)
-                        ? LossProbe.createProbe(range.siteId())
-                        : range)
-            .toList();
-    connection.sendFrame(SiteCodec.encodeMessage(new PublicationQuery(getQueryId(), ranges)));
+    connection.sendFrame(
+        SiteCodec.encodeMessage(new PublicationQuery(getQueryId(), queries.element().getPage())));
     repeatTimer =
         eventLoop.schedule(
             REPEAT_MILLIS,

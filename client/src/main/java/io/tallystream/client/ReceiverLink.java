@@ -239,8 +239,7 @@ final class ReceiverLink {
     if (connection == null || !connection.isWelcomed() || resumeTimer != null) {
       return;
     }
-    queries.transmitPage(
-        connection, connectionChangeCount == 0 && connection == answeringConnection);
+    queries.transmitPage(connection);
     if (!frames.hasUnsent()) {
       return;
     }

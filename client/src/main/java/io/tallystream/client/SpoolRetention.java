@@ -217,11 +217,7 @@ final class SpoolRetention {
     }
     List<IdRange> ranges = new ArrayList<>(ids.listRanges());
     if (mayReuseIds && !ranges.isEmpty()) {
-      long siteId = ranges.get(0).siteId();
-      ranges.add(
-          hasEarlierEntries
-              ? LossProbe.createProbe(siteId)
-              : LossProbe.createConnectionProbe(siteId));
+      ranges.add(LossProbe.createProbe(ranges.get(0).siteId()));
     }
     return ranges;
   }

@@ -39,7 +39,6 @@ final class FakeReceiver {
   volatile Function<DataFrame, SiteMessage> responder = FakeReceiver::acknowledgeFrame;
   final AtomicInteger connectionCount = new AtomicInteger();
   final List<PublicationQuery> queries = new CopyOnWriteArrayList<>();
-  final List<IdRange> probes = new ArrayList<>();
   volatile boolean answersQueries = true;
 
   /** Those of the next answer. */
@@ -142,7 +141,6 @@ final class FakeReceiver {
               new PublicationQuery(
                   query.queryId(),
                   query.ranges().stream().filter(range -> !LossProbe.isProbe(range)).toList()));
-          query.ranges().stream().filter(LossProbe::isProbe).forEach(probes::add);
           if (answersQueries) {
             List<IdRange> answeredRanges = new ArrayList<>(missingRanges);
             query.ranges().stream()

@@ -10,7 +10,6 @@ import io.tallystream.api.data.Field;
 import io.tallystream.api.data.Schema;
 import io.tallystream.api.sink.PackedRows;
 import io.tallystream.protocol.site.IdRange;
-import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.protocol.site.SiteMessage;
 import io.tallystream.protocol.site.SiteMessage.DataFrame;
 import io.tallystream.protocol.site.SiteMessage.Refusal;
@@ -599,27 +598,6 @@ class SpoolTest {
     assertThat(awaitPublication()).isCompleted();
 
     assertThat(listReceivedSequences()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void sendsAConnectionProbeOnlyOnTheConnectionOfAllAcknowledgements(boolean restartsSite) {
-    acknowledgeWithoutPublication(3);
-    simulator.runFor(31_000);
-    assertThat(receiver.probes).isNotEmpty().allMatch(LossProbe::isConnectionProbe);
-    receiver.probes.clear();
-
-    if (restartsSite) {
-      site.killProcess();
-      restartSite();
-      storeFrames(1);
-    } else {
-      worker.killProcess();
-      worker.restartProcess();
-    }
-    simulator.runFor(60_000);
-
-    assertThat(receiver.probes).isNotEmpty().noneMatch(LossProbe::isConnectionProbe);
   }
 
   @Test

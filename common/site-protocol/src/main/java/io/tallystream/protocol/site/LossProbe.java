@@ -16,7 +16,6 @@ public final class LossProbe {
   public static final long MARKER_QUERY_ID = Long.MAX_VALUE;
 
   private static final long STREAM_ID = Long.MAX_VALUE;
-  private static final long CONNECTION_STREAM_ID = STREAM_ID - 1;
   private static final long MARKER_MASK = (1L << 61) - 1;
 
   private LossProbe() {}
@@ -26,22 +25,9 @@ public final class LossProbe {
     return new IdRange(siteId, STREAM_ID, IdRange.BARRIER_SEQUENCE, 1);
   }
 
-  /**
-   * Returns a probe whose answer need only wait for the input of the worker that receives it. That
-   * connection must have acknowledged every queried record.
-   */
-  public static IdRange createConnectionProbe(long siteId) {
-    return new IdRange(siteId, CONNECTION_STREAM_ID, IdRange.BARRIER_SEQUENCE, 1);
-  }
-
-  /** Returns whether {@code range} is a probe of either kind, or its answer. */
+  /** Returns whether {@code range} is a probe or its answer. */
   public static boolean isProbe(IdRange range) {
-    return range.streamId() >= CONNECTION_STREAM_ID
-        && range.firstSequence() == IdRange.BARRIER_SEQUENCE;
-  }
-
-  public static boolean isConnectionProbe(IdRange range) {
-    return range.equals(createConnectionProbe(range.siteId()));
+    return range.streamId() == STREAM_ID && range.firstSequence() == IdRange.BARRIER_SEQUENCE;
   }
 
   /** Returns the missing range for {@code probe}, with the low 61 bits of {@code lossMarker}. */

@@ -1,6 +1,5 @@
 package io.tallystream.worker.confirmations;
 
-import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.ConfirmationRequest;
 import io.tallystream.protocol.proto.ConfirmationStatus;
 import io.tallystream.protocol.proto.QueriedRange;
@@ -19,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Combines publication queries into one request at a time, which reports and polls carry. */
 public final class ConfirmationRelay {
@@ -42,7 +40,6 @@ public final class ConfirmationRelay {
   private final Map<Site, PublicationQuery> queuedQueriesBySite = new LinkedHashMap<>();
   private final Map<Site, PublicationAnswer> answersBySite = new LinkedHashMap<>();
   private final List<RequestedRange> requestedRanges = new ArrayList<>();
-  private @Nullable BlockInterval appendedBlocks;
   private int queuedRangeCount;
   private long lossMarker;
   private long requestId;
@@ -53,11 +50,6 @@ public final class ConfirmationRelay {
   public ConfirmationRelay(LongSupplier randomIds, LongSupplier monotonicMillis) {
     this.monotonicMillis = monotonicMillis;
     this.randomIds = randomIds;
-  }
-
-  /** Call it before each {@link #submitQuery}, so that a connection probe can be answered early. */
-  public void setAppendedBlocks(BlockInterval blocks) {
-    appendedBlocks = blocks;
   }
 
   /** Drops {@code query} if too many are queued. */
@@ -131,9 +123,6 @@ public final class ConfirmationRelay {
             .setId(requestId)
             .setMaxPartsPerRange(SiteMessage.MAX_MISSING_PER_RANGE);
     if (!leaderHasRequest) {
-      if (appendedBlocks != null) {
-        request.setAppendedBlocks(appendedBlocks);
-      }
       for (RequestedRange requested : requestedRanges) {
         IdRange range = requested.range();
         request.addRanges(

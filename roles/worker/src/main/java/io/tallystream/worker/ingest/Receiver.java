@@ -2,7 +2,6 @@ package io.tallystream.worker.ingest;
 
 import io.tallystream.api.data.ByteSlice;
 import io.tallystream.protocol.config.Timeouts;
-import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.runtime.Metrics.Metric;
 import io.tallystream.worker.context.InputLatency.Arrival;
@@ -77,10 +76,6 @@ public final class Receiver {
         context.getMetric(
             "ingest_opening_deferrals_total", "Input deferred for too many streams or gaps.");
     context.inputReporter().setRefusalReporter(this::reportRefusals);
-  }
-
-  BlockInterval getAppendedBlocks() {
-    return log.getAppendedBlocks();
   }
 
   CommitTimer getCommitTimer() {

@@ -256,9 +256,6 @@ public final class SiteServer {
           query.ranges().stream()
               .filter(range -> connection.getPrincipal().maySendForSite(range.siteId()))
               .toList();
-      if (context.environment().getFeatureLevel().getActiveLevel() >= 5) {
-        context.confirmations().setAppendedBlocks(receiver.getAppendedBlocks());
-      }
       context.confirmations().submitQuery(this, new PublicationQuery(query.queryId(), ownRanges));
     }
 

@@ -1,7 +1,6 @@
 package io.tallystream.worker.storage;
 
 import io.tallystream.api.data.ByteSlice;
-import io.tallystream.protocol.proto.BlockInterval;
 
 /** The replicated log as a receiver sees it. Used on the main event loop. */
 public interface BlockLog {
@@ -27,9 +26,6 @@ public interface BlockLog {
 
   /** Returns the index that the next appended block will have. */
   long getNextBlockIndex();
-
-  /** Returns every block that this process has appended, including the unacknowledged ones. */
-  BlockInterval getAppendedBlocks();
 
   /** Returns this worker's index on the replication ring, whose neighbours hold its replicas. */
   int getRingIndex();

@@ -129,11 +129,6 @@ final class Replicator implements BlockLog {
   }
 
   @Override
-  public BlockInterval getAppendedBlocks() {
-    return BlockInterval.newBuilder().setSegment(segment.toProto()).setEnd(nextIndex).build();
-  }
-
-  @Override
   public int getRingIndex() {
     return selector.getRingIndex();
   }

@@ -59,8 +59,8 @@ final class SendersForgetOnlyPublishedRecords implements Invariant {
       QueriedRange range = ranges.get(rangeIndex);
       long count = range.getLastSequence() - range.getFirstSequence() + 1;
       // The probe's id was never sent.
-      if (count > 1
-          || !LossProbe.isProbe(
+      if (!LossProbe.createProbe(range.getSiteId())
+          .equals(
               new IdRange(
                   range.getSiteId(), range.getStreamId(), range.getFirstSequence(), count))) {
         checkRange(range, rangeIndex, status);

@@ -3,7 +3,6 @@ package io.tallystream.coordinator.leader.confirmations;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.ids.IdSearch;
-import io.tallystream.protocol.proto.BlockInterval;
 import io.tallystream.protocol.proto.ConfirmationRequest;
 import io.tallystream.protocol.proto.ConfirmationStatus;
 import io.tallystream.protocol.proto.ConfirmationStatus.MissingRange;
@@ -36,9 +35,6 @@ public final class ConfirmationController {
 
     /** The planned batch at the start of the last search. */
     long searchedBatch = NO_BATCH;
-
-    /** Whether that batch, or an earlier one, had each of the request's appended blocks. */
-    boolean areAppendedBlocksPlanned;
 
     /** No later batch has an id that the last search found. */
     long awaitedBatch;
@@ -101,12 +97,7 @@ public final class ConfirmationController {
       return;
     }
     searching = true;
-    for (Query query : dueQueries) {
-      query.searchedBatch = metadata.getPlannedBatch();
-      BlockInterval appended = query.request.getAppendedBlocks();
-      query.areAppendedBlocksPlanned =
-          appended.getEnd() > 0 && metadata.getPlans().getPlannedBlocks().containsBlocks(appended);
-    }
+    dueQueries.forEach(query -> query.searchedBatch = metadata.getPlannedBatch());
     executor.submitTask(
         () -> dueQueries.stream().map(query -> listAbsentRanges(query.request)).toList(),
         results -> {
@@ -117,7 +108,6 @@ public final class ConfirmationController {
             query.awaitedBatch =
                 metadata.getPlannedBatch() + (metadata.isPreparingAllocation() ? 1 : 0);
             if (results.get(index).isEmpty()
-                || hasOnlyDecidedProbes(query, results.get(index))
                 || nowMillis - query.arrivalMillis > planningDelayMillis) {
               query.missingRanges = results.get(index);
             }
@@ -163,21 +153,6 @@ public final class ConfirmationController {
   private static boolean isProbe(QueriedRange range) {
     return LossProbe.isProbe(
         new IdRange(range.getSiteId(), range.getStreamId(), range.getFirstSequence(), 1));
-  }
-
-  /** The records of a connection probe are in its worker's blocks, so no other input matters. */
-  private static boolean hasOnlyDecidedProbes(Query query, List<MissingRange> absentRanges) {
-    return query.areAppendedBlocksPlanned
-        && absentRanges.stream()
-            .map(absent -> query.request.getRanges(absent.getRangeIndex()))
-            .allMatch(
-                range ->
-                    LossProbe.isConnectionProbe(
-                        new IdRange(
-                            range.getSiteId(),
-                            range.getStreamId(),
-                            range.getFirstSequence(),
-                            range.getLastSequence() - range.getFirstSequence() + 1)));
   }
 
   /** A restore can repeat the number of a loss that was not archived, but not its time. */
