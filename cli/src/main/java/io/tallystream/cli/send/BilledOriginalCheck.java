@@ -153,9 +153,10 @@ final class BilledOriginalCheck {
     return leaderSupportsCheck && spool.hasCorrections() && isRestoredOrForked();
   }
 
+  /** Waits for a leader, because the sender's configuration may not show a restore. */
   private boolean isRestoredOrForked() {
     return config.spec().getSetting(ClusterSpec.RESTORED) == 1
-        || timelines.readTimeline().filter(status -> status.historyNumber() > 0).isPresent();
+        || waitForTimeline().historyNumber() > 0;
   }
 
   /** Only a stored conflict proves that another record has the id, and keeps it. */
@@ -245,11 +246,15 @@ final class BilledOriginalCheck {
   }
 
   private long readPlannedBatch() {
+    return waitForTimeline().batch();
+  }
+
+  private TimelineStatus waitForTimeline() {
     List<TimelineStatus> answers = new ArrayList<>();
     if (!Polling.waitUntil(timeout, () -> timelines.readTimeline().map(answers::add).isPresent())) {
       throw createLeaderError();
     }
-    return answers.get(0).batch();
+    return answers.get(0);
   }
 
   private ClusterException createLeaderError() {
