@@ -25,6 +25,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -40,6 +42,8 @@ import picocli.CommandLine.Spec;
       "  tally spool export /var/spool/tally --output refused.jsonl --remove"
     })
 final class SpoolCommand {
+  private static final String SAME_CLUSTER_PREFIX = "same-cluster-";
+
   @Spec private CommandSpec command;
 
   @Command(
@@ -79,11 +83,16 @@ final class SpoolCommand {
           boolean remove,
       @Option(
               names = "--unsent",
-              description = "Also write the unacknowledged records. They stay in the spool.")
+              description = "Also write the unacknowledged and unconfirmed records, which stay in the spool. Those that its cluster may have acknowledged go to same-cluster-FILE.")
           boolean includesUnsent)
       throws IOException {
     if (Files.exists(outputFile)) {
       throw new ConfigurationException("--output %s already exists".formatted(outputFile));
+    }
+    Path sameClusterFile = outputFile.resolveSibling(SAME_CLUSTER_PREFIX + outputFile.getFileName());
+    if (includesUnsent && Files.exists(sameClusterFile)) {
+      throw new ConfigurationException(
+          "%s, which --unsent writes beside --output, already exists".formatted(sameClusterFile));
     }
     try (OfflineSpool spool =
         remove ? OfflineSpool.openDirectory(directory) : OfflineSpool.openReadOnly(directory)) {
@@ -92,8 +101,7 @@ final class SpoolCommand {
       try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(outputFile))) {
         spool.visitRefusedFrames(refused -> writeFrame(refused, spool.getSchema(), output));
         if (includesUnsent) {
-          spool.visitUnsentFrames(
-              frame -> writeFrame(new RefusedFrame(frame, ""), spool.getSchema(), output));
+          exportUnconfirmedRecords(spool, output, sameClusterFile);
         }
       }
       OwnerOnlyFiles.syncPath(outputFile);
@@ -106,16 +114,49 @@ final class SpoolCommand {
           .printf(
               "Exported %d refused records to %s%s.%n",
               recordCount, outputFile, remove ? ", and removed them from the spool" : "");
-      if (spool.getPendingRecordCount() > 0) {
+      if (!includesUnsent && spool.getPendingRecordCount() > 0) {
         command
             .commandLine()
             .getErr()
             .printf(
-                "The spool has %d unacknowledged records, which %s.%n",
-                spool.getPendingRecordCount(),
-                includesUnsent ? "the file has too" : "only --unsent exports");
+                "The spool has %d unacknowledged records, which only --unsent exports.%n",
+                spool.getPendingRecordCount());
       }
     }
+  }
+
+  /** Leaves {@code sameClusterFile} only if it has a record. */
+  private void exportUnconfirmedRecords(OfflineSpool spool, OutputStream output, Path sameClusterFile)
+      throws IOException {
+    LongAdder unsentCount = new LongAdder();
+    LongAdder sameClusterCount = new LongAdder();
+    OwnerOnlyFiles.writeBytes(sameClusterFile, new byte[0]);
+    try (OutputStream sameClusterOutput = new BufferedOutputStream(Files.newOutputStream(sameClusterFile))) {
+      spool.visitUnconfirmedFrames(
+          createFrameWriter(spool.getSchema(), output, unsentCount),
+          createFrameWriter(spool.getSchema(), sameClusterOutput, sameClusterCount));
+    }
+    PrintWriter err = command.commandLine().getErr();
+    if (unsentCount.sum() > 0) {
+      err.printf(
+          "--output also has %d records without a stored acknowledgement. The spool's cluster may have received some, and only that cluster excludes them as duplicates.%n",
+          unsentCount.sum());
+    }
+    if (sameClusterCount.sum() == 0) {
+      Files.delete(sameClusterFile);
+      return;
+    }
+    OwnerOnlyFiles.syncPath(sameClusterFile);
+    err.printf(
+        "%s has %d other records, which the spool's cluster may have acknowledged, and has not confirmed as published. It may be their only copy: send it to that cluster, or to its restore. Another cluster would bill them a second time.%n",
+        sameClusterFile, sameClusterCount.sum());
+  }
+
+  private static Consumer<Frame> createFrameWriter(Schema schema, OutputStream output, LongAdder recordCount) {
+    return frame -> {
+      writeFrame(new RefusedFrame(frame, ""), schema, output);
+      recordCount.add(frame.recordCount());
+    };
   }
 
   @Command(

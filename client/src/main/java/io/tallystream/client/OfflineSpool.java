@@ -110,9 +110,12 @@ public final class OfflineSpool implements Closeable {
     store.visitRefusedFrames(visitor);
   }
 
-  /** Passes each frame that the next start would send. */
-  public void visitUnsentFrames(Consumer<Frame> visitor) throws IOException {
-    store.visitUnsentFrames(visitor);
+  /**
+   * Passes each frame that the next start would send, or keep until its publication is confirmed.
+   * {@code sameClusterVisitor} gets those that the spool's cluster has, or may have, acknowledged.
+   */
+  public void visitUnconfirmedFrames(Consumer<Frame> unsentVisitor, Consumer<Frame> sameClusterVisitor) throws IOException {
+    store.visitUnconfirmedFrames(unsentVisitor, sameClusterVisitor);
   }
 
   /** Lets the next client send to a cluster with another id than the stored one. */

@@ -288,15 +288,13 @@ final class SpoolLog implements Closeable {
     return null;
   }
 
-  /** Passes each file's entries from its {@code startOffset} on to {@code visitor}, read or not. */
-  void visitEntries(ToLongFunction<LogFile> startOffset, Consumer<SpoolEntry> visitor)
+  /** Passes the file's entries from {@code startOffset} on to {@code visitor}, read or not. */
+  void visitEntries(LogFile file, long startOffset, Consumer<SpoolEntry> visitor)
       throws IOException {
-    for (LogFile file : List.copyOf(filesById.values())) {
-      for (LocatedEntry next = findEntry(file, startOffset.applyAsLong(file));
-          next != null;
-          next = findEntry(file, next.location().getEndOffset())) {
-        visitor.accept(next.entry());
-      }
+    for (LocatedEntry next = findEntry(file, startOffset);
+        next != null;
+        next = findEntry(file, next.location().getEndOffset())) {
+      visitor.accept(next.entry());
     }
   }
 

@@ -164,8 +164,9 @@ final class SpoolRetention {
     releaseEntries(file, file.getEndOffset());
   }
 
-  private void visitRetainedEntries(LogFile file, Consumer<SpoolEntry> visitor) throws IOException {
-    LocatedEntry next = findEntry(new Span(file, file.retainedOffset, file.getEndOffset()));
+  /** Passes the acknowledged, unconfirmed entries of {@code file}, without their refused frames. */
+  void visitRetainedEntries(LogFile file, Consumer<SpoolEntry> visitor) throws IOException {
+    LocatedEntry next = findEntry(new Span(file, file.retainedOffset, file.getCompleteOffset()));
     while (next != null) {
       visitor.accept(
           new SpoolEntry(
@@ -173,7 +174,7 @@ final class SpoolRetention {
               SpoolEntry.Cursor.NONE,
               next.entry().storedMillis(),
               ""));
-      next = findEntry(new Span(file, next.location().getEndOffset(), file.getEndOffset()));
+      next = findEntry(new Span(file, next.location().getEndOffset(), file.getCompleteOffset()));
     }
   }
 

@@ -355,15 +355,24 @@ final class SpoolStore implements Closeable {
   void visitRefusedFrames(Consumer<RefusedFrame> visitor) throws IOException {
     visitedEndFileId = 0;
     long endFileId = checkAttached() ? refusedLog.sealFiles() : 0;
-    refusedLog.visitEntries(
-        file -> 0,
-        entry -> visitor.accept(new RefusedFrame(entry.frames().get(0), entry.refusalReason())));
+    for (SpoolLog.LogFile file : List.copyOf(refusedLog.listFiles())) {
+      refusedLog.visitEntries(
+          file,
+          0,
+          entry -> visitor.accept(new RefusedFrame(entry.frames().get(0), entry.refusalReason())));
+    }
     visitedEndFileId = endFileId;
   }
 
-  void visitUnsentFrames(Consumer<Frame> visitor) throws IOException {
-    mainLog.visitEntries(
-        SpoolLog.LogFile::getCompleteOffset, entry -> entry.frames().forEach(visitor));
+  void visitUnconfirmedFrames(Consumer<Frame> unsentVisitor, Consumer<Frame> sameClusterVisitor)
+      throws IOException {
+    for (SpoolLog.LogFile file : mainLog.listFiles()) {
+      retention.visitRetainedEntries(file, entry -> entry.frames().forEach(sameClusterVisitor));
+      mainLog.visitEntries(
+          file,
+          file.getCompleteOffset(),
+          new IncompleteEntryClassifier(unsentVisitor, sameClusterVisitor));
+    }
   }
 
   /** Lets the next client accept whichever cluster answers at its configured receivers. */
