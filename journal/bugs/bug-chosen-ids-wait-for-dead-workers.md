@@ -8,3 +8,4 @@
 Its answer could precede the comparison of records under reused ids, and [confirmed them too early](bug-spool-confirms-pending-conflicts.md). It was undone, because a delay is better than a loss.
 
 **Open** (`known-bugs/chosen_ids_wait_for_dead_workers.py`). If a dead worker may have acknowledged the records, no fix is possible: the live nodes have the same data whether a record was published or reused a published id.
+At feature level 4, the spool waits too (`known-bugs/chosen_ids_wait_for_dead_workers_at_level_4.py`), since [omitting the wait lost records](bug-level-4-probe-confirms-unplanned-records.md).

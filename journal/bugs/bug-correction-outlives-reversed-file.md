@@ -52,3 +52,14 @@ Closing whole correction streams would also reject the corrections of other reco
 - **Fix.** The audit trail counts each site's rejects since the first batch. Only a site whose count exceeds its stored rejects can have a deleted one. The runs of such sites are closed up to 4,096, and above that the reversal is refused before it changes anything. `--ignore-deleted-rejects` overrides that.
 - **Tests.** `regressions/deleted_rejects_in_many_runs_outlive_reversal.py`, which failed without the fix, and `regressions/reversal_limits_closed_ids_of_deleted_rejects.py` for the refusal.
 - **Cost.** One read of `/v1/audit/sites`. In such sites, a file's filtered rows count too: they take up to 2 MB of the registry, and a file with more runs needs the option or a split.
+
+## One deleted reject let the reversals of filtered files fill the registry
+
+- **Found by** an independent, model-run trial of the previous fix.
+- **Symptom.** A file with 120,000 filtered runs was refused, because its site had one earlier, deleted reject. Split as advised, part 27 of 30 filled the registry. The file stayed partly reversed, and `send --assign-ids` was refused.
+- **Cause.** The reject counts were compared since the cluster's first batch.
+- **Fix.** They are also compared since the first batch that may have one of the file's ids. The refusal names the cost of a split.
+- **Test.** `regressions/one_deleted_reject_lets_reversals_fill_registry.py`.
+- **Cost.** Two more reads of the audit trail, if a site has a deleted reject.
+- **Open** (`known-bugs/later_deleted_reject_lets_reversals_fill_registry.py`) if the deleted reject is later than that batch, or the ledger no longer retains the batch. The archive gives only the first batch of a Parquet file.
+  Nothing that the reversal reads tells a filtered id from one with a deleted reject. The previous fix stays, because the old bug billed wrongly, whereas this one is a refusal that a larger heap or `--ignore-deleted-rejects` avoids.

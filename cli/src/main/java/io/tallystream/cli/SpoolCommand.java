@@ -83,13 +83,15 @@ final class SpoolCommand {
           boolean remove,
       @Option(
               names = "--unsent",
-              description = "Also write the unacknowledged and unconfirmed records, which stay in the spool. Those that its cluster may have acknowledged go to same-cluster-FILE.")
+              description =
+                  "Also write the unacknowledged and unconfirmed records, which stay in the spool. Those that its cluster may have acknowledged go to same-cluster-FILE.")
           boolean includesUnsent)
       throws IOException {
     if (Files.exists(outputFile)) {
       throw new ConfigurationException("--output %s already exists".formatted(outputFile));
     }
-    Path sameClusterFile = outputFile.resolveSibling(SAME_CLUSTER_PREFIX + outputFile.getFileName());
+    Path sameClusterFile =
+        outputFile.resolveSibling(SAME_CLUSTER_PREFIX + outputFile.getFileName());
     if (includesUnsent && Files.exists(sameClusterFile)) {
       throw new ConfigurationException(
           "%s, which --unsent writes beside --output, already exists".formatted(sameClusterFile));
@@ -126,12 +128,13 @@ final class SpoolCommand {
   }
 
   /** Leaves {@code sameClusterFile} only if it has a record. */
-  private void exportUnconfirmedRecords(OfflineSpool spool, OutputStream output, Path sameClusterFile)
-      throws IOException {
+  private void exportUnconfirmedRecords(
+      OfflineSpool spool, OutputStream output, Path sameClusterFile) throws IOException {
     LongAdder unsentCount = new LongAdder();
     LongAdder sameClusterCount = new LongAdder();
     OwnerOnlyFiles.writeBytes(sameClusterFile, new byte[0]);
-    try (OutputStream sameClusterOutput = new BufferedOutputStream(Files.newOutputStream(sameClusterFile))) {
+    try (OutputStream sameClusterOutput =
+        new BufferedOutputStream(Files.newOutputStream(sameClusterFile))) {
       spool.visitUnconfirmedFrames(
           createFrameWriter(spool.getSchema(), output, unsentCount),
           createFrameWriter(spool.getSchema(), sameClusterOutput, sameClusterCount));
@@ -152,7 +155,8 @@ final class SpoolCommand {
         sameClusterFile, sameClusterCount.sum());
   }
 
-  private static Consumer<Frame> createFrameWriter(Schema schema, OutputStream output, LongAdder recordCount) {
+  private static Consumer<Frame> createFrameWriter(
+      Schema schema, OutputStream output, LongAdder recordCount) {
     return frame -> {
       writeFrame(new RefusedFrame(frame, ""), schema, output);
       recordCount.add(frame.recordCount());

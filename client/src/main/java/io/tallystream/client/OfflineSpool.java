@@ -114,7 +114,8 @@ public final class OfflineSpool implements Closeable {
    * Passes each frame that the next start would send, or keep until its publication is confirmed.
    * {@code sameClusterVisitor} gets those that the spool's cluster has, or may have, acknowledged.
    */
-  public void visitUnconfirmedFrames(Consumer<Frame> unsentVisitor, Consumer<Frame> sameClusterVisitor) throws IOException {
+  public void visitUnconfirmedFrames(
+      Consumer<Frame> unsentVisitor, Consumer<Frame> sameClusterVisitor) throws IOException {
     store.visitUnconfirmedFrames(unsentVisitor, sameClusterVisitor);
   }
 

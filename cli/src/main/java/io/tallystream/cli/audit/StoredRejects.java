@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Reads the open rejects, and the corrected and dismissed ones that the ledger still stores. */
@@ -36,8 +37,19 @@ public record StoredRejects(ClusterConfig config, Duration timeout) {
 
   /** Returns the number of each site's rejects since the first batch, including deleted ones. */
   public Map<Long, Long> readRejectCountsBySite() throws InterruptedException {
-    LedgerConnection.Table sites =
-        new LedgerConnection(config, timeout).readTable("/v1/audit/sites");
+    return collectRejectCounts(new LedgerConnection(config, timeout).readTable("/v1/audit/sites"));
+  }
+
+  /** As {@link #readRejectCountsBySite}, up to {@code batch}, if the ledger retains that batch. */
+  public Optional<Map<Long, Long>> findRejectCountsBySite(long batch) throws InterruptedException {
+    LedgerConnection ledger = new LedgerConnection(config, timeout);
+    return batch
+            < Math.max(1, ledger.readTable("/v1/audit/totals").getLong("first_retained_batch", 0))
+        ? Optional.empty()
+        : Optional.of(collectRejectCounts(ledger.readTable("/v1/audit/sites?batch=" + batch)));
+  }
+
+  private static Map<Long, Long> collectRejectCounts(LedgerConnection.Table sites) {
     Map<Long, Long> countsBySite = new HashMap<>();
     for (int row = 0; row < sites.rows().getRowCount(); row++) {
       countsBySite.put(sites.getLong("site_id", row), sites.getLong("rejected", row));

@@ -64,6 +64,11 @@ public final class BilledIds {
     return coverage.acceptedIds();
   }
 
+  /** Returns a lower bound on the batches of {@link #getAcceptedIds}. */
+  public long getFirstBatch() {
+    return coverage.firstBatch();
+  }
+
   public List<IntervalSet.Interval> getMissingBatches() {
     return coverage.missingBatches();
   }

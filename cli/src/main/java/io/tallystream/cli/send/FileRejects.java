@@ -13,8 +13,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -45,7 +47,9 @@ final class FileRejects {
   /** The ids of the conflicts among those rows, which belong to other records. */
   private final RecordIdSet conflictIds = new RecordIdSet();
 
-  private final Map<Long, Long> storedCountsBySite = new HashMap<>();
+  /** By site, the number of stored rejects of each batch. */
+  private final Map<Long, NavigableMap<Long, Long>> storedCountsBySite = new HashMap<>();
+
   private final Set<Long> sitesWithDeletedRejects = new HashSet<>();
 
   FileRejects(RecordIdSet statedIds) {
@@ -61,7 +65,9 @@ final class FileRejects {
     boolean[] matches = file.compareRejects(page);
     for (int row = 0; row < page.getRowCount(); row++) {
       StreamKey stream = getRejectedStream(page, row);
-      storedCountsBySite.merge(stream.siteId(), 1L, Long::sum);
+      storedCountsBySite
+          .computeIfAbsent(stream.siteId(), siteId -> new TreeMap<>())
+          .merge(page.getLong(AddedField.BATCH.getIndex(page), row), 1L, Long::sum);
       long sequence = page.getLong(AddedField.SEQUENCE.getIndex(page), row);
       if (CorrectionIds.isReusedId(getReason(page, row))) {
         continue;
@@ -101,10 +107,39 @@ final class FileRejects {
   void findSitesWithDeletedRejects(Map<Long, Long> rejectCountsBySite) {
     rejectCountsBySite.forEach(
         (siteId, rejectCount) -> {
-          if (rejectCount > storedCountsBySite.getOrDefault(siteId, 0L)) {
+          if (rejectCount > countStoredRejects(siteId, 0)) {
             sitesWithDeletedRejects.add(siteId);
           }
         });
+  }
+
+  /**
+   * Removes those of the found sites whose deleted rejects all precede the file.
+   *
+   * @param earlierCountsBySite the {@code rejectCountsBySite} of the batches before {@code
+   *     firstBatch}
+   */
+  void removeSitesWithOnlyEarlierDeletions(
+      Map<Long, Long> rejectCountsBySite, Map<Long, Long> earlierCountsBySite, long firstBatch) {
+    sitesWithDeletedRejects.removeIf(
+        siteId ->
+            rejectCountsBySite.getOrDefault(siteId, 0L)
+                    - earlierCountsBySite.getOrDefault(siteId, 0L)
+                == countStoredRejects(siteId, firstBatch));
+  }
+
+  private long countStoredRejects(long siteId, long firstBatch) {
+    return storedCountsBySite
+        .getOrDefault(siteId, new TreeMap<>())
+        .tailMap(firstBatch)
+        .values()
+        .stream()
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+
+  boolean hasSitesWithDeletedRejects() {
+    return !sitesWithDeletedRejects.isEmpty();
   }
 
   /**
@@ -202,7 +237,7 @@ final class FileRejects {
             .toList();
     if (possibleRejectRuns.size() > MAX_CLOSED_RUN_COUNT) {
       throw new MalformedDataException(
-          "the file has unbilled rows that may be deleted rejects in %d runs of consecutive ids, and one reversal prevents the corrections of at most %d; split the file, for example by site_id, and reverse each part, or give --ignore-deleted-rejects, after which an earlier export of those rejects can still be billed"
+          "the file has unbilled rows that may be deleted rejects in %d runs of consecutive ids, and one reversal prevents the corrections of at most %d; give --ignore-deleted-rejects, after which an earlier export of those rejects can still be billed, or split the file and reverse each part, which takes about 480 bytes per run of the source registry for good, and may first need a larger coordinator heap"
               .formatted(possibleRejectRuns.size(), MAX_CLOSED_RUN_COUNT));
     }
     possibleRejectRuns.forEach(runs::addIds);

@@ -13,6 +13,7 @@ import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.sources.SourceStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -33,9 +34,11 @@ public record FileReversal(
     StoredRejects storedRejects = new StoredRejects(config, timeout);
     storedRejects.visitPages(
         file.getIds(), batch, page -> rejects.addPage(page, file, acceptedIds));
-    if (!ignoresDeletedRejects && !rejects.getStatedIds().isEmpty() && registry.hasLevel5()) {
-      rejects.findSitesWithDeletedRejects(storedRejects.readRejectCountsBySite());
-    }
+    Map<Long, Long> rejectCountsBySite =
+        !ignoresDeletedRejects && !rejects.getStatedIds().isEmpty() && registry.hasLevel5()
+            ? storedRejects.readRejectCountsBySite()
+            : Map.of();
+    rejects.findSitesWithDeletedRejects(rejectCountsBySite);
     if (countCorrections(rejects.listForeignIds(), acceptedIds) > 0) {
       throw new MalformedDataException(
           "a record with one of the file's ids was rejected with other values than the file has, and then corrected; see 'tally ledger rejects --include-closed' (nothing was reversed)");
@@ -53,6 +56,15 @@ public record FileReversal(
           }
         };
     BilledIds before = reverser.findRecords(ids, batch);
+    if (rejects.hasSitesWithDeletedRejects()) {
+      long firstBatch = before.getFirstBatch();
+      storedRejects
+          .findRejectCountsBySite(firstBatch - 1)
+          .ifPresent(
+              earlierCounts ->
+                  rejects.removeSitesWithOnlyEarlierDeletions(
+                      rejectCountsBySite, earlierCounts, firstBatch));
+    }
     ArchivedJob.describeMissingBatches(before.getMissingBatches()).ifPresent(notes);
     long unverifiedCount =
         countCorrections(

@@ -20,7 +20,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** Finds billed records in the Parquet files, and by a replay of the batches after them. */
 public final class RecordFinder {
@@ -36,8 +38,10 @@ public final class RecordFinder {
    *
    * @param acceptedIds the requested ids that its batches have accepted or reversed, including the
    *     rejected and filtered ones. A Parquet file may add those of later batches than requested.
+   * @param firstBatch no earlier batch has one of {@code acceptedIds}
    */
-  public record Coverage(RecordIdSet acceptedIds, List<IntervalSet.Interval> missingBatches) {}
+  public record Coverage(
+      RecordIdSet acceptedIds, long firstBatch, List<IntervalSet.Interval> missingBatches) {}
 
   private interface RowPredicate {
     boolean matchesRow(Columns rows, int row);
@@ -87,7 +91,12 @@ public final class RecordFinder {
     List<RecordFiles.Entry> replayedEntries = listFilesWithoutIds(entries);
     List<IntervalSet.Interval> missingBatches =
         new ArrayList<>(
-            replayFiles(replayedEntries, partition, lastBatch, replayConsumer, acceptedRuns -> {}));
+            replayFiles(
+                replayedEntries,
+                partition,
+                lastBatch,
+                replayConsumer,
+                (acceptedRuns, batch) -> {}));
     ParallelReads.readAll(
             entries.subList(replayedEntries.size(), entries.size()),
             entry -> {
@@ -101,7 +110,7 @@ public final class RecordFinder {
             })
         .forEach(matches -> appendMatches(matches, matchesAll, records));
     missingBatches.addAll(
-        replayBatches(entries, partition, lastBatch, replayConsumer, acceptedRuns -> {}));
+        replayBatches(entries, partition, lastBatch, replayConsumer, (acceptedRuns, batch) -> {}));
     return new Result(records, missingBatches);
   }
 
@@ -147,8 +156,13 @@ public final class RecordFinder {
         };
     RecordIdSet acceptedIds = new RecordIdSet();
     List<RecordFiles.Entry> entries = new RecordFiles(store).listFiles();
-    Consumer<ByteString> runsConsumer =
-        acceptedRuns -> addCommonIds(acceptedRuns, ids, acceptedIds);
+    LongAccumulator firstBatch = new LongAccumulator(Math::min, lastBatch);
+    ObjLongConsumer<ByteString> runsConsumer =
+        (acceptedRuns, batch) -> {
+          if (addCommonIds(acceptedRuns, ids, acceptedIds)) {
+            firstBatch.accumulate(batch);
+          }
+        };
     List<RecordFiles.Entry> replayedEntries = listFilesWithoutIds(entries);
     List<IntervalSet.Interval> missingBatches = new ArrayList<>();
     if (replayedEntries.stream()
@@ -160,6 +174,7 @@ public final class RecordFinder {
     for (RecordFiles.Entry entry : entries.subList(replayedEntries.size(), entries.size())) {
       if (addCommonIds(entry.descriptor().getIdRuns(), ids, acceptedIds)) {
         matchingEntries.add(entry);
+        firstBatch.accumulate(entry.descriptor().getFirstBatch());
       }
     }
     ParallelReads.readAll(
@@ -173,7 +188,7 @@ public final class RecordFinder {
     if (!consumerFailures.isEmpty()) {
       throw consumerFailures.get(0);
     }
-    return new Coverage(acceptedIds, missingBatches);
+    return new Coverage(acceptedIds, firstBatch.get(), missingBatches);
   }
 
   private void visitMatches(Columns rows, RecordIdSet ids, Consumer<Columns> consumer) {
@@ -242,7 +257,7 @@ public final class RecordFinder {
       OptionalInt partition,
       long lastBatch,
       Consumer<Columns> recordConsumer,
-      Consumer<ByteString> acceptedRunsConsumer)
+      ObjLongConsumer<ByteString> acceptedRunsConsumer)
       throws IOException {
     return entries.isEmpty()
         ? List.of()
@@ -260,7 +275,7 @@ public final class RecordFinder {
       OptionalInt partition,
       long lastBatch,
       Consumer<Columns> recordConsumer,
-      Consumer<ByteString> acceptedRunsConsumer)
+      ObjLongConsumer<ByteString> acceptedRunsConsumer)
       throws IOException {
     IntervalSet missingBatches = new IntervalSet();
     missingBatches.addInterval(1, lastBatch + 1);
@@ -276,7 +291,8 @@ public final class RecordFinder {
         if (replay.prepareManifest(next.get())) {
           missingBatches.removeInterval(next.get().getBatch(), next.get().getBatch() + 1);
           acceptedRunsConsumer.accept(
-              next.get().getArchivedBatch().getPlan().getManifest().getAcceptedRuns());
+              next.get().getArchivedBatch().getPlan().getManifest().getAcceptedRuns(),
+              next.get().getBatch());
         }
         replay.applyManifest(next.get(), recordConsumer);
       }
