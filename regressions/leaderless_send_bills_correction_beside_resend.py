@@ -7,8 +7,8 @@ import shutil
 import sys
 
 from clients_support import read_current_totals
-from credits_support import finish_tally, start_tally, sum_totals
-from harness import IS_CONTROL, START_MILLIS, format_records, log_step, read_file, report_result, require_condition, run_isolated, wait_until
+from credits_support import sum_totals
+from harness import IS_CONTROL, START_MILLIS, format_records, log_step, read_file, report_result, run_isolated
 from level_4_support import finalize_upgrade, start_at_level_4
 from operator_support import LocalCluster
 

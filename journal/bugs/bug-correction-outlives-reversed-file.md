@@ -59,7 +59,7 @@ Closing whole correction streams would also reject the corrections of other reco
 - **Symptom.** A file with 120,000 filtered runs was refused, because its site had one earlier, deleted reject. Split as advised, part 27 of 30 filled the registry. The file stayed partly reversed, and `send --assign-ids` was refused.
 - **Cause.** The reject counts were compared since the cluster's first batch.
 - **Fix.** They are also compared since the first batch that may have one of the file's ids. The refusal names the cost of a split.
-- **Test.** `regressions/one_deleted_reject_lets_reversals_fill_registry.py`.
+- **Tests.** `regressions/one_deleted_reject_lets_reversals_fill_registry.py`, which failed without the fix. `regressions/earlier_rejects_hide_no_deleted_rejects.py` shows that the deleted rejects of the file still count.
 - **Cost.** Two more reads of the audit trail, if a site has a deleted reject.
 - **Open** (`known-bugs/later_deleted_reject_lets_reversals_fill_registry.py`) if the deleted reject is later than that batch, or the ledger no longer retains the batch. The archive gives only the first batch of a Parquet file.
   Nothing that the reversal reads tells a filtered id from one with a deleted reject. The previous fix stays, because the old bug billed wrongly, whereas this one is a refusal that a larger heap or `--ignore-deleted-rejects` avoids.
