@@ -4,7 +4,7 @@ An independent, model-run test of the archive rejected and corrected 100 records
 
 **Cause.** Nothing related a correction to its original, because outside a restore the original is always a reject.
 
-**Fix.** The planner does not know which ids are rejects, so each order has its own check. Both use `CorrectionStreams`, which follows partial corrections and up to four corrections in turn.
+**Fix.** The planner does not know which ids are rejects, so each order has its own check. Both use `CorrectionStreams`, which follows partial corrections and [up to 16 corrections in turn](bug-long-correction-chain-billed-beside-resend.md).
 
 - After a restore or a fork, plan version 5 rejects an original as `already_corrected` if its correction is accepted.
 - `tally send` asks the leader for the accepted originals of its corrections, and leaves a correction out if the ledger has no reject of its original. It repeats the check after the publication, and names any original that arrived in between.

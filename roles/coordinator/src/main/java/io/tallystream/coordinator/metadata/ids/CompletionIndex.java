@@ -99,7 +99,7 @@ final class CompletionIndex {
   /** Returns ranges like those of {@link #getFirstCompletions}, each within one block. */
   private static List<Range> listFirstCompletions(Range completions) {
     List<Range> ranges = new ArrayList<>();
-    for (int repeatCount = 0; repeatCount < CorrectionStreams.MAX_CORRECTION_DEPTH; repeatCount++) {
+    for (int repeatCount = 0; repeatCount < CorrectionStreams.MAX_COMPLETION_DEPTH; repeatCount++) {
       StreamKey stream = new StreamKey(completions.stream().siteId(), repeatCount);
       long repeatOffset = computeRepeatOffset(completions.stream().streamId(), repeatCount);
       for (long offset = 0; offset < completions.count(); ) {

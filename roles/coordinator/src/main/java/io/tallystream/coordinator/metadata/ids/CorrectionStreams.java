@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 /** A set of correction streams, which is searched by the stream of the corrected records. */
 public final class CorrectionStreams {
   /** A correction may be rejected and corrected in turn. This many such steps are followed. */
-  static final int MAX_CORRECTION_DEPTH = 4;
+  private static final int MAX_CORRECTION_DEPTH = 16;
+
+  /** The same for a chain with a completion, whose search takes the square of this many steps. */
+  static final int MAX_COMPLETION_DEPTH = 4;
 
   /** {@code count} consecutive originals, and their consecutive corrections. */
   public record CorrectedRun(
@@ -239,9 +242,9 @@ public final class CorrectionStreams {
   private static List<Mapping> listCompletionMappings(long streamId) {
     List<Mapping> mappings = new ArrayList<>();
     CorrectionId id = new CorrectionId(streamId, 0);
-    for (int depth = 0; depth < MAX_CORRECTION_DEPTH; depth++) {
+    for (int depth = 0; depth < MAX_COMPLETION_DEPTH; depth++) {
       long addend = CompletionIds.deriveSequence(id.streamId(), 0);
-      for (int repeatCount = 0; depth + repeatCount < MAX_CORRECTION_DEPTH; repeatCount++) {
+      for (int repeatCount = 0; depth + repeatCount < MAX_COMPLETION_DEPTH; repeatCount++) {
         mappings.add(new Mapping(repeatCount, id.sequence(), addend));
       }
       id = CorrectionIds.deriveId(id.streamId(), id.sequence(), /* planVersion= */ 2);

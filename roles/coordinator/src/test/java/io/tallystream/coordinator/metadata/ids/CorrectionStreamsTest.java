@@ -58,6 +58,26 @@ class CorrectionStreamsTest {
   }
 
   @Test
+  void matchesEachOfSixteenCorrectionsAndItsOriginalInBothDirections() {
+    CorrectionIds.CorrectionId id = new CorrectionIds.CorrectionId(31, 7);
+    for (int depth = 1; depth <= 16; depth++) {
+      id = CorrectionIds.deriveId(id.streamId(), id.sequence(), 5);
+      AcceptedIdState state = new AcceptedIdState();
+      insertRun(state, 31, 5, 10);
+      StreamKey stream = new StreamKey(1, id.streamId());
+      assertThat(state.findOriginals(List.of(new RecordIdSet.Range(stream, id.sequence(), 1))))
+          .extracting(CorrectedRun::toOriginalRange)
+          .containsExactly(new RecordIdSet.Range(new StreamKey(1, 31), 7, 1));
+
+      insertRun(state, id.streamId(), id.sequence(), 1);
+      SequenceIndex index = state.getSequenceIndex();
+      index.getCorrectionStreams().addStream(1, id.streamId());
+      assertThat(index.getCorrectionStreams().listCorrectedOffsets(index, 1, 31, 5, 10))
+          .containsExactly(new IntervalSet.Interval(2, 3));
+    }
+  }
+
+  @Test
   void matchesACompletionAndItsOriginalInBothDirections() {
     AcceptedIdState state = new AcceptedIdState();
     StreamKey completions = new StreamKey(1, CompletionIds.MIN_STREAM_ID + 1);
