@@ -168,7 +168,7 @@ final class MetadataReplay {
   private void applyClaim(ArchiveManifest claim) {
     hasOmittedAllocation = false;
     deferredUpgrades.clear();
-    int branchId = (int) claim.getClaim().getClaimantId() | 1;
+    int branchId = ManifestChain.getBranchId(claim);
     TimelineView timeline = new TimelineView(metadata);
     appendEntry(
         branchId,

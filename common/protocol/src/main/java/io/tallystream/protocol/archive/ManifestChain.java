@@ -20,6 +20,11 @@ public final class ManifestChain {
         .build();
   }
 
+  /** Returns the id of the metadata log's branch that a restore starts with {@code claim}. */
+  public static int getBranchId(ArchiveManifest claim) {
+    return (int) claim.getClaim().getClaimantId() | 1;
+  }
+
   /** Starts the manifest after {@code end}, with the timeline and the batch of {@code end}. */
   public static ArchiveManifest.Builder startManifest(
       ArchivePosition end, String clusterId, long timeMillis) {

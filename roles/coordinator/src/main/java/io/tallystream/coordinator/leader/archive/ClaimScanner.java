@@ -48,7 +48,9 @@ final class ClaimScanner {
       nextIndex++;
     }
     manifest
-        .filter(found -> found.getTimeline() > timeline)
+        .filter(
+            found ->
+                found.getTimeline() > timeline || ManifestWriter.isForeignClaim(context, found))
         .ifPresent(found -> fenceReason = ManifestWriter.describeClaim(url, found));
   }
 }

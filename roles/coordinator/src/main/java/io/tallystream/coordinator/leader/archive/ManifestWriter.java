@@ -27,7 +27,13 @@ final class ManifestWriter {
   /** An idle cluster looks for a claim this often, so that it stops accepting input. */
   private static final long PROBE_INTERVAL_MILLIS = Timeouts.SETTLE_MILLIS;
 
-  private record ChainEnd(Optional<ArchiveManifest> nextManifest, boolean expired) {}
+  private sealed interface Outcome {}
+
+  private record ChainEnd(Optional<ArchiveManifest> nextManifest, boolean expired)
+      implements Outcome {}
+
+  /** The store lacks the position, and has {@code lastManifest} at or before its index. */
+  private record LostPosition(ArchiveManifest lastManifest, String error) implements Outcome {}
 
   private final ArchiveContext context;
   private final String url;
@@ -96,41 +102,73 @@ final class ManifestWriter {
           }
           // Retention frees old indexes, which a cluster on old disks could otherwise take again.
           boolean expired = reader.findFirstIndex() > end.getIndex();
-          return new ChainEnd(expired ? next : findLaterTimeline(reader, end), expired);
+          return expired ? new ChainEnd(next, true) : checkPosition(reader, end);
         });
   }
 
-  /**
-   * Returns empty if the chain includes {@code end}. A store that has lost {@code end} can have a
-   * restore's claim at or before its index; without one, this throws.
-   */
-  private static Optional<ArchiveManifest> findLaterTimeline(
-      ArchiveReader reader, ArchivePosition end) throws IOException {
+  /** A store that has lost {@code end} can have a restore's claim at or before its index. */
+  private static Outcome checkPosition(ArchiveReader reader, ArchivePosition end)
+      throws IOException {
     try {
       reader.checkPosition(end);
-      return Optional.empty();
+      return new ChainEnd(Optional.empty(), false);
     } catch (InvalidArchiveException invalid) {
-      return Optional.of(
-          reader
-              .findLastManifest(end.getIndex())
-              .filter(last -> last.getTimeline() > end.getTimeline())
-              .orElseThrow(() -> invalid));
+      return new LostPosition(
+          reader.findLastManifest(end.getIndex()).orElseThrow(() -> invalid),
+          String.valueOf(invalid.getMessage()));
     }
   }
 
-  private void submitTask(AsyncObjectStores.Task<ChainEnd> task) {
+  private void submitTask(AsyncObjectStores.Task<Outcome> task) {
     busy = true;
     context.submitTask(
         url,
         task,
-        end -> {
-          finishTask("", PROBE_INTERVAL_MILLIS);
-          end.nextManifest().ifPresent(this::adoptManifest);
-          if (end.expired()) {
-            fence("was written by a later state of this cluster, and has expired");
+        outcome -> {
+          if (outcome instanceof ChainEnd end) {
+            handleChainEnd(end);
+          } else if (outcome instanceof LostPosition lost) {
+            handleLostPosition(lost);
           }
         },
         message -> finishTask(message, Timeouts.RETRY_MILLIS));
+  }
+
+  private void handleChainEnd(ChainEnd end) {
+    finishTask("", PROBE_INTERVAL_MILLIS);
+    end.nextManifest().ifPresent(this::adoptManifest);
+    if (end.expired()) {
+      fence("was written by a later state of this cluster, and has expired");
+    }
+  }
+
+  private void handleLostPosition(LostPosition lost) {
+    ArchiveManifest last = lost.lastManifest();
+    boolean isForeign =
+        last.getTimeline() > position.getTimeline()
+            || isForeignClaim(context, last)
+            || (last.hasArchivedBatch() && isFromRestore(context, last) && !hasLoggedIntent(last));
+    finishTask(isForeign ? "" : lost.error(), Timeouts.RETRY_MILLIS);
+    if (isForeign) {
+      fenceReason = describeClaim(url, last);
+    }
+  }
+
+  /**
+   * Returns whether {@code manifest} is a claim that this cluster's log does not continue. A
+   * restore from a store that has lost claims reuses their timeline numbers.
+   */
+  static boolean isForeignClaim(ArchiveContext context, ArchiveManifest manifest) {
+    return manifest.hasClaim()
+        && isFromRestore(context, manifest)
+        && !new TimelineView(context.metadata())
+            .containsEntry(
+                TimelineMark.newBuilder().setBranchId(ManifestChain.getBranchId(manifest)).build());
+  }
+
+  private static boolean isFromRestore(ArchiveContext context, ArchiveManifest manifest) {
+    return manifest.getTimeline() > 0
+        && manifest.getClusterId().equals(context.state().cluster.clusterId());
   }
 
   private void finishTask(String message, long probeDelayMillis) {
