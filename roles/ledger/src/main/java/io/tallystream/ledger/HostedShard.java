@@ -132,6 +132,11 @@ final class HostedShard {
             () -> WriteQueue.refuseRequest(node.messenger(), sender, envelope));
   }
 
+  /** Returns whether a fence with a greater epoch than {@code epoch} has arrived. */
+  boolean isStaleEpoch(long epoch) {
+    return epoch < highestEpoch;
+  }
+
   private void applyRole(String sender, Fence fence) {
     highestEpoch = Math.max(highestEpoch, fence.getEpoch());
     Fence.Role role = fence.getRole();

@@ -14,8 +14,10 @@ import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.Role;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.Envelope;
+import io.tallystream.protocol.proto.Fence;
 import io.tallystream.protocol.proto.ImageChunk;
 import io.tallystream.protocol.proto.LedgerMessage;
+import io.tallystream.protocol.proto.Publish;
 import io.tallystream.protocol.proto.SchemaVersion;
 import io.tallystream.protocol.proto.ShardQuery;
 import io.tallystream.protocol.proto.ShardResult;
@@ -211,9 +213,13 @@ public final class LedgerNode {
       adoptSchemas(envelope.getFence().getSchemas());
       fenceReceived = true;
       router.handleFence(envelope.getFence());
-      firstUnarchivedBatch = envelope.getFence().getFirstUnarchivedBatch();
+      Fence fence = envelope.getFence();
+      adoptUnarchivedBatch(
+          fence.getPrimary().getShardIndex(), fence.getEpoch(), fence.getFirstUnarchivedBatch());
     } else if (envelope.getPublish().getFirstUnarchivedBatch() > 0) {
-      firstUnarchivedBatch = envelope.getPublish().getFirstUnarchivedBatch();
+      Publish publish = envelope.getPublish();
+      adoptUnarchivedBatch(
+          publish.getShardIndex(), publish.getEpoch(), publish.getFirstUnarchivedBatch());
     }
     if (getRequiredSchemaNumber(envelope) > schemaTracker.getVersion().getNumber()) {
       WriteQueue.refuseRequest(messenger, sender, envelope);
@@ -232,6 +238,13 @@ public final class LedgerNode {
                       envelope.getCommitRequest().getCommits(0).getOutput().getPartition());
         };
     findShard(shardIndex).ifPresent(shard -> shard.handleWrite(sender, envelope));
+  }
+
+  /** Ignores a deposed leader, which does not know of a later archive pause. */
+  private void adoptUnarchivedBatch(int shardIndex, long epoch, long batch) {
+    if (findShard(shardIndex).filter(shard -> shard.isStaleEpoch(epoch)).isEmpty()) {
+      firstUnarchivedBatch = batch;
+    }
   }
 
   private static long getRequiredSchemaNumber(Envelope write) {
