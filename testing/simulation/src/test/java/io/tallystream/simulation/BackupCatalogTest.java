@@ -116,6 +116,23 @@ class BackupCatalogTest {
   }
 
   @Test
+  void reportsALostFileBeforeTheInventoryOfADeletedBackup() throws IOException {
+    finishBackup(new BackupId(3, 1));
+    store.deleteObject(catalog.findLatestKey().orElseThrow());
+    finishBackup(new BackupId(2, 1));
+    ObjectKey lostKey = deleteFile(catalog.findLatestKey().orElseThrow());
+
+    assertThatIOException()
+        .isThrownBy(catalog::verifyLatestBackup)
+        .withMessageContaining(lostKey.path());
+
+    finishBackup(new BackupId(4, 1));
+    assertThatIOException()
+        .isThrownBy(catalog::verifyPreviousBackup)
+        .withMessageContaining(lostKey.path());
+  }
+
+  @Test
   void keepsTwoCompleteBackupsBeforeOnesThatLostAFile() throws IOException {
     List<ObjectKey> keys = catalog.listDescriptorKeys();
     ObjectKey lostKey = deleteFile(keys.get(3));

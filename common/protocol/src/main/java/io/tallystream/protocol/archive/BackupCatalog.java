@@ -140,7 +140,7 @@ public record BackupCatalog(ObjectStore store) {
         retainedKeys.remove(key);
       }
     }
-    new BackupInventories(store).replaceInventory(finishedKey, retainedKeys);
+    new BackupInventories(store).replaceInventory(finishedKey, storedKeys, retainedKeys);
     for (ObjectKey key : fileKeys) {
       if (key.path().compareTo(finishedId.getFilePrefix().path()) < 0
           && !namedPaths.contains(key.path())) {

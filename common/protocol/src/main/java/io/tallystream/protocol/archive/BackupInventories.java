@@ -18,10 +18,14 @@ record BackupInventories(ObjectStore store) {
   /**
    * Stores {@code retainedKeys} as the inventory of the descriptors before {@code finishedKey}, and
    * deletes the earlier inventories.
+   *
+   * @param storedKeys the keys of all descriptors before the deletion
    */
-  void replaceInventory(ObjectKey finishedKey, List<ObjectKey> retainedKeys) throws IOException {
+  void replaceInventory(
+      ObjectKey finishedKey, List<ObjectKey> storedKeys, List<ObjectKey> retainedKeys)
+      throws IOException {
     // A concurrent earlier deletion may still delete the files of a descriptor that it omitted.
-    Set<ObjectKey> unlistedKeys = selectUnlistedKeys(retainedKeys);
+    Set<ObjectKey> unlistedKeys = selectUnlistedKeys(storedKeys);
     ObjectKey inventoryKey = getInventoryKey(finishedKey);
     ArchiveObjects.createMessage(
         store,
@@ -40,10 +44,18 @@ record BackupInventories(ObjectStore store) {
     }
   }
 
-  /** Returns those of {@code descriptorKeys} that the inventory of a later backup omits. */
+  /**
+   * Returns those of {@code descriptorKeys} that the inventory of a later one omits. An inventory
+   * without its descriptor does not count, since the backups after a restore can precede it.
+   */
   Set<ObjectKey> selectUnlistedKeys(List<ObjectKey> descriptorKeys) throws IOException {
     Set<ObjectKey> unlistedKeys = new HashSet<>();
     for (ObjectKey inventoryKey : store.listObjects(ArchiveLayout.BACKUP_INVENTORIES)) {
+      if (descriptorKeys.stream()
+          .map(BackupInventories::getInventoryKey)
+          .noneMatch(inventoryKey::equals)) {
+        continue;
+      }
       findInventory(inventoryKey)
           .ifPresent(
               inventory ->
