@@ -3,6 +3,7 @@ package io.tallystream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallystream.coordinator.config.CoordinatorSettings;
+import io.tallystream.coordinator.leader.archive.BackupController;
 import io.tallystream.protocol.archive.ArchiveLayout;
 import io.tallystream.protocol.archive.BackupCatalog;
 import io.tallystream.protocol.proto.ArchiveManifest;
@@ -55,15 +56,64 @@ class ArchiveObjectLossTest extends ScenarioTestBase {
     checkRestoreAtNextConfirmation();
   }
 
+  @SeededTest
+  void confirmsNothingBeforeANewLeadersFirstCheck(long seed) throws IOException {
+    startWithBackup(seed);
+    deleteObject(findBlockFileKey());
+    long confirmationCount = getCount(CONFIRMATIONS);
+
+    faults.killNodes(List.of(getLeader()));
+    simulator.runFor(15_000);
+
+    assertThat(getCount(CONFIRMATIONS)).isEqualTo(confirmationCount);
+  }
+
+  @SeededTest
+  void reportsNoValidBackupWithoutTheFirstManifest(long seed) throws IOException {
+    startWithBackup(seed);
+    deleteObject(ArchiveLayout.getManifestKey(0));
+    backupDelay.endFault();
+
+    run.waitUntil(
+        "a refusal",
+        () -> requestBackup().restoreProblem().contains(ArchiveLayout.getManifestKey(0).path()));
+
+    assertThat(requestBackup().backup()).isEmpty();
+  }
+
+  @SeededTest
+  void takesNoExtraBackupsWithoutTheFirstManifest(long seed) throws IOException {
+    startWithBackups(seed, 3_600_000, 1);
+    deleteObject(ArchiveLayout.getManifestKey(0));
+    long releasedBatch = run.getHistory().getReleasedBatch();
+    long backupCount = getCount("backups_total");
+
+    backupDelay.endFault();
+    simulator.runFor(20_000);
+
+    assertThat(run.getHistory().getReleasedBatch()).isGreaterThan(releasedBatch);
+    assertThat(getCount("backups_total")).isEqualTo(backupCount);
+  }
+
+  private BackupController.Result requestBackup() {
+    return getLeader()
+        .callCoordinator(role -> role.findBackups().map(backups -> backups.requestBackup(1)))
+        .orElseThrow();
+  }
+
   private void startWithBackup(long seed) {
+    startWithBackups(seed, 2_000, 2);
+  }
+
+  private void startWithBackups(long seed, long intervalMillis, int backupCount) {
     traffic = new TrafficProfile(2, 10, 8, 400, 0, 0, 0, 0, false);
-    shape.putSetting(CoordinatorSettings.BACKUP_INTERVAL, 2_000);
+    shape.putSetting(CoordinatorSettings.BACKUP_INTERVAL, intervalMillis);
     createCluster(seed);
     cluster.getArchive().configureArchive();
     run.getWorkload().enableAllSpools();
     run.waitUntil(
-        "two backups and a release",
-        () -> getCount("backups_total") > 1 && run.getHistory().getReleasedBatch() > 0);
+        "the backups and a release",
+        () -> getCount("backups_total") >= backupCount && run.getHistory().getReleasedBatch() > 0);
     backupDelay =
         faults.withholdMessages(message -> message.envelope().getArchiveFetch().hasCheckpoint());
     simulator.runFor(10_000);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * {@code PUT /v1/backups/ID} on the leader. It answers 202 with a {@code waiting_for} until a
  * backup that started after the first request with that id is valid, and then 200 with its {@code
- * batch}.
+ * batch}, or 409 if the store lacks an object that a restore needs.
  */
 public final class BackupRoute {
   private BackupRoute() {}
@@ -60,6 +60,12 @@ public final class BackupRoute {
     }
     BackupController.Result result =
         coordinator.findBackups().orElseThrow().requestBackup(Long.parseLong(id));
+    if (!result.restoreProblem().isEmpty()) {
+      return HttpResponse.createError(
+          409,
+          "the backup is written, but a restore would fail: %s; see the alarm archive_incomplete"
+              .formatted(result.restoreProblem()));
+    }
     if (result.backup().isPresent() && revocationsArchived.getAsBoolean()) {
       return HttpResponse.createJson(
           200, Json.formatJson(Map.of("batch", result.backup().get().getPlannedBatch())));

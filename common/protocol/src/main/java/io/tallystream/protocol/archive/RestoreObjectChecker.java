@@ -17,6 +17,15 @@ import java.util.Set;
  * reads a manifest again only if the listed block files have changed. One call at a time.
  */
 public final class RestoreObjectChecker {
+  /**
+   * Why a restore would fail.
+   *
+   * @param affectsEveryBackup whether the object is the first claim or one of its job files
+   */
+  public record Problem(String description, boolean affectsEveryBackup) {
+    public static final Problem NONE = new Problem("", false);
+  }
+
   /** The block files that the store listed, up to the end of the last successful check. */
   private record CheckedRange(ObjectKey backupKey, ArchivePosition end, long blockDigest) {}
 
@@ -25,13 +34,20 @@ public final class RestoreObjectChecker {
   private Optional<CheckedRange> checkedRange = Optional.empty();
 
   /**
-   * Returns why a restore would not reach {@code end}, or an empty string. Blocks.
+   * Returns why a restore would not reach {@code end}, or {@link Problem#NONE}. Blocks.
    *
    * @param minPlannedBatch the least planned batch of a backup that follows the archive's last gap
    * @throws IOException if the result is unknown, also if the chain does not include {@code end}
    */
-  public String findProblem(ObjectStore store, ArchivePosition end, long minPlannedBatch)
+  public Problem findProblem(ObjectStore store, ArchivePosition end, long minPlannedBatch)
       throws IOException {
+    ArchiveReader reader = new ArchiveReader(store);
+    try {
+      new FileListing(store).checkFiles(reader.readManifest(0).getClaim().getJobFilesList());
+    } catch (InvalidArchiveException invalid) {
+      reader.checkPosition(end);
+      return new Problem(String.valueOf(invalid.getMessage()), /* affectsEveryBackup= */ true);
+    }
     BackupCatalog catalog = new BackupCatalog(store);
     while (true) {
       Optional<ObjectKey> backupKey = catalog.findLatestKey();
@@ -41,12 +57,12 @@ public final class RestoreObjectChecker {
             backupKey.orElseThrow(() -> createBackupFailure(store, minPlannedBatch)),
             end,
             minPlannedBatch);
-        return "";
+        return Problem.NONE;
       } catch (InvalidArchiveException invalid) {
-        new ArchiveReader(store).checkPosition(end);
+        reader.checkPosition(end);
         // Otherwise a later backup may have made the object obsolete meanwhile.
         if (catalog.findLatestKey().equals(backupKey)) {
-          return String.valueOf(invalid.getMessage());
+          return new Problem(String.valueOf(invalid.getMessage()), /* affectsEveryBackup= */ false);
         }
       }
     }
@@ -61,7 +77,6 @@ public final class RestoreObjectChecker {
     }
     ArchiveReader reader = new ArchiveReader(store);
     new FileListing(store).checkFiles(BackupCatalog.listFiles(backup));
-    new FileListing(store).checkFiles(reader.readManifest(0).getClaim().getJobFilesList());
     ArchivePosition first = backup.getFirstManifest();
     reader.checkManifestsExist(first.getIndex(), end);
 

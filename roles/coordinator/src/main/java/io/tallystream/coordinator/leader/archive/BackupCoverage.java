@@ -2,6 +2,7 @@ package io.tallystream.coordinator.leader.archive;
 
 import io.tallystream.protocol.archive.BackupCatalog;
 import io.tallystream.protocol.archive.RestoreObjectChecker;
+import io.tallystream.protocol.archive.RestoreObjectChecker.Problem;
 import io.tallystream.protocol.config.Timeouts;
 import io.tallystream.protocol.proto.ArchivePosition;
 import io.tallystream.protocol.proto.BackupDescriptor;
@@ -22,14 +23,15 @@ final class BackupCoverage {
   private long plannedBatch = NO_BACKUP;
   private long nextReadMillis = Long.MIN_VALUE;
   private final RestoreObjectChecker checker = new RestoreObjectChecker();
-  private String problem = "";
+  private Problem problem = Problem.NONE;
   private long nextCheckMillis = Long.MIN_VALUE;
   private boolean checking;
 
-  /** The backups that were recorded so far, and before the check that found {@link #problem}. */
-  private int backupCount;
+  /** The greatest number of a recorded backup. That of an earlier leader has number 0. */
+  private int backupNumber;
 
-  private int checkedBackupCount;
+  /** {@link #backupNumber} at the start of the check that found {@link #problem}; -1 before one. */
+  private int checkedNumber = -1;
 
   BackupCoverage(ArchiveContext context) {
     this.context = context;
@@ -42,17 +44,27 @@ final class BackupCoverage {
   }
 
   boolean hasContinuousBackup() {
-    return hasBackupAfterGap() && problem.isEmpty();
+    return hasBackupAfterGap() && hasCheckedBackup(0) && getProblem().isEmpty();
   }
 
   /** Returns why a restore would have failed at the latest check, or an empty string. */
   String getProblem() {
-    return problem;
+    return problem.description();
+  }
+
+  /** Like {@link #getProblem}, but empty if no later backup could end the problem. */
+  String getBackupProblem() {
+    return problem.affectsEveryBackup() ? "" : getProblem();
+  }
+
+  /** Returns whether {@link #getProblem} was determined after the backup {@code number}. */
+  boolean hasCheckedBackup(int number) {
+    return checkedNumber >= number;
   }
 
   /** Returns whether {@link #getProblem} was determined after the latest backup. */
   boolean isLatestBackupChecked() {
-    return checkedBackupCount == backupCount;
+    return hasCheckedBackup(backupNumber);
   }
 
   /** Looks for an object that the store has lost. A failed request changes nothing. */
@@ -64,16 +76,21 @@ final class BackupCoverage {
     nextCheckMillis = context.getMonotonicMillis() + CHECK_INTERVAL_MILLIS;
     ArchivePosition end = context.getArchive().getPosition();
     long minPlannedBatch = context.getArchive().getContinuousBatch() - 1;
-    int startBackupCount = backupCount;
+    int startNumber = backupNumber;
     context.submitTask(
         url,
         store -> checker.findProblem(store, end, minPlannedBatch),
         result -> {
           checking = false;
           problem = result;
-          checkedBackupCount = startBackupCount;
+          checkedNumber = startNumber;
         },
-        error -> checking = false);
+        error -> {
+          checking = false;
+          if (!isLatestBackupChecked()) {
+            nextCheckMillis = context.getMonotonicMillis() + Timeouts.RETRY_MILLIS;
+          }
+        });
   }
 
   /** A backup is valid only once its planned batch is archived, so no gap precedes that batch. */
@@ -83,13 +100,11 @@ final class BackupCoverage {
         && plannedBatch >= context.getArchive().getContinuousBatch() - 1;
   }
 
-  void recordBackup(BackupDescriptor backup) {
+  void recordBackup(BackupDescriptor backup, int number) {
     if (backup.getClusterId().equals(context.state().cluster.clusterId())) {
       plannedBatch = Math.max(plannedBatch, backup.getPlannedBatch());
-      backupCount++;
-      if (!problem.isEmpty()) {
-        nextCheckMillis = Long.MIN_VALUE;
-      }
+      backupNumber = Math.max(backupNumber, number);
+      nextCheckMillis = Long.MIN_VALUE;
     }
   }
 
@@ -110,7 +125,7 @@ final class BackupCoverage {
               ? Optional.of(catalog.readDescriptor(key.get()))
               : Optional.<BackupDescriptor>empty();
         },
-        backup -> backup.ifPresent(this::recordBackup),
+        backup -> backup.ifPresent(found -> recordBackup(found, 0)),
         error -> nextReadMillis = context.getMonotonicMillis() + Timeouts.RETRY_MILLIS);
   }
 }
