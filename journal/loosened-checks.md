@@ -99,7 +99,8 @@ A model that wrote none of them read every change of an existing test.
 | `bad_sector_blocks_full_replication.py` | Yes. It shows the case that stays open, and its former code is in `regressions/`. | None |
 | `Resizer` | Yes, apart from [one intended refusal](bugs/bug-simulator-expects-addition-without-ledger.md). | None |
 | `AlarmsAreJustified`, `ArchiveIdentityTest` | Yes. `archive_incomplete` is allowed only after a test has deleted an object, so it fails every random seed. | None |
-| `SendersForgetOnlyPublishedRecords` | Yes. It skips one more reserved id, which no site sends. As before, it does not check what a probe waits for. | None |
+| `SendersForgetOnlyPublishedRecords`, `chosen_ids_wait_for_dead_workers.py` | Yes. Both changed with [a fix that was undone](bugs/bug-chosen-ids-wait-for-dead-workers.md), and have their former code again. The invariant has never checked what a probe waits for. | None |
+| `StoredRevocationsTest`, `StoredFormatsIT` | Yes. The samples of earlier releases have the same expected values. | None |
 | `ArchiveIT` | Yes. It pauses the archive while `backups/` is moved away, since the leader would replace the backup. No assertion changed. | None |
 | `InputFileTest` | Yes. The former case required the bug; the new one checks both outcomes. | None |
 | `ArchiveRetentionTest`, `RecordFileDamageTest` | Yes. Retention now skips a damaged descriptor, so they store a valid one. | None |

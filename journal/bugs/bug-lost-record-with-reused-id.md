@@ -32,5 +32,5 @@ An independent, model-run trial of the fix found them.
 The two cases of `SpoolTest` and the trial's scripts failed without these fixes. A marker that is [too new](bug-second-loss-keeps-spool-marker.md) lost records. One that is too old costs one needless resend. That happens if the worker has had no poll since its start, or if the loss comes later but before the spool has chosen ids.
 
 **Open** (`known-bugs/chosen_ids_wait_for_dead_workers.py`). The leader cannot tell a published record from one that reuses its id and is held only by the dead workers, so the wait is needed after any restart or failover.
-A client that has had only one connection could wait for just that worker's blocks. That needs a second kind of probe and the planning progress of each segment, and was not tried.
+A client that has had only one connection could wait for just that worker's blocks. That was [tried and undone](bug-chosen-ids-wait-for-dead-workers.md).
 The fix stays, because the old bug was worse: it lost records without notice, whereas this one delays a confirmation and loses nothing.
