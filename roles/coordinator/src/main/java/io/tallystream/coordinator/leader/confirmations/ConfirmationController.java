@@ -3,6 +3,10 @@ package io.tallystream.coordinator.leader.confirmations;
 import io.tallystream.api.data.KeyHash;
 import io.tallystream.coordinator.metadata.Metadata;
 import io.tallystream.coordinator.metadata.ids.IdSearch;
+import io.tallystream.coordinator.metadata.resends.FrameRangeSet;
+import io.tallystream.protocol.FrameRange;
+import io.tallystream.protocol.RecordIdSet;
+import io.tallystream.protocol.StreamKey;
 import io.tallystream.protocol.proto.ConfirmationRequest;
 import io.tallystream.protocol.proto.ConfirmationStatus;
 import io.tallystream.protocol.proto.ConfirmationStatus.MissingRange;
@@ -13,12 +17,15 @@ import io.tallystream.protocol.proto.WorkerReport;
 import io.tallystream.protocol.site.IdRange;
 import io.tallystream.protocol.site.LossProbe;
 import io.tallystream.runtime.TaskExecutor;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +48,12 @@ public final class ConfirmationController {
 
     /** Null until a search is final. */
     @Nullable List<MissingRange> missingRanges;
+
+    /** The records under the queried ids that await their comparison. Null until listed. */
+    @Nullable Queue<FrameRange> pendingRecords;
+
+    /** Whether {@link #awaitedBatch} covers the outcomes of those records. */
+    boolean areComparisonsPlanned;
 
     Query(ConfirmationRequest request, long arrivalMillis) {
       this.request = request;
@@ -104,9 +117,7 @@ public final class ConfirmationController {
           searching = false;
           for (int index = 0; index < dueQueries.size(); index++) {
             Query query = dueQueries.get(index);
-            // The index gets the ids of an allocation before the metadata gets its plan.
-            query.awaitedBatch =
-                metadata.getPlannedBatch() + (metadata.isPreparingAllocation() ? 1 : 0);
+            query.awaitedBatch = getLatestBatch();
             if (results.get(index).isEmpty()
                 || nowMillis - query.arrivalMillis > planningDelayMillis) {
               query.missingRanges = results.get(index);
@@ -125,10 +136,11 @@ public final class ConfirmationController {
     if (query != null) {
       ConfirmationStatus.Builder status =
           ConfirmationStatus.newBuilder().setRequestId(query.request.getId());
-      if (query.missingRanges != null && query.awaitedBatch <= archivedBatch.getAsLong()) {
+      if (query.missingRanges != null) {
         boolean hasProbe =
             query.request.getRangesList().stream().anyMatch(ConfirmationController::isProbe);
-        if (!hasProbe || !isRepairingLoss.getAsBoolean()) {
+        if ((!hasProbe || (checkComparisons(query) && !isRepairingLoss.getAsBoolean()))
+            && query.awaitedBatch <= archivedBatch.getAsLong()) {
           status.setComplete(true).addAllMissingRanges(query.missingRanges);
           answersProbe = hasProbe;
         }
@@ -142,6 +154,55 @@ public final class ConfirmationController {
     if (lossMarker != 0) {
       poll.setConfirmation(poll.getConfirmation().toBuilder().setLossMarker(lossMarker));
     }
+  }
+
+  /** The index gets the ids of an allocation before the metadata gets its plan. */
+  private long getLatestBatch() {
+    return metadata.getPlannedBatch() + (metadata.isPreparingAllocation() ? 1 : 0);
+  }
+
+  /**
+   * Returns whether the records that reused a queried id are compared, and then raises the awaited
+   * batch to the one with their rejects. Later resends do not prolong the wait.
+   */
+  private boolean checkComparisons(Query query) {
+    if (query.areComparisonsPlanned || metadata.getPlannedBatch() < query.awaitedBatch) {
+      return query.areComparisonsPlanned;
+    }
+    FrameRangeSet pending = metadata.getExcludedRecords().getPending();
+    if (query.pendingRecords == null) {
+      query.pendingRecords = selectQueriedRecords(pending, query.request);
+    }
+    for (; !query.pendingRecords.isEmpty(); query.pendingRecords.remove()) {
+      FrameRange records = query.pendingRecords.element();
+      if (!pending.listAbsent(records).equals(List.of(records))) {
+        return false;
+      }
+    }
+    query.awaitedBatch = getLatestBatch();
+    query.areComparisonsPlanned = true;
+    return true;
+  }
+
+  private static Queue<FrameRange> selectQueriedRecords(
+      FrameRangeSet pending, ConfirmationRequest request) {
+    RecordIdSet ids = new RecordIdSet();
+    for (QueriedRange range : request.getRangesList()) {
+      ids.addIds(
+          new StreamKey(range.getSiteId(), range.getStreamId()),
+          range.getFirstSequence(),
+          range.getLastSequence() - range.getFirstSequence() + 1);
+    }
+    return pending.getRanges().stream()
+        .filter(
+            records ->
+                !ids.listOffsets(
+                        records.siteId(),
+                        records.streamId(),
+                        records.firstSequence(),
+                        records.count())
+                    .isEmpty())
+        .collect(Collectors.toCollection(ArrayDeque::new));
   }
 
   /** Unlike an unfinished repair, this is known to a new leader before its first polls. */
