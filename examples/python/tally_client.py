@@ -25,7 +25,7 @@ import threading
 import time
 import traceback
 import weakref
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager
 from datetime import date, datetime, timedelta, timezone
 from typing import Any, NamedTuple
@@ -84,6 +84,10 @@ class UnfinishedSendError(Exception):
             " interrupted, and new ids could bill them twice; send this error's batch to finish it"
         )
         self.batch = batch
+
+
+def copy_records(records: Iterable[Mapping[str, Any]]) -> tuple[Mapping[str, Any], ...]:
+    return tuple(dict(record) for record in records)
 
 
 def excludes_storage(error: BaseException) -> bool:
@@ -445,10 +449,12 @@ class TallyClient:
             self.last_problem,
         )
 
-    def assign_ids(self, records: Sequence[Mapping[str, Any]]) -> NumberedBatch:
+    def assign_ids(self, records: Iterable[Mapping[str, Any]]) -> NumberedBatch:
         """Copies new records, and gives them the next sequences. Each call declares new usage."""
         self.detect_fork()
-        copies = tuple(dict(record) for record in records)
+        return self.create_batch(copy_records(records))
+
+    def create_batch(self, copies: tuple[Mapping[str, Any], ...]) -> NumberedBatch:
         with self.sequence_lock:
             batch = NumberedBatch(self.site_id, self.stream_id, self.next_sequence, copies)
             self.next_sequence += len(copies)
@@ -458,7 +464,7 @@ class TallyClient:
         if self.process_id != os.getpid():  # A fork from C code runs no Python hook.
             self.start_stream()
 
-    def send_records(self, records: Sequence[Mapping[str, Any]]) -> None:
+    def send_records(self, records: Iterable[Mapping[str, Any]]) -> None:
         """Calls `assign_ids` and `send_batch`.
 
         After an interrupt, or a RefusedError with an `unfinished_batch`, it raises
@@ -468,17 +474,23 @@ class TallyClient:
         thread_id = threading.get_ident()
         if unfinished_batch := self.unfinished_batches_by_thread.get(thread_id):
             raise UnfinishedSendError(unfinished_batch)
-        # The lock keeps other threads from taking the sequences after those of a failed send.
-        with self.track_pending_send(len(records)), self.send_records_lock:
-            batch = self.assign_ids(records)
-            try:
-                self.send_batch(batch)
-            except BaseException as error:
-                if not excludes_storage(error):
-                    self.unfinished_batches_by_thread[thread_id] = batch
-                elif not batch.may_be_stored:
-                    self.release_sequences(batch)
-                raise
+        copies = copy_records(records)
+        batch = None
+        try:
+            # The lock keeps other threads from taking the sequences after those of a failed send.
+            with self.track_pending_send(len(copies)), self.send_records_lock:
+                batch = self.create_batch(copies)
+                try:
+                    self.send_batch(batch)
+                except BaseException as error:
+                    if excludes_storage(error) and not batch.may_be_stored:
+                        self.release_sequences(batch)
+                    raise
+        except BaseException as error:
+            if not excludes_storage(error):
+                # `batch` is None if a signal has interrupted the wait for the lock.
+                self.unfinished_batches_by_thread[thread_id] = batch or self.create_batch(copies)
+            raise
 
     def release_sequences(self, batch: NumberedBatch) -> None:
         """Makes the sequences of `batch` the next ones, unless later ones are assigned."""

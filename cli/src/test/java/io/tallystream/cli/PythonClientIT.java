@@ -255,6 +255,48 @@ class PythonClientIT {
   }
 
   @Test
+  void keepsTheRecordsOfASendThatIsInterruptedWhileItWaitsForTheLock() throws Exception {
+    String program =
+        SCRIPTED_WORKER_PROGRAM
+            + """
+            import time
+            answers.extend([ACKNOWLEDGEMENT] * 2)
+            def interrupt_send():
+                while not client.get_status().pending_record_count:
+                    time.sleep(0.01)
+                time.sleep(0.1)
+                signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+            threading.Thread(target=interrupt_send, daemon=True).start()
+            with client.send_records_lock:
+                try:
+                    client.send_records([{"v": 1}, {"v": 2}])
+                except KeyboardInterrupt:
+                    pass
+            try:
+                client.send_records([{"v": 3}])
+            except tally.UnfinishedSendError as error:
+                client.send_batch(error.batch)
+                client.send_records([{"v": 3}])
+            print(sequences)
+            """;
+    assertThat(Tally.runProcess(new ProcessBuilder("python3", "-B", "-c", program)).output())
+        .isEqualTo("[0, 2]\n");
+  }
+
+  @Test
+  void sendsTheRecordsOfAnIterator() throws Exception {
+    String program =
+        SCRIPTED_WORKER_PROGRAM
+            + """
+            answers.append(ACKNOWLEDGEMENT)
+            client.send_records({"v": value} for value in range(3))
+            print(client.get_status().acknowledged_record_count)
+            """;
+    assertThat(Tally.runProcess(new ProcessBuilder("python3", "-B", "-c", program)).output())
+        .isEqualTo("3\n");
+  }
+
+  @Test
   void assignsNoNewIdsUntilAnInterruptedSendIsFinished() throws Exception {
     String program =
         IDLE_PROGRAM
