@@ -67,8 +67,9 @@ record InvoiceHistory(List<Invoice> invoices) {
   /** Returns the periods with rows that precede an invoiced period, and are on no invoice. */
   SortedSet<String> listOmittedPeriods() {
     SortedSet<String> periods = new TreeSet<>();
-    for (Invoice invoice : invoices) {
-      if (invoice.forced()) {
+    for (int index = 0; index < invoices.size(); index++) {
+      Invoice invoice = invoices.get(index);
+      if (invoice.forced() && !correctsDeclaration(index)) {
         periods.clear();
       }
       periods.addAll(invoice.passedPeriods());
@@ -104,6 +105,16 @@ record InvoiceHistory(List<Invoice> invoices) {
           "the closed periods from %s have usage that is on no invoice. Export each of them first"
               .formatted(String.join(", ", omittedPeriods)));
     }
+  }
+
+  /**
+   * Returns whether the invoice at {@code index} has a period that was declared invoiced, and
+   * starts at the previous invoice's position, so that it follows no unlogged invoice.
+   */
+  private boolean correctsDeclaration(int index) {
+    Invoice invoice = invoices.get(index);
+    return new InvoiceHistory(invoices.subList(0, index)).isDeclaredInvoiced(invoice.period())
+        && invoices.get(index - 1).lastBatch() == invoice.afterBatch();
   }
 
   private Optional<Invoice> findInvoice(String period) {

@@ -108,6 +108,19 @@ class InvoiceHistoryTest {
     assertThat(history.isDeclaredInvoiced("2026-02-01")).isFalse();
   }
 
+  @Test
+  void keepsOmittedPeriodsOnlyIfAForcedInvoiceCorrectsADeclaration() {
+    Invoice march = new Invoice("", "2026-03-01", 0, 5, List.of("2026-01-01"), false, "2026-03-01");
+    Invoice correction = new Invoice("", "2026-02-01", 5, 9, List.of(), true, "2026-03-01");
+    Invoice laterPosition = new Invoice("", "2026-02-01", 7, 9, List.of(), true, "2026-03-01");
+    Invoice laterPeriod = new Invoice("", "2026-04-01", 5, 9, List.of(), true, "2026-04-01");
+
+    assertThat(createHistory(march, correction).listOmittedPeriods()).containsExactly("2026-01-01");
+    createHistory(march, correction).checkNext("2026-01-01", 9);
+    assertThat(createHistory(march, laterPosition).listOmittedPeriods()).isEmpty();
+    assertThat(createHistory(march, laterPeriod).listOmittedPeriods()).isEmpty();
+  }
+
   private static InvoiceHistory createHistory(Invoice... invoices) {
     return new InvoiceHistory(List.of(invoices));
   }
