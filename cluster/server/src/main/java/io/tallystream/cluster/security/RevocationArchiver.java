@@ -81,8 +81,9 @@ public final class RevocationArchiver {
   }
 
   /**
-   * Returns the text of each archived list of {@code authorities}. Throws {@link
-   * ConfigurationException} if a later authority has retired or replaced them.
+   * Returns the text of each archived list of {@code authorities}, of which the first is the
+   * issuer. Throws {@link ConfigurationException} if a later authority has retired or replaced
+   * them.
    */
   public static List<String> readLists(ObjectStore store, List<X509Certificate> authorities)
       throws IOException {
@@ -103,18 +104,17 @@ public final class RevocationArchiver {
       }
     }
     if (!texts.isEmpty()) {
-      checkNotReplaced(store, authorities);
+      checkNotReplaced(store, authorities.get(0));
     }
     return texts;
   }
 
   /** A restore without credentials, or a rotation below feature level 5, retires no authority. */
-  private static void checkNotReplaced(ObjectStore store, List<X509Certificate> authorities)
+  private static void checkNotReplaced(ObjectStore store, X509Certificate issuer)
       throws IOException {
+    String prefix = getTimePrefix(issuer);
     for (ObjectKey key : store.listObjects(AUTHORITIES)) {
-      if (authorities.stream()
-          .map(RevocationArchiver::getTimePrefix)
-          .allMatch(prefix -> key.path().compareTo(prefix) > 0 && !key.path().startsWith(prefix))) {
+      if (key.path().compareTo(prefix) > 0 && !key.path().startsWith(prefix)) {
         throw new ConfigurationException(
             ("the archived object %s shows that a later authority has replaced that of --credentials; use a later copy of the credentials, or omit --credentials."
                     + " To trust the replaced authority again, without the revocations since its replacement, delete that object")
