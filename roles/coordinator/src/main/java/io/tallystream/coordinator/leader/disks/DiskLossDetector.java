@@ -14,6 +14,7 @@ import io.tallystream.protocol.proto.MetadataEntry;
 import io.tallystream.protocol.proto.PossibleLoss;
 import io.tallystream.protocol.proto.WorkerDisks;
 import io.tallystream.protocol.proto.WorkerPoll;
+import io.tallystream.runtime.FeatureLevel;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
@@ -74,6 +75,9 @@ public final class DiskLossDetector {
           WorkerDisks.newBuilder()
               .setPossibleLoss(createLoss())
               .setRestoreLossNumber(logged.getRestoreLossNumber(metadata.getFormatVersion())));
+    } else if (mayHaveUnloggedRestore()) {
+      appendChange(
+          WorkerDisks.newBuilder().setRestoreLossNumber(logged.getDismissedLossNumber() + 1));
     } else if (streamChangedWorkers().anyMatch(this::isVersionDue)) {
       appendChange(WorkerDisks.newBuilder());
     }
@@ -135,6 +139,18 @@ public final class DiskLossDetector {
   public boolean isDamageBeyondFaultModel() {
     return WorkerRegistry.countDomains(streamDamagedWorkers().toList())
         >= state.cluster.getDurableDomainCount();
+  }
+
+  /**
+   * Returns whether a later loss may have replaced the undismissed loss of a restore below feature
+   * level 5, which logs no {@code restore_loss_number}.
+   */
+  private boolean mayHaveUnloggedRestore() {
+    return logged.getLatestLoss().getNumber() > logged.getDismissedLossNumber() + 1
+        && metadata.getFormatVersion() >= FeatureLevel.LEVEL_5
+        && logged.getRestoreLossNumber(metadata.getFormatVersion()) == 0
+        && metadata.getMembership().getHasBatchesBelowLevel5()
+        && metadata.getTimeline().getResolution().getHistoryNumber() > 0;
   }
 
   /** Each entry raises the versions again, so all but the first after a start await a release. */
