@@ -106,3 +106,19 @@ A model that wrote none of them read every change of an existing test.
 | `ArchiveRetentionTest`, `RecordFileDamageTest` | Yes. Retention now skips a damaged descriptor, so they store a valid one. | None |
 | `store_without_block_file_confirms_records.py` | Stricter: it requires the restore. | It took a leader that did not answer within a second for the end of the alarm, and now waits for an answer. |
 | All others | Yes. They gained cases or assertions, or moved to `regressions/` with unchanged code. | None |
+
+## Races of the scripts that are new since `98b8f0a2`
+
+These were found by reading, not by a failure.
+
+| Script | Weakness | Change |
+|---|---|---|
+| `ledger_restart_in_store_outage_stops_reads.py` | A slow node's failover stopped reads before the restart. | `ledger_failover_millis` is 30000. The kill still moves the shard, and `--control` passes. |
+| `export_ends_when_shard_moves.py` | Failovers during the input delayed the shard's return. | The leader restarts before the exports, which resets that delay, and the shard must be on its first node. |
+| `new_sessions_exhaust_worker_heap.py` | It dropped a request that was deferred for 60 s. | It resends such requests during the final waits, whose timeouts are unchanged. |
+| `rehearsal_advises_fencing_production.py` | It had to catch a short-lived file, and any other outcome passed. | `hung_rename.c` blocks the command until its backup is replaced, which the error must report. |
+| `finalized_restore_bills_posted_corrections.py`, `seventeenth_correction_is_billed_beside_resend.py` | Their records had to be planned within 15 s. | The site's clock is 70 s ahead, not 25 s. |
+| `restore_accepts_authority_replaced_by_restore.py`, `backup_succeeds_while_restore_refuses.py` | Any failure of the command passed. | The error must name the expected reason. |
+| `second_loss_keeps_spool_marker.py` | Any failed wait passed. | `awaitPublication` must return, and the rejects must exist. |
+| Both `*restore_on_lagging_store_leaves_former_unfenced.py` | A 503 had to arrive within 5 s. | The request's timeout is 60 s. It is still sent once. |
+| Callers of `require_leader_status`, `require_alarm_codes`, `require_rows`, `require_answer`, `sum_totals` and `start_at_level_4` | One unanswered read failed the script, or counted as "no alarm". | They ask again until a node answers, and the first answer decides. The preconditions on the feature level and the billed count wait for their value. |

@@ -26,7 +26,7 @@ def run_case(work_directory: str) -> bool:
     batch_options = ["--to-batch", re.findall(r"--to-batch (\d+)", export_note)[0]] if IS_CONTROL else []
     cluster.run_tally("ledger", "dismiss", "--site", "1", "--timeout", "60s", *batch_options)
     with open(export_path, newline="") as export_file:
-        rows = [*csv.DictReader(export_file), *cluster.read_rows("/v1/rejects")]
+        rows = [*csv.DictReader(export_file), *cluster.require_rows("/v1/rejects")]
     reject_count = len({int(row["rejected_sequence"]) for row in rows})
     return report_result("20 rejects are exported or open", reject_count, reject_count == 20)
 

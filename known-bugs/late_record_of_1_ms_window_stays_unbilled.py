@@ -22,7 +22,7 @@ def run_case(work_directory: str) -> bool:
     require_condition(cluster.count_reject_reasons() == {"late": 1}, "the delayed record is not late")
     correct_rejects(cluster, work_directory)
     cluster.require_outcomes(record_count + 2)
-    byte_count = sum(row["bytes"] for row in cluster.read_rows("/v1/totals") if row["subscriber"] == 7)
+    byte_count = sum(row["bytes"] for row in cluster.require_rows("/v1/totals") if row["subscriber"] == 7)
     return report_result("bytes=200", f"bytes={byte_count} rejects={cluster.count_reject_reasons()}", byte_count == 200)
 
 

@@ -10,7 +10,9 @@ from harness import IS_CONTROL, Cluster, create_records, format_records, log_ste
 
 def run_case(work_directory: str) -> bool:
     archive = f"{work_directory}/archive"
-    cluster = Cluster(work_directory, coordinator_count=1, worker_count=2, ledger_count=2, configuration=f'batch_interval = 200ms\narchive = "{archive}"\n')
+    # A failover of a merely slow node would stop the reads before the restart. A closed connection still causes one after 200 ms.
+    configuration = f'batch_interval = 200ms\narchive = "{archive}"\nsettings {{ ledger_failover_millis = 30000 }}\n'
+    cluster = Cluster(work_directory, coordinator_count=1, worker_count=2, ledger_count=2, configuration=configuration)
     cluster.start_cluster()
     cluster.post_records(format_records(create_records(0, 10)))
     cluster.require_outcomes(10)
@@ -19,7 +21,7 @@ def run_case(work_directory: str) -> bool:
         start_outage(archive)
     cluster.post_records(format_records(create_records(10, 20)))
     time.sleep(5)
-    require_condition(cluster.read_rows("/v1/totals"), "reads fail before the restart")
+    require_condition(cluster.require_rows("/v1/totals"), "the totals are empty before the restart")
     if "--no-restart" not in sys.argv:
         name = "coordinator-0" if "--leader" in sys.argv else "ledger-0"
         cluster.kill_nodes(name)

@@ -5,10 +5,12 @@ After a restore, the rescued correction is sent, and then the site resends the o
 import csv
 import time
 
-from harness import IS_CONTROL, format_records, log_step, report_result, require_condition, run_isolated
+from harness import IS_CONTROL, format_records, log_step, report_result, require_condition, run_isolated, wait_until
 from operator_support import LocalCluster, count_billed_records
 
 CORRECTION_COUNT = 16 if IS_CONTROL else 17
+# The site's records are rejected only if they are planned max_future_time before their event time, which leaves 60 s.
+CLOCK_OFFSET_SECONDS = 70
 
 
 def set_event_time(path: str, event_time: int) -> None:
@@ -30,7 +32,7 @@ def run_case(work_directory: str) -> bool:
     former.run_tally("backup", check=True)
     former.run_tally("archive", "pause", check=True, quiet=True)
     now_millis = int(time.time() * 1000)
-    site_body = format_records([(1, 1, 0, 1000, now_millis + 25_000, 10, 100)])
+    site_body = format_records([(1, 1, 0, 1000, now_millis + CLOCK_OFFSET_SECONDS * 1000, 10, 100)])
     former.post_records(site_body)
     former.require_outcomes(2)
     for number in range(1, CORRECTION_COUNT + 1):
@@ -39,13 +41,13 @@ def run_case(work_directory: str) -> bool:
         set_event_time(path, now_millis if number == CORRECTION_COUNT else now_millis + number * 3_600_000)
         former.run_tally("send", path, "--publication-timeout", "1s")
         former.require_outcomes(2 + number)
-    require_condition(count_billed_records(former) == 2, "the last correction was not billed")
+    require_condition(wait_until(lambda: count_billed_records(former) == 2, 60), "the last correction was not billed")
     former.stop_cluster()
 
     restored = former.restore_archive(f"{work_directory}/restored", archive_directory, "--coordinators", "1", "--workers", "3")
     former.run_tally("cluster", "export-records", "--output", f"{work_directory}/rescued", "--after-batch", "1", check=True)
     restored.start_cluster()
-    time.sleep(max(0, now_millis / 1000 + 25 - time.time()))
+    time.sleep(max(0, now_millis / 1000 + CLOCK_OFFSET_SECONDS - time.time()))
     restored.run_tally("send", f"{work_directory}/rescued/records.csv")
     log_step(restored.read_audit_totals())
     restored.post_records(site_body)

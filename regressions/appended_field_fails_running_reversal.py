@@ -17,7 +17,7 @@ def run_case(work_directory: str) -> bool:
     process = start_paused_lookup(cluster, f"{work_directory}/archive", "records", "reverse", "1", "1", "0")
     cluster.run_tally("job", "upgrade", "--job-option", "min_event_time=2002-01-01" if IS_CONTROL else "evolved=true", check=True)
     process.send_signal(signal.SIGCONT)
-    expected, actual = "exit_code=0 charge=1", f"exit_code={finish_tally(process)} charge={cluster.read_rows('/v1/totals')[0]['charge']}"
+    expected, actual = "exit_code=0 charge=1", f"exit_code={finish_tally(process)} charge={cluster.require_rows('/v1/totals')[0]['charge']}"
     return report_result(expected, actual, actual == expected)
 
 

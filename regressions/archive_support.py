@@ -83,9 +83,16 @@ def start_postgresql(work_directory):
     return "jdbc:postgresql://127.0.0.1:5432/postgres?user=postgres"
 
 
+def preload_library(work_directory: str, library_name: str) -> None:
+    """Compiles library_name.c, and loads it into every process that starts later."""
+    library_path = f"{work_directory}/{library_name}.so"
+    subprocess.run(["gcc", "-O2", "-shared", "-fPIC", "-o", library_path, find_source_file(f"{library_name}.c"), "-ldl"], check=True)
+    os.environ["LD_PRELOAD"] = library_path
+
+
 def preload_hung_writes(work_directory, path_prefix):
     """Loads hung_writes.c into every process that starts later. Returns the path of the flag file that blocks the writes of paths with path_prefix."""
-    library_path, flag_path = f"{work_directory}/hung_writes.so", f"{work_directory}/hung"
-    subprocess.run(["gcc", "-O2", "-shared", "-fPIC", "-o", library_path, find_source_file("hung_writes.c"), "-ldl"], check=True)
-    os.environ.update(LD_PRELOAD=library_path, HUNG_PATH_PREFIX=path_prefix, HUNG_FLAG_PATH=flag_path)
+    flag_path = f"{work_directory}/hung"
+    preload_library(work_directory, "hung_writes")
+    os.environ.update(HUNG_PATH_PREFIX=path_prefix, HUNG_FLAG_PATH=flag_path)
     return flag_path

@@ -19,6 +19,7 @@ def run_case(work_directory: str) -> bool:
         os.remove(max(glob.glob(f"{archive_directory}/blocks/*/*")))
         require_condition(wait_until(lambda: "archive_incomplete" in cluster.list_alarm_codes(), 20), "archive_incomplete is not raised")
     backup = cluster.run_tally("backup", timeout=90)
+    require_condition(backup.returncode == 0 or "a restore would fail" in backup.stderr, f"the backup failed for another reason: {backup.stderr}")
     log_step(f"alarms={cluster.list_alarm_codes()}")
     cluster.kill_nodes(*cluster.get_names())
     restore = RestoredCluster(work_directory).restore_archive(archive_directory, "--workers", "2", "--coordinators", "1", check=False)

@@ -7,7 +7,7 @@ import re
 import subprocess
 
 import harness
-from harness import Cluster, find_source_file, require_condition, write_file
+from harness import Cluster, find_source_file, write_file
 
 FILE_HEADER = "subscriber_id,event_time,uplink_bytes,downlink_bytes\n"
 CREDIT_HEADER = "site_id,stream_id,sequence,account,amount"
@@ -59,9 +59,7 @@ def finish_tally(process, timeout=120):
 
 
 def sum_totals(cluster, field_name="uplink_bytes"):
-    rows = cluster.read_rows("/v1/totals")
-    require_condition(rows is not None, "no ledger node answered /v1/totals")
-    return sum(int(row[field_name]) for row in rows)
+    return sum(int(row[field_name]) for row in cluster.require_rows("/v1/totals"))
 
 
 def list_records(cluster, *key_values):

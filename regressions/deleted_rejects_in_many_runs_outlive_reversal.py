@@ -27,7 +27,7 @@ def run_case(work_directory):
     exit_code = cluster.run_tally("records", "reverse", "--file", path).returncode
     write_file(rejects_path, read_file(rejects_path).replace("1970-01-21T11:29:02.400Z", JANUARY_TIME))
     cluster.run_tally("send", rejects_path, "--publication-timeout=90s")
-    amount = sum(int(row["uplink_bytes"]) for row in cluster.read_rows("/v1/totals"))
+    amount = sum(int(row["uplink_bytes"]) for row in cluster.require_rows("/v1/totals"))
     log_step(f"reversal: exit_code={exit_code}")
     return report_result("uplink_bytes=0", f"uplink_bytes={amount}", amount == 0)
 

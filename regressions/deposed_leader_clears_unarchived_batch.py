@@ -6,9 +6,14 @@ import collections
 import signal
 import time
 
-from harness import IS_CONTROL, START_MILLIS, Cluster, format_records, log_step, report_result, require_condition, run_isolated, wait_until
+from harness import IS_CONTROL, START_MILLIS, Cluster, format_records, log_step, report_result, require_answer, require_condition, run_isolated, wait_until
 
 ROUND_COUNT = 4
+
+
+def read_rejects(cluster: Cluster) -> tuple[int, str] | None:
+    answer = cluster.send_request("ledger-0", "/v1/rejects")
+    return answer if answer[0] == 200 else None
 
 
 def run_case(work_directory: str) -> bool:
@@ -17,14 +22,14 @@ def run_case(work_directory: str) -> bool:
     cluster.run_tally("backup", check=True)
     changed_count = 0
     for sequence in range(ROUND_COUNT):
-        former = cluster.get_leader_status()["name"]
+        former = cluster.require_leader_status()["name"]
         cluster.signal_nodes(signal.SIGSTOP, former)
         require_condition(wait_until(lambda: cluster.get_leader_status().get("name", former) != former, 30), "no other leader")
         cluster.run_tally("archive", "pause", check=True, quiet=True)
         cluster.post_records(format_records([(9, 1, sequence, 1000, START_MILLIS, 1 << 51, 100)]))
         cluster.require_outcomes(sequence + 1)
         time.sleep(1)
-        expected = cluster.send_request("ledger-0", "/v1/rejects")
+        expected = require_answer(lambda: read_rejects(cluster), "ledger-0 does not answer /v1/rejects")
         if IS_CONTROL:
             cluster.kill_nodes(former)
         else:

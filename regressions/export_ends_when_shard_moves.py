@@ -38,16 +38,28 @@ def repeat_exports(cluster: Cluster, end_event: threading.Event) -> list[str]:
     return outcomes
 
 
-def move_shard(cluster: Cluster) -> None:
-    def count_moves(direction: str) -> int:
-        return read_file(f"{cluster.directory}/logs/coordinator-0.log").count(f"Moving shard 1 {direction}")
+def count_moves(cluster: Cluster, source_name: str) -> int:
+    return read_file(f"{cluster.directory}/logs/coordinator-0.log").count(f"Moving shard 1 from {source_name} ")
 
-    away, back = "from ledger-1 to ledger-0", "from ledger-0 to ledger-1"
+
+def is_shard_moved(cluster: Cluster) -> bool:
+    return count_moves(cluster, "ledger-1") > count_moves(cluster, "ledger-0")
+
+
+def reset_failback_delay(cluster: Cluster) -> None:
+    """Restarts the leader, which doubles the delay of a shard's return with each failover that it has seen, such as those during the input."""
+    cluster.kill_nodes("coordinator-0")
+    cluster.start_nodes("coordinator-0")
+    require_condition(cluster.wait_for_replication(), "fully_replicated is false after the leader's restart")
+    require_condition(wait_until(lambda: not is_shard_moved(cluster), 180), "shard 1 is not on ledger-1 before the pause")
+
+
+def move_shard(cluster: Cluster) -> None:
     cluster.signal_nodes(signal.SIGSTOP, "ledger-1")
-    has_moved = wait_until(lambda: count_moves(away) > count_moves(back), 60, interval=0.05)
-    back_count = count_moves(back)
+    has_moved = wait_until(lambda: is_shard_moved(cluster), 60, interval=0.05)
+    back_count = count_moves(cluster, "ledger-0")
     cluster.signal_nodes(signal.SIGCONT, "ledger-1")
-    require_condition(has_moved and wait_until(lambda: count_moves(back) > back_count, 180), "shard 1 has not moved and returned")
+    require_condition(has_moved and wait_until(lambda: count_moves(cluster, "ledger-0") > back_count, 180), "shard 1 has not moved and returned")
 
 
 def run_case(work_directory: str) -> bool:
@@ -58,7 +70,7 @@ def run_case(work_directory: str) -> bool:
         file.writelines(f"1,1,{sequence},{10**14 + sequence},2026-01-15T12:00:00Z,1,1\n" for sequence in range(ROW_COUNT))
     cluster.run_tally("send", f"{work_directory}/usage.csv", check=True)
     cluster.require_outcomes(ROW_COUNT)
-    cluster.wait_for_replication()
+    reset_failback_delay(cluster)
     end_event = threading.Event()
     with concurrent.futures.ThreadPoolExecutor(READER_COUNT) as executor:
         futures = [executor.submit(repeat_exports, cluster, end_event) for _ in range(READER_COUNT)]

@@ -6,9 +6,12 @@ import csv
 import sys
 import time
 
-from harness import IS_CONTROL, format_records, log_step, read_file, report_result, require_condition, run_isolated, wait_until
+from harness import IS_CONTROL, format_records, log_step, read_file, report_result, require_answer, require_condition, run_isolated, wait_until
 from level_4_support import finalize_upgrade, start_at_level_4
 from operator_support import LocalCluster, count_billed_records
+
+# The site's records are rejected only if they are planned max_future_time before their event time, which leaves 60 s.
+CLOCK_OFFSET_SECONDS = 70
 
 
 def correct_event_times(path: str, event_time: int) -> None:
@@ -31,10 +34,10 @@ def run_case(work_directory: str) -> bool:
     former.run_tally("backup", check=True)
     former.run_tally("archive", "pause", check=True)
     now_millis = int(time.time() * 1000)
-    site_body = format_records([(1, 1, sequence, 1000, now_millis + 25_000, 10, 100) for sequence in range(100)])
+    site_body = format_records([(1, 1, sequence, 1000, now_millis + CLOCK_OFFSET_SECONDS * 1000, 10, 100) for sequence in range(100)])
     former.post_records(site_body)
     former.require_outcomes(101)
-    require_condition(former.read_audit_totals()["rejected"] == 100, "the site's records were not rejected")
+    require_condition(former.require_rows("/v1/audit/totals")[0]["rejected"] == 100, "the site's records were not rejected")
     former.run_tally("ledger", "rejects", *(["--allow-unarchived"] if IS_CONTROL else []), "--output", rejects_path, check=True)
     correct_event_times(rejects_path, now_millis)
     former.run_tally("send", rejects_path, "--publication-timeout", "1s")
@@ -46,14 +49,14 @@ def run_case(work_directory: str) -> bool:
     restored.start_cluster()
     if "--unfinalized" not in sys.argv:
         finalize_upgrade(restored)
-    time.sleep(max(0, now_millis / 1000 + 25 - time.time()))
+    time.sleep(max(0, now_millis / 1000 + CLOCK_OFFSET_SECONDS - time.time()))
     restored.post_records(site_body)
     restored.require_outcomes(101)
     restored.run_tally("send", f"{work_directory}/rescued/records.csv")
     log_step(f"after tally send: billed_count={count_billed_records(restored)}")
     log_step("POST:", restored.send_request("worker-0", "/v1/records", read_file(f"{work_directory}/rescued/records.csv"), timeout=30))
     restored.wait_for_outcomes(201, 8)
-    billed_count = count_billed_records(restored)
+    billed_count = require_answer(lambda: count_billed_records(restored), "no ledger node answers")
     return report_result("billed_count=101", f"billed_count={billed_count} alarms={restored.list_alarm_codes()}", billed_count == 101)
 
 

@@ -36,7 +36,7 @@ def run_case(work_directory: str) -> bool:
     restored.post_records(resend)
     restored.run_tally("send", path)
     restored.require_outcomes(4)
-    expected, actual = [{"account": 1, "charge": 50}], restored.read_rows("/v1/totals")
+    expected, actual = [{"account": 1, "charge": 50}], restored.require_rows("/v1/totals")
     return report_result(expected, f"{actual} rejects={restored.count_reject_reasons()}", actual == expected)
 
 

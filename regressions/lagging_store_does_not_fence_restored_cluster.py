@@ -38,7 +38,7 @@ def run_case(work_directory: str) -> bool:
         shutil.move(replica_directory, archive_directory)
         require_condition(wait_until(lambda: {"archive_unavailable", "archive_fenced"} & set(cluster.list_alarm_codes()), 60), "no archive alarm")
         time.sleep(3)
-        is_fenced |= "archive_fenced" in cluster.list_alarm_codes()
+        is_fenced |= "archive_fenced" in cluster.require_alarm_codes()
     return report_result("is_fenced=False", f"is_fenced={is_fenced}", not is_fenced)
 
 

@@ -8,7 +8,7 @@ def start_at_level_4(cluster):
     cluster.start_nodes("coordinator-0")
     os.remove(f"{cluster.directory}/run/first-start")
     cluster.start_cluster()
-    require_condition(cluster.read_metric("coordinator-0", "feature_level") == 4, "the cluster lacks feature_level=4")
+    require_condition(wait_until(lambda: cluster.read_metric("coordinator-0", "feature_level") == 4, 30), "the cluster lacks feature_level=4")
 
 
 def finalize_upgrade(cluster):

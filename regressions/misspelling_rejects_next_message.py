@@ -21,7 +21,7 @@ def run_case(work_directory):
     kafka.produce_messages("usage", [format_record(1, surchage=3, **{"note" if IS_CONTROL else "notes": "x"}), format_record(2, cell_name="north")])
     run_source(cluster, kafka)
     cluster.require_outcomes(2)
-    rejects = cluster.read_rows("/v1/rejects?site_id=2")
+    rejects = cluster.require_rows("/v1/rejects?site_id=2")
     log_step([row["reason"] for row in rejects])
     return report_result("0 rejects of site 2", f"{len(rejects)} rejects", not rejects)
 

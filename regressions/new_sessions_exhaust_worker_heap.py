@@ -14,6 +14,7 @@ REQUEST_COUNT, ROW_COUNT = 600, 2500
 def run_case(work_directory):
     cluster = Cluster(work_directory, worker_count=2, coordinator_count=1, partition_count=6, configuration='job = "session-totals"\n')
     cluster.start_cluster()
+    unacknowledged_indexes = set(range(REQUEST_COUNT))
     start_date = time.strftime("%Y-%m-%d", time.gmtime(START_MILLIS / 1000))
 
     def list_failed_workers():
@@ -25,21 +26,27 @@ def run_case(work_directory):
     def is_billed_or_deferred():
         return is_fully_billed() or "partition_too_large" in cluster.list_alarm_codes()
 
-    def post_request(request_index):
+    def post_request(request_index, timeout=60):
         key_index = request_index % 20 if IS_CONTROL else request_index
         body = HEADER + "".join(f"{request_index},1,{index},{key_index * ROW_COUNT + index},{START_MILLIS},1,1,s{key_index}-{index},{start_date}\n" for index in range(ROW_COUNT))
-        wait_until(lambda: list_failed_workers() or cluster.send_request("worker-0", "/v1/records", body, timeout=30)[0] == 200, 60)
+        if wait_until(lambda: list_failed_workers() or cluster.send_request("worker-0", "/v1/records", body, timeout=30)[0] == 200, timeout):
+            unacknowledged_indexes.discard(request_index)
+
+    def resend_next_request():
+        if unacknowledged_indexes:
+            post_request(min(unacknowledged_indexes), timeout=0)
 
     with ThreadPoolExecutor(6) as executor:
         list(executor.map(post_request, range(REQUEST_COUNT)))
-    wait_until(lambda: list_failed_workers() or is_fully_billed(), 60)
-    wait_until(lambda: list_failed_workers() or is_billed_or_deferred(), 240)
+    log_step(f"unacknowledged_indexes={sorted(unacknowledged_indexes)}")
+    wait_until(lambda: resend_next_request() or list_failed_workers() or is_fully_billed(), 60)
+    has_outcome = wait_until(lambda: resend_next_request() or list_failed_workers() or is_billed_or_deferred(), 240)
     log_step(cluster.read_audit_totals(), f"state_bytes={cluster.read_metric('coordinator-0', 'state_bytes')}", f"alarms={cluster.list_alarm_codes()}",
              f"spills={[cluster.read_metric(name, 'state_spills_total') for name in cluster.get_names('worker')]}",
              f"batch_sizes={[batch['record_count'] for batch in cluster.get_leader_status().get('batches', [])]}")
     for name in list_failed_workers():
         log_step(name, *read_file(f"{cluster.directory}/logs/{name}.log").partition("OutOfMemoryError")[2].splitlines()[2:7])
-    is_complete = not list_failed_workers() and is_billed_or_deferred()
+    is_complete = has_outcome and not list_failed_workers()
     return report_result("no worker exits, and all input is billed or deferred", f"failed_workers={list_failed_workers()} is_complete={is_complete}", is_complete)
 
 

@@ -16,7 +16,7 @@ def run_case(work_directory):
             file.write(version if IS_CONTROL else gzip.compress(version))
         cluster.run_tally("send", path, "--assign-ids", "--source-name", "north")
     read_current_totals(cluster)
-    downlink_bytes = sum(row["downlink_bytes"] for row in cluster.read_rows("/v1/totals"))
+    downlink_bytes = sum(row["downlink_bytes"] for row in cluster.require_rows("/v1/totals"))
     return report_result("downlink_bytes=16200000", f"downlink_bytes={downlink_bytes}", downlink_bytes == 16_200_000)
 
 

@@ -1,13 +1,13 @@
 """A rehearsal of a running cluster fails if two backups finish during its copy. It must not advise to stop or fence that cluster.
 
-The command is paused with SIGSTOP for 8 s in place of a long copy. --control keeps the default backup_interval_millis."""
+hung_rename.c blocks the command at the start of its copy until its backup is replaced. --control keeps the default backup_interval_millis."""
+import glob
 import os
-import signal
 import time
 
-from archive_support import RestoredCluster
+from archive_support import RestoredCluster, preload_library
 from credits_support import start_cluster, start_tally
-from harness import IS_CONTROL, create_records, format_records, report_result, require_condition, run_isolated, wait_until
+from harness import IS_CONTROL, create_records, format_records, log_step, report_result, require_condition, run_isolated, wait_until, write_file
 
 
 def run_case(work_directory: str) -> bool:
@@ -17,15 +17,22 @@ def run_case(work_directory: str) -> bool:
     time.sleep(3)
     cluster.run_tally("backup", check=True)
     rehearsal = RestoredCluster(work_directory, "rehearsal")
+    pending_path, flag_path = f"{rehearsal.directory}/restore-incomplete/cluster.conf.pending", f"{work_directory}/hung"
+    preload_library(work_directory, "hung_rename")
+    os.environ.update(HUNG_RENAME_TARGET=pending_path, HUNG_FLAG_PATH=flag_path)
+    write_file(flag_path, "")
     process = start_tally(rehearsal, "restore", "--rehearse", "--archive", f"{work_directory}/archive", "--base-port", "8000")
-    require_condition(wait_until(lambda: os.path.exists(f"{rehearsal.directory}/restore-incomplete/cluster.conf.pending"), 60, 0.001), "the copy has not started")
-    process.send_signal(signal.SIGSTOP)
+    require_condition(wait_until(lambda: os.path.exists(pending_path), 60), "the copy has not started")
+    backup_paths = [path for path in glob.glob(f"{work_directory}/archive/backups/**", recursive=True) if os.path.isfile(path)]
+    log_step(f"backup_paths={backup_paths}")
     for index in range(1, 17):
         cluster.post_records(format_records(create_records(100 * index, 100 * index + 100)))
         time.sleep(0.5)
-    process.send_signal(signal.SIGCONT)
+    require_condition(IS_CONTROL or wait_until(lambda: not any(map(os.path.exists, backup_paths)), 120), f"backup_paths={backup_paths} were not replaced")
+    os.remove(flag_path)
     output = process.communicate(timeout=120)[0]
-    return report_result("no advice to stop or fence the cluster", f"exit_code={process.returncode} {output[-400:]}", "--fence-first" not in output)
+    has_outcome = process.returncode == 0 if IS_CONTROL else "was replaced by later backups" in output
+    return report_result("no advice to stop or fence the cluster", f"exit_code={process.returncode} {output[-400:]}", has_outcome and "--fence-first" not in output)
 
 
 run_isolated(run_case)

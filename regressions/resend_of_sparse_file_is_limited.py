@@ -14,7 +14,7 @@ def run_case(work_directory):
     for _ in range(3):
         if cluster.run_tally("send", path, "--publication-timeout=0s", timeout=90).returncode:
             break
-    alarm_codes = [code for code in cluster.list_alarm_codes() if "limit" in code]
+    alarm_codes = [code for code in cluster.require_alarm_codes() if "limit" in code]
     return report_result("no limited site", alarm_codes, not alarm_codes)
 
 

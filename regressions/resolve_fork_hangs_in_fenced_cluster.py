@@ -18,7 +18,7 @@ def run_case(work_directory: str) -> bool:
     result = cluster.run_tally("cluster", "resolve-fork", "--yes", "--timeout", "30s")
     # A leader raises history_unverified only after 10 s.
     wait_until(lambda: "history_unverified" in cluster.list_alarm_codes(), 15)
-    alarm_codes = cluster.list_alarm_codes()
+    alarm_codes = cluster.require_alarm_codes()
     log_step(alarm_codes)
     actual = {"reports_unresolved_fork": result.returncode != 0 or "is not resolved" in result.stderr,
               "history_forked": "history_forked" in alarm_codes, "history_unverified": "history_unverified" in alarm_codes}

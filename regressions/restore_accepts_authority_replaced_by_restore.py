@@ -20,7 +20,9 @@ def run_case(work_directory: str) -> bool:
     def restore_cluster(name: str, sequence: int, *options: str) -> bool:
         cluster.stop_cluster()
         restored = RestoredCluster(work_directory, name)
-        if restored.restore_archive(archive_directory, *options, "--workers", "2", "--coordinators", "1", check=False).returncode != 0:
+        result = restored.restore_archive(archive_directory, *options, "--workers", "2", "--coordinators", "1", check=False)
+        if result.returncode != 0:
+            require_condition(result.returncode == 2 and "a later authority has replaced that of --credentials" in result.stderr, f"the restore failed for another reason: {result.stderr}")
             return False
         restored.start_cluster()
         cluster.directory, cluster.addresses = restored.directory, restored.addresses

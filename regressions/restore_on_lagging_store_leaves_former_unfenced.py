@@ -28,7 +28,7 @@ def run_case(work_directory):
     # The list is also empty if the leader takes over a second to answer.
     alarm_codes = []
     wait_until(lambda: alarm_codes.extend(former.list_alarm_codes()) or alarm_codes, 10)
-    status = former.send_request("worker-0", "/v1/records", f"{USAGE_HEADER}1,1,3,1,{JANUARY_TIME},1000,0\n")[0]
+    status = former.send_request("worker-0", "/v1/records", f"{USAGE_HEADER}1,1,3,1,{JANUARY_TIME},1000,0\n", timeout=60)[0]
     # The alarm archive_unavailable advises this command.
     former.run_tally("archive", "pause")
     former.wait_for_outcomes(4, timeout=5)

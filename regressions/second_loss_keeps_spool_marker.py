@@ -27,10 +27,10 @@ def run_case(work_directory):
     log_step(f"alarms={cluster.list_alarm_codes()} totals={cluster.read_audit_totals()}")
     cluster.delete_data(*DAMAGED_NAMES)
     cluster.start_cluster()
-    is_published = client.run_command("await_publication", timeout_millis=100000) == "ok"
+    result = client.run_command("await_publication", timeout_millis=100000)
     log_step(read_current_totals(cluster), f"alarms={cluster.list_alarm_codes()}")
-    reject_count = sum(cluster.count_reject_reasons().values())
-    return report_result(f"published=False, or at least {RECORD_COUNT} rejects", f"published={is_published}, reject_count={reject_count}", not is_published or reject_count >= RECORD_COUNT)
+    reject_count = len(cluster.require_rows("/v1/rejects"))
+    return report_result(f"awaitPublication=ok, and at least {RECORD_COUNT} rejects", f"awaitPublication={result}, reject_count={reject_count}", result == "ok" and reject_count >= RECORD_COUNT)
 
 
 run_isolated(run_case)

@@ -31,9 +31,9 @@ def run_case(work_directory: str) -> bool:
     wait_until(lambda: "archive_fenced" in first.list_alarm_codes(), 20)
     time.sleep(3)
     log_step(first.get_leader_status().get("alarm_details"))
-    actual = {"is_fenced": "archive_fenced" in first.list_alarm_codes(),
-              "input_status": first.send_request("worker-0", "/v1/records", USAGE_HEADER + "3,1,0,1,2026-01-10T09:00:00Z,1,0\n")[0],
-              "read_status": first.send_request("ledger-0", "/v1/totals")[0]}
+    actual = {"is_fenced": "archive_fenced" in first.require_alarm_codes(),
+              "input_status": first.send_request("worker-0", "/v1/records", USAGE_HEADER + "3,1,0,1,2026-01-10T09:00:00Z,1,0\n", timeout=60)[0],
+              "read_status": first.send_request("ledger-0", "/v1/totals", timeout=60)[0]}
     expected = {"is_fenced": True, "input_status": 503, "read_status": 503}
     return report_result(expected, actual, actual == expected)
 

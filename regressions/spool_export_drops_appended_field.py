@@ -39,7 +39,7 @@ def run_case(work_directory: str) -> bool:
     cluster.run_tally("job", "upgrade", "--job-option", "evolved=true", check=True)
     cluster.run_tally("send", export_path)
     cluster.require_outcomes(10)
-    expected, actual = [{"account": 1, "charge": 150}], cluster.read_rows("/v1/totals")
+    expected, actual = [{"account": 1, "charge": 150}], cluster.require_rows("/v1/totals")
     return report_result(expected, f"{actual} rejects={cluster.count_reject_reasons()} alarms={cluster.list_alarm_codes()}", actual == expected)
 
 

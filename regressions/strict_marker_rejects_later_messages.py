@@ -17,7 +17,7 @@ def run_case(work_directory):
                                      *(format_message(sequence, site_id=3, rating_group=0) for sequence in range(LATER_COUNT))])
     run_source(cluster, kafka)
     cluster.require_outcomes(LATER_COUNT + 2)
-    rejects = [row for row in cluster.read_rows("/v1/rejects") if "offset=1 " not in row["reason"]]
+    rejects = [row for row in cluster.require_rows("/v1/rejects") if "offset=1 " not in row["reason"]]
     log_step(rejects[-1:])
     return report_result("0 rejects of site 3", f"{len(rejects)} rejects, {cluster.read_audit_totals()}", not rejects)
 
