@@ -296,6 +296,11 @@ final class FileReplacement {
   }
 
   private void checkNoRejects(ChunkSpool spool) throws IOException {
+    if (spool.getSchema().getFieldCount()
+        < target.reverser().getCurrentJob().pipeline().source().getInputSchema().getFieldCount()) {
+      throw new ClusterException(
+          "a job upgrade has appended an input field since the file was parsed; run the command again (nothing was sent)");
+    }
     RejectPrediction prediction =
         new RejectPrediction(
             target.reverser().getCurrentJob(),
