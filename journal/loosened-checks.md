@@ -122,3 +122,5 @@ These were found by reading, not by a failure.
 | `second_loss_keeps_spool_marker.py` | Any failed wait passed. | `awaitPublication` must return, and the rejects must exist. |
 | Both `*restore_on_lagging_store_leaves_former_unfenced.py` | A 503 had to arrive within 5 s. | The request's timeout is 60 s. It is still sent once. |
 | Callers of `require_leader_status`, `require_alarm_codes`, `require_rows`, `require_answer`, `sum_totals` and `start_at_level_4` | One unanswered read failed the script, or counted as "no alarm". | They ask again until a node answers, and the first answer decides. The preconditions on the feature level and the billed count wait for their value. |
+
+A second, model-run reader read the changes of the harness and of the four scripts whose setting, clock or timeout changed, and found that they require the same of the product.
