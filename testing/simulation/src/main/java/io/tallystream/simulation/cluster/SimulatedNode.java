@@ -153,6 +153,11 @@ public final class SimulatedNode {
     member = newMember;
   }
 
+  /** Returns whether the latest process started with a mistake in its file. */
+  public boolean hasFileError() {
+    return startedWithFileError;
+  }
+
   /** Returns whether the running process is a member's, with a correct file. */
   public boolean mayAcceptInput() {
     return member && !startedWithFileError;

@@ -45,8 +45,23 @@ public final class Resizer {
   private void requestAddition(SimulatedNode worker) {
     worker.setMember(true);
     repeatRequest(
-        (coordinator, onResult) -> coordinator.getMembers().addWorker(worker.getSpec(), onResult),
+        (coordinator, onResult) ->
+            coordinator
+                .getMembers()
+                .addWorker(
+                    worker.getSpec(),
+                    result ->
+                        onResult.accept(
+                            isRefusedForFileError(worker, result)
+                                ? MembershipResult.PENDING
+                                : result)),
         () -> simulator.recordFault("worker_added", worker));
+  }
+
+  /** The addition is repeated until the fault that put a mistake into the file has ended. */
+  private static boolean isRefusedForFileError(SimulatedNode added, MembershipResult result) {
+    return added.hasFileError()
+        && result.refusal().startsWith("The configuration file of " + added + " has ");
   }
 
   /** Drains {@code worker}, and destroys its host once the leader has removed it. */
@@ -100,8 +115,9 @@ public final class Resizer {
                     node.getSpec(),
                     result ->
                         onResult.accept(
-                            result.refusal().contains(NO_LEDGER_ANSWERS)
-                                    && areOtherLedgerNodesRestarting(node)
+                            isRefusedForFileError(node, result)
+                                    || (result.refusal().contains(NO_LEDGER_ANSWERS)
+                                        && areOtherLedgerNodesRestarting(node))
                                 ? MembershipResult.PENDING
                                 : result)),
         () -> {
