@@ -100,6 +100,18 @@ Faults and 300 workers at later commits, the peak rate, Kafka, PostgreSQL and th
 
 The measured phases show no cost. The whole command takes about 6 s longer; where was not measured.
 
+The same comparison with 166b7b12, which has the product code of 0.5.0, also had exact totals in every run:
+
+| Figure | 07c69d4c | 166b7b12 |
+|---|---|---|
+| Cores | 2.19, 2.26, 2.13 | 2.21, 2.23, 2.22 |
+| Acknowledged, p99, ms | 70, 70, 70 | 71, 72, 70 |
+| Visible, p99, ms | 1,187, 1,172, 1,157 | 1,169, 1,169, 1,163 |
+| Disk bytes per record | 50.6, 50.5, 50.6 | 50.6, 50.5, 50.7 |
+| Whole command, s | 212, 183, 182 | 210, 183, 183 |
+
+It shows no cost, and the 6 s did not recur. The first run of each commit took about 28 s longer; why was not measured.
+
 `workers-300.json` ran in the same way on 07c69d4c and 61b2aaae, with 100 s after the warm-up and its four faults at 50, 70, 90 and 110 s. All totals were exact.
 
 | Figure | 07c69d4c | 61b2aaae |
