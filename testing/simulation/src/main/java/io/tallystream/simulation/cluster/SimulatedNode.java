@@ -5,6 +5,7 @@ import io.tallystream.http.HttpRoutes;
 import io.tallystream.ledger.AuditReplicaHost;
 import io.tallystream.ledger.LedgerNode;
 import io.tallystream.ledger.http.LedgerHttpApi;
+import io.tallystream.protocol.config.ClusterDefinition;
 import io.tallystream.protocol.config.ClusterSpec;
 import io.tallystream.protocol.config.NodeSpec;
 import io.tallystream.protocol.config.Role;
@@ -24,6 +25,7 @@ import io.tallystream.worker.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -46,6 +48,7 @@ public final class SimulatedNode {
   private ClusterSpec configuration;
   private UnaryOperator<ClusterSpec> fileError = UnaryOperator.identity();
   private boolean startedWithFileError;
+  private Optional<String> definitionError = Optional.empty();
   private boolean member = true;
   private boolean retired;
   private boolean removalRequested;
@@ -153,9 +156,9 @@ public final class SimulatedNode {
     member = newMember;
   }
 
-  /** Returns whether the latest process started with a mistake in its file. */
-  public boolean hasFileError() {
-    return startedWithFileError;
+  /** Names the mistakes in the cluster's definition in the latest process's file, if it has any. */
+  public Optional<String> findDefinitionError() {
+    return definitionError;
   }
 
   /** Returns whether the running process is a member's, with a correct file. */
@@ -258,6 +261,10 @@ public final class SimulatedNode {
   private void startRole(NodeEnvironment environment) {
     ClusterSpec clusterSpec = fileError.apply(configuration);
     startedWithFileError = !clusterSpec.equals(configuration);
+    definitionError =
+        ClusterDefinition.describeDifferences(
+            ClusterDefinition.fromSpec(clusterSpec).values(),
+            ClusterDefinition.fromSpec(configuration).values());
     if (startedWithFileError) {
       cluster.recordFileError();
     }

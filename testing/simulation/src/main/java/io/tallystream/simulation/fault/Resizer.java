@@ -59,9 +59,15 @@ public final class Resizer {
   }
 
   /** The addition is repeated until the fault that put a mistake into the file has ended. */
-  private static boolean isRefusedForFileError(SimulatedNode added, MembershipResult result) {
-    return added.hasFileError()
-        && result.refusal().startsWith("The configuration file of " + added + " has ");
+  private static boolean isRefusedForFileError(SimulatedNode worker, MembershipResult result) {
+    return worker
+        .findDefinitionError()
+        .map(
+            error ->
+                "The configuration file of %s has %s. These values cannot change"
+                    .formatted(worker, error))
+        .filter(result.refusal()::startsWith)
+        .isPresent();
   }
 
   /** Drains {@code worker}, and destroys its host once the leader has removed it. */
@@ -115,9 +121,8 @@ public final class Resizer {
                     node.getSpec(),
                     result ->
                         onResult.accept(
-                            isRefusedForFileError(node, result)
-                                    || (result.refusal().contains(NO_LEDGER_ANSWERS)
-                                        && areOtherLedgerNodesRestarting(node))
+                            result.refusal().contains(NO_LEDGER_ANSWERS)
+                                    && areOtherLedgerNodesRestarting(node)
                                 ? MembershipResult.PENDING
                                 : result)),
         () -> {
