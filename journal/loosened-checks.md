@@ -124,3 +124,7 @@ These were found by reading, not by a failure.
 | Callers of `require_leader_status`, `require_alarm_codes`, `require_rows`, `require_answer`, `sum_totals` and `start_at_level_4` | One unanswered read failed the script, or counted as "no alarm". | They ask again until a node answers, and the first answer decides. The preconditions on the feature level and the billed count wait for their value. |
 
 A second, model-run reader read the changes of the harness and of the four scripts whose setting, clock or timeout changed, and found that they require the same of the product.
+
+## `restore_accepts_copy_from_step_1_of_level_4_rotation.py`
+
+It failed once at d45cba05, because a precondition required a retired authority to be refused 3 s after `finish`, although a node checks its file every 5 s. It now waits up to 10 s for that. A second, model-run reader found it as strict.

@@ -25,7 +25,8 @@ def run_case(work_directory: str) -> bool:
     finalize_upgrade(cluster)
     cluster.run_tally("credentials", "revoke", "--site", "2", check=True)
     require_condition(wait_until(lambda: post_usage(cluster, "site/1", 1, 0) == 200, 30), "site 1 cannot send")
-    require_condition(post_usage(cluster, "site/1", 1, 1, credential_directory=copies[0]) != 200, "the retired authority is still trusted")
+    # A node checks its credential file every 5 s.
+    require_condition(wait_until(lambda: post_usage(cluster, "site/1", 1, 1, credential_directory=copies[0]) != 200, 10), "the retired authority is still trusted")
     time.sleep(3)
     cluster.run_tally("backup", check=True)
     cluster.stop_cluster()
